@@ -1,5 +1,32 @@
 package dev.tern.cli;
 
+import dev.tern.cli.change.AdoptCommand;
+import dev.tern.cli.change.ApplyCommand;
+import dev.tern.cli.change.DeleteCommand;
+import dev.tern.cli.change.DrainCommand;
+import dev.tern.cli.local.BenchCommand;
+import dev.tern.cli.local.ChaosCommand;
+import dev.tern.cli.local.CheckCommand;
+import dev.tern.cli.local.DemoCommand;
+import dev.tern.cli.local.DownCommand;
+import dev.tern.cli.local.LoadCommand;
+import dev.tern.cli.local.ResizeCommand;
+import dev.tern.cli.local.SwitchesCommand;
+import dev.tern.cli.local.UpCommand;
+import dev.tern.cli.local.UpgradeCommand;
+import dev.tern.cli.operate.BackupCommand;
+import dev.tern.cli.operate.CertsCommand;
+import dev.tern.cli.operate.ForgetCommand;
+import dev.tern.cli.operate.InitCommand;
+import dev.tern.cli.operate.MembersCommand;
+import dev.tern.cli.operate.RestoreCommand;
+import dev.tern.cli.operate.TokenCommand;
+import dev.tern.cli.read.AuditCommand;
+import dev.tern.cli.read.GetCommand;
+import dev.tern.cli.read.QuotaCommand;
+import dev.tern.cli.read.RulesCommand;
+import dev.tern.cli.read.StatusCommand;
+import dev.tern.cli.read.TraceCommand;
 import dev.tern.client.RefusedException;
 import dev.tern.client.UnavailableException;
 import dev.tern.daemon.ControllerCommand;
@@ -91,7 +118,7 @@ public final class Tern {
   }
 
   /** Only what these arguments need: reading every command's options takes longer than most do. */
-  static CommandLine commandLine(String[] args) {
+  public static CommandLine commandLine(String[] args) {
     if (args.length == 0 || args[0].equals("completion")) {
       return commandLine();
     }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import dev.tern.config.Caller;
+import dev.tern.config.command.Caller;
 import dev.tern.daemon.ExitCode;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -3,8 +3,8 @@ package dev.tern.chassis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tern.confirm.CommitPoint;
-import dev.tern.confirm.InputLinks;
+import dev.tern.confirm.log.CommitPoint;
+import dev.tern.confirm.uplink.InputLinks;
 import dev.tern.node.Loop;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;

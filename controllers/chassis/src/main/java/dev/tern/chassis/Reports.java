@@ -1,6 +1,6 @@
 package dev.tern.chassis;
 
-import dev.tern.confirm.InputLinks;
+import dev.tern.confirm.uplink.InputLinks;
 import dev.tern.node.Loop;
 import java.util.concurrent.TimeUnit;
 

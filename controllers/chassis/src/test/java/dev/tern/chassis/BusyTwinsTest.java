@@ -6,7 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
-import dev.tern.confirm.AwaitedChange;
+import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.node.sim.Seeds;
 import dev.tern.node.sim.SimHost;
 import java.time.Duration;

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
-import dev.tern.confirm.AwaitedChange;
-import dev.tern.confirm.LaggingSwitch;
-import dev.tern.confirm.Settled;
-import dev.tern.confirm.SwitchRules;
+import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.SwitchRules;
+import dev.tern.confirm.tier.Settled;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;

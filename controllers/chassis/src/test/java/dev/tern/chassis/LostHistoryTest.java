@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
-import dev.tern.confirm.Chains;
-import dev.tern.confirm.Divergence;
-import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.log.Chains;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.tier.Divergence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.tern.chassis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
-import dev.tern.confirm.InstallStatus.Reporter;
+import dev.tern.confirm.tier.InstallStatus.Reporter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -3,8 +3,8 @@ package dev.tern.chassis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
-import dev.tern.confirm.AwaitedChange;
-import dev.tern.confirm.Pending;
+import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.confirm.tier.Pending;
 import dev.tern.node.sim.Seeds;
 import dev.tern.node.sim.SimHost;
 import dev.tern.openflow.EncodedRule;

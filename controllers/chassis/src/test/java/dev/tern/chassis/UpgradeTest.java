@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
-import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.node.sim.SimHost;
 import dev.tern.openflow.EncodedRule;
 import java.util.List;

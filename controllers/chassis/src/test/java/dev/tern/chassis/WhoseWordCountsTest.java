@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
-import dev.tern.confirm.Divergence;
-import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.tier.Divergence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

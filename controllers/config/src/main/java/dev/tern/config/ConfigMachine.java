@@ -1,9 +1,43 @@
 package dev.tern.config;
 
-import dev.tern.config.Caller.Token;
-import dev.tern.confirm.AppliedLog;
-import dev.tern.confirm.Departures;
-import dev.tern.confirm.Settled;
+import dev.tern.config.change.DryRun;
+import dev.tern.config.change.GuestSight;
+import dev.tern.config.command.AnswerRooms;
+import dev.tern.config.command.Answers;
+import dev.tern.config.command.Budget;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Caller.Token;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Cost;
+import dev.tern.config.command.Grant;
+import dev.tern.config.command.Group;
+import dev.tern.config.command.Levels;
+import dev.tern.config.command.Logged;
+import dev.tern.config.command.Precondition;
+import dev.tern.config.command.Result;
+import dev.tern.config.command.TokenAct;
+import dev.tern.config.command.UpPorts;
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.numbers.Identities;
+import dev.tern.config.schema.Access;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.View;
+import dev.tern.config.schema.Views;
+import dev.tern.config.state.HistoryOpening;
+import dev.tern.config.state.HistoryStarts;
+import dev.tern.config.state.Image;
+import dev.tern.config.state.Leavers;
+import dev.tern.config.state.Spending;
+import dev.tern.config.state.State;
+import dev.tern.config.state.Tokens;
+import dev.tern.config.store.Catalog;
+import dev.tern.config.store.Store;
+import dev.tern.confirm.log.AppliedLog;
+import dev.tern.confirm.log.Departures;
+import dev.tern.confirm.tier.Settled;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
@@ -510,7 +544,7 @@ public final class ConfigMachine {
     return resource(Caller.OPERATOR, ResourceName.ofTenant(name));
   }
 
-  Store store() {
+  public Store store() {
     return state.store;
   }
 

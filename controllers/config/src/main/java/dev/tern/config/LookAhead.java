@@ -1,5 +1,22 @@
 package dev.tern.config;
 
+import dev.tern.config.command.Answers;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Logged;
+import dev.tern.config.numbers.Numbers;
+import dev.tern.config.numbers.ReleasedOfports;
+import dev.tern.config.schema.Access;
+import dev.tern.config.schema.Claim;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.PortSchema;
+import dev.tern.config.state.State;
+import dev.tern.config.store.Directory;
+import dev.tern.config.store.Holdings;
+import dev.tern.config.store.Records;
+import dev.tern.config.store.Store;
+import dev.tern.config.store.SwitchHoldings;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
@@ -24,8 +41,6 @@ final class LookAhead {
   /** Fewer are not worth it. */
   private static final int LEAST_COMMANDS = 4;
 
-  private static final int LINE_BYTES = 64;
-  private static final int MOST_BYTES = 4 << 10;
   private static final int STEPS = 4;
 
   /** What one command's first operation is about. */
@@ -206,33 +221,5 @@ final class LookAhead {
 
   private static @Nullable Binding binding(Guess guess) {
     return guess.old == null ? null : guess.old.binding();
-  }
-
-  /** Reads each line of a small array, as do the next two. A large one's tenant is seldom cold. */
-  static long touch(long[] words) {
-    long sum = 0;
-    int end = words.length <= MOST_BYTES / Long.BYTES ? words.length : 0;
-    for (int i = 0; i < end; i += LINE_BYTES / Long.BYTES) {
-      sum += words[i];
-    }
-    return sum;
-  }
-
-  static long touch(int[] words) {
-    long sum = 0;
-    int end = words.length <= MOST_BYTES / Integer.BYTES ? words.length : 0;
-    for (int i = 0; i < end; i += LINE_BYTES / Integer.BYTES) {
-      sum += words[i];
-    }
-    return sum;
-  }
-
-  static long touch(byte[] bytes, int used) {
-    long sum = 0;
-    int end = used <= MOST_BYTES ? used : 0;
-    for (int i = 0; i < end; i += LINE_BYTES) {
-      sum += bytes[i];
-    }
-    return sum;
   }
 }

@@ -1,5 +1,24 @@
 package dev.tern.config;
 
+import dev.tern.config.change.NetEffect;
+import dev.tern.config.change.Seating;
+import dev.tern.config.change.Transaction;
+import dev.tern.config.command.Altered;
+import dev.tern.config.command.Answers;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Cost;
+import dev.tern.config.command.Group;
+import dev.tern.config.command.Logged;
+import dev.tern.config.command.Result;
+import dev.tern.config.command.TokenAct;
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.numbers.ReleasedOfports;
+import dev.tern.config.schema.Access;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.state.Spending;
+import dev.tern.config.state.State;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
@@ -57,11 +76,12 @@ final class OpenGroup implements Transaction.Effects {
   /** Takes the command that holds the change, if there is one. */
   Result submit(Access access, Change change, @Nullable Logged logged) {
     long ticket = logged == null ? 0 : logged.ticket;
-    Transaction transaction = state.begin(access, change.ops(), ticket);
+    Transaction transaction = Transaction.begin(state, access, change.ops(), ticket);
     boolean full = logged != null && logged.roomIsFull;
     try {
       if (logged != null && logged.precondition != null) {
-        logged.precondition.check(state, access, change.ops().getFirst());
+        logged.precondition.check(
+            state.store, state.position.cluster(), access, change.ops().getFirst());
       }
       transaction.mustTakeAway = full;
       transaction.mustAnswerShortly = logged != null && logged.takesOnlyShortAnswer;

@@ -1,5 +1,10 @@
 package dev.tern.config;
 
+import dev.tern.config.command.Budget;
+import dev.tern.config.command.FewRules;
+import dev.tern.config.command.Footprint;
+import dev.tern.config.state.Spending;
+import dev.tern.config.store.Store;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;

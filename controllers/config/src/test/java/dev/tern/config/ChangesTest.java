@@ -3,6 +3,9 @@ package dev.tern.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.Literals;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;

@@ -1,5 +1,12 @@
 package dev.tern.config;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.Problem;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.model.Addresses;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

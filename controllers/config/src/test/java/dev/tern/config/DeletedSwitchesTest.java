@@ -2,7 +2,13 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.confirm.Succession;
+import dev.tern.config.change.DryRun;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.config.state.OlderImages;
+import dev.tern.confirm.log.Succession;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;

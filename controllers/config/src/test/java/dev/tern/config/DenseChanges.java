@@ -1,5 +1,8 @@
 package dev.tern.config;
 
+import dev.tern.config.field.Refusal;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.config.schema.Operation;
 import dev.tern.model.Kind;
 import dev.tern.node.Json;
 import java.util.List;

@@ -2,6 +2,11 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.Problem;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.sim.Seeds;
 import java.util.ArrayList;

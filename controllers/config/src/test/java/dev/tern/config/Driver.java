@@ -2,6 +2,21 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.change.DryRun;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Group;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.config.schema.Access;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.View;
+import dev.tern.config.state.Image;
+import dev.tern.config.store.Catalog;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.Json;
@@ -22,18 +37,18 @@ import tools.jackson.databind.node.ObjectNode;
  * Drives a machine with operations written as {@code put port acme/web-1 {subnet: 'web'}}, or as
  * JSON.
  */
-final class Driver {
+public final class Driver {
   private static final JsonMapper RELAXED =
       JsonMapper.builder()
           .enable(
               JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNQUOTED_PROPERTY_NAMES)
           .build();
 
-  final ConfigMachine machine = new ConfigMachine();
-  long now;
-  Group lastGroup;
+  public final ConfigMachine machine = new ConfigMachine();
+  public long now;
+  public Group lastGroup;
 
-  Driver() {
+  public Driver() {
     this(1);
   }
 
@@ -46,11 +61,11 @@ final class Driver {
   }
 
   /** An empty cluster whose feature level has not risen. */
-  static Driver ofRelease020() {
+  public static Driver ofRelease020() {
     return new Driver(machine -> machine.takeId(1));
   }
 
-  static Driver atLevel(int level) {
+  public static Driver atLevel(int level) {
     return new Driver(
         machine -> {
           machine.takeId(1);
@@ -61,7 +76,7 @@ final class Driver {
   /**
    * Both tenants also have a router to the external network public, through hv-1, and a port vm.
    */
-  Driver addWayOut() {
+  public Driver addWayOut() {
     accept("put external_network public {cidr: '203.0.113.0/24', switches: ['hv-1']}");
     for (String tenant : List.of("acme", "bolt")) {
       accept(
@@ -72,16 +87,16 @@ final class Driver {
     return this;
   }
 
-  static Driver withWayOut() {
+  public static Driver withWayOut() {
     return withTenants().addWayOut();
   }
 
-  static Driver withTenants() {
+  public static Driver withTenants() {
     return new Driver().addTenants();
   }
 
   /** Two switches, and tenants acme and bolt with subnet web on network net. */
-  Driver addTenants() {
+  public Driver addTenants() {
     accept(
         "put switch hv-1 {address: 'tcp:h:1', datapath_id: '0000000000000001', tunnel_ip: '172.16.0.1'}",
         "put switch hv-2 {address: 'tcp:h:2', datapath_id: '0000000000000002', tunnel_ip: '172.16.0.2'}");
@@ -94,7 +109,7 @@ final class Driver {
     return this;
   }
 
-  static byte[] body(String... lines) {
+  public static byte[] body(String... lines) {
     ObjectNode body = Json.MAPPER.createObjectNode();
     ArrayNode ops = body.putArray("ops");
     for (String line : lines) {
@@ -110,17 +125,17 @@ final class Driver {
     return path.length > 1 ? op.put("tenant", path[0]) : op;
   }
 
-  Result apply(Command command) {
+  public Result apply(Command command) {
     ConfigMachine.Applied applied = machine.apply(now, List.of(command.encode()));
     lastGroup = applied.group();
     return applied.results().getFirst();
   }
 
-  Result submit(Caller caller, Change change) {
+  public Result submit(Caller caller, Change change) {
     return apply(new Command.Submit(caller, change));
   }
 
-  Result send(Caller caller, String key, String... ops) {
+  public Result send(Caller caller, String key, String... ops) {
     try {
       var submit = new Command.Submit(caller, new Change(OperationParser.change(body(ops)), key));
       return explained(submit, apply(submit));
@@ -139,7 +154,7 @@ final class Driver {
         new Command.Refuse(catalog().explain(access, problem, submit.change().ops()), submit));
   }
 
-  Catalog catalog() {
+  public Catalog catalog() {
     return machine.catalog();
   }
 
@@ -153,59 +168,59 @@ final class Driver {
     return views;
   }
 
-  DryRun dryRun(Caller caller, List<Operation> ops) {
+  public DryRun dryRun(Caller caller, List<Operation> ops) {
     return machine.dryRun(caller, ops, null);
   }
 
-  Result.Accepted accept(String... ops) {
+  public Result.Accepted accept(String... ops) {
     return accepted(send(Caller.OPERATOR, null, ops));
   }
 
   /** The status and detail of the refusal. */
-  String refuse(String... ops) {
+  public String refuse(String... ops) {
     return refused(send(Caller.OPERATOR, null, ops));
   }
 
-  static Result.Accepted accepted(Result result) {
+  public static Result.Accepted accepted(Result result) {
     assertThat(result).isInstanceOf(Result.Accepted.class);
     return (Result.Accepted) result;
   }
 
-  static String refused(Result result) {
+  public static String refused(Result result) {
     assertThat(result).isInstanceOf(Result.Refused.class);
     Problem problem = ((Result.Refused) result).problem();
     return problem.status() + " " + problem.detail();
   }
 
   /** Reads a resource named as in {@code port acme/web-1}. */
-  JsonNode get(String resource) {
+  public JsonNode get(String resource) {
     ResourceName name = OperationParser.change(body("delete " + resource)).getFirst().target();
     return Json.MAPPER.readTree(machine.get(Caller.OPERATOR, name).toJson());
   }
 
-  Resource saved(String resource) {
+  public Resource saved(String resource) {
     return machine.resource(
         Caller.OPERATOR, OperationParser.change(body("delete " + resource)).getFirst().target());
   }
 
-  String field(String resource, String field) {
+  public String field(String resource, String field) {
     return get(resource).path(field).asString("");
   }
 
-  void settle(Integer... lagging) {
+  public void settle(Integer... lagging) {
     apply(new Command.Settle(machine.position().group(), List.of(lagging)));
   }
 
-  byte[] image() {
+  public byte[] image() {
     return bytes(machine.capture());
   }
 
-  void reload() {
+  public void reload() {
     load(machine, image());
   }
 
   /** Another member, which has loaded this one's snapshot. */
-  Driver copy() {
+  public Driver copy() {
     return new Driver(other -> load(other, image()));
   }
 
@@ -217,7 +232,7 @@ final class Driver {
     }
   }
 
-  static byte[] bytes(Image image) {
+  public static byte[] bytes(Image image) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try {
       image.writeTo(out);

@@ -2,6 +2,8 @@ package dev.tern.config;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.tern.config.parse.OperationParser;
+import dev.tern.config.schema.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -2,7 +2,12 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.confirm.Departures;
+import dev.tern.config.command.Budget;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.numbers.Seats;
+import dev.tern.confirm.log.Departures;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;

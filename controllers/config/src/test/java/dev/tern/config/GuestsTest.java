@@ -2,6 +2,8 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Command;
+import dev.tern.config.field.ResourceName;
 import dev.tern.model.AddressPair;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;

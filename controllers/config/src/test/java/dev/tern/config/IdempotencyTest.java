@@ -1,9 +1,14 @@
 package dev.tern.config;
 
-import static dev.tern.config.Caller.OPERATOR;
+import static dev.tern.config.command.Caller.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.model.Kind;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;

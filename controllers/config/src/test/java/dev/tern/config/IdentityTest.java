@@ -3,6 +3,14 @@ package dev.tern.config;
 import static dev.tern.config.Driver.refused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Group;
+import dev.tern.config.command.UpPorts;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.numbers.Seats;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;

@@ -2,6 +2,9 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.Literals;
+import dev.tern.config.field.Refusal;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;

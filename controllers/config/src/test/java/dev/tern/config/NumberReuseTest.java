@@ -2,6 +2,11 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.Problem;
+import dev.tern.config.numbers.Seats;
 import dev.tern.model.Port.Binding;
 import dev.tern.node.FeatureLevel;
 import java.util.stream.IntStream;

@@ -2,6 +2,11 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Grant;
+import dev.tern.config.command.Result;
+import dev.tern.config.schema.Access;
 import dev.tern.model.Resource;
 import java.util.List;
 import java.util.function.Function;

@@ -1,5 +1,10 @@
 package dev.tern.config;
 
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Group;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.config.schema.Access;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.Kind;

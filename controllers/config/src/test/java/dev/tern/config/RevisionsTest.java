@@ -2,6 +2,15 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.change.DryRun;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.field.Fields;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.View;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;

@@ -6,6 +6,12 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Group;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.Limits;
+import dev.tern.config.parse.OperationParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;

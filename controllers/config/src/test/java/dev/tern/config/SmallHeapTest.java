@@ -3,6 +3,8 @@ package dev.tern.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Result;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,6 +2,11 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.model.Port;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;

@@ -3,6 +3,13 @@ package dev.tern.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.Fields;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.config.schema.Operation;
 import dev.tern.model.Resource;
 import java.util.List;
 import org.junit.jupiter.api.Test;

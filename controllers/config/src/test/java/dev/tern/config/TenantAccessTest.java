@@ -3,6 +3,10 @@ package dev.tern.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.ResourceName;
 import dev.tern.model.Kind;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,8 +1,15 @@
 package dev.tern.config;
 
-import static dev.tern.config.Caller.OPERATOR;
+import static dev.tern.config.command.Caller.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.change.DryRun;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Group;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.config.schema.View;
 import dev.tern.node.FeatureLevel;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,6 +2,13 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.Fields;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.config.schema.Operation;
 import dev.tern.model.Addresses;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

@@ -1,13 +1,60 @@
 package dev.tern.input;
 
-import dev.tern.config.Budget;
-import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.Group;
-import dev.tern.config.Result;
-import dev.tern.confirm.CommitPoint;
+import dev.tern.config.command.Budget;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Group;
+import dev.tern.config.command.Result;
 import dev.tern.confirm.Installs;
+import dev.tern.confirm.log.CommitPoint;
 import dev.tern.consensus.ReplicatedLog;
+import dev.tern.input.admission.Admission;
+import dev.tern.input.admission.Meter;
+import dev.tern.input.api.Api;
+import dev.tern.input.duty.FinishedMigrations;
+import dev.tern.input.duty.GatewayFailover;
+import dev.tern.input.duty.LevelRollout;
+import dev.tern.input.event.EventRoutes;
+import dev.tern.input.event.Followers;
+import dev.tern.input.event.GroupRoutes;
+import dev.tern.input.health.Deputy;
+import dev.tern.input.health.Lapses;
+import dev.tern.input.health.Monitor;
+import dev.tern.input.health.NodeProbes;
+import dev.tern.input.health.OtherMembers;
+import dev.tern.input.health.Settler;
+import dev.tern.input.health.Timeline;
+import dev.tern.input.health.UnheardSwitches;
+import dev.tern.input.health.Witnesses;
+import dev.tern.input.history.GroupHistory;
+import dev.tern.input.history.InstalledMark;
+import dev.tern.input.history.PendingMarks;
+import dev.tern.input.history.RecentGroups;
+import dev.tern.input.history.SavedChange;
+import dev.tern.input.http.Deadlines;
+import dev.tern.input.http.InputMetrics;
+import dev.tern.input.http.OpenRequests;
+import dev.tern.input.http.Routes;
+import dev.tern.input.http.Standstills;
+import dev.tern.input.http.Workers;
+import dev.tern.input.publish.GroupPublisher;
+import dev.tern.input.replica.AppliedState;
+import dev.tern.input.replica.Configuration;
+import dev.tern.input.replica.OwnChanges;
+import dev.tern.input.route.AuditRoutes;
+import dev.tern.input.route.ForgetRoutes;
+import dev.tern.input.route.LogRoutes;
+import dev.tern.input.route.ResourceRoutes;
+import dev.tern.input.route.TokenRoutes;
+import dev.tern.input.route.TraceRoutes;
+import dev.tern.input.status.LagRoutes;
+import dev.tern.input.status.StatusRoutes;
+import dev.tern.input.trail.AuditTrail;
+import dev.tern.input.waits.InstallSampler;
+import dev.tern.input.waits.InstallWaits;
+import dev.tern.input.waits.LoggedSeats;
+import dev.tern.input.waits.PortStates;
+import dev.tern.input.write.ChangeRoutes;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.ClusterFile;
@@ -358,7 +405,7 @@ public final class InputController implements AutoCloseable {
     return monitor.ready();
   }
 
-  Configuration configuration() {
+  public Configuration configuration() {
     return configuration;
   }
 
@@ -366,7 +413,7 @@ public final class InputController implements AutoCloseable {
     return workers;
   }
 
-  Routes routes() {
+  public Routes routes() {
     return routes;
   }
 

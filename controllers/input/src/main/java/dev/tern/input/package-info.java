@@ -1,2 +1,5 @@
-/** Input controllers: the HTTP API over the replicated configuration. */
+/**
+ * Input controllers: the HTTP API over the replicated configuration. {@link InputController} wires
+ * the packages below together.
+ */
 package dev.tern.input;

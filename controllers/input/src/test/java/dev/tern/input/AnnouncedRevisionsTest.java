@@ -2,16 +2,18 @@ package dev.tern.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Access;
-import dev.tern.config.Caller;
-import dev.tern.config.Catalog;
-import dev.tern.config.Change;
-import dev.tern.config.Command;
 import dev.tern.config.DenseChanges;
-import dev.tern.config.Operation;
-import dev.tern.config.ResourceName;
-import dev.tern.config.Result;
-import dev.tern.config.View;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.Access;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.View;
+import dev.tern.config.store.Catalog;
+import dev.tern.input.api.CheckedApi;
+import dev.tern.input.replica.Configuration;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.sim.Seeds;

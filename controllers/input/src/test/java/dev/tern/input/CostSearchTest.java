@@ -2,17 +2,17 @@ package dev.tern.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Caller;
-import dev.tern.config.Change;
-import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.Cost;
 import dev.tern.config.ExtremeTenant;
 import dev.tern.config.ExtremeTenant.Request;
-import dev.tern.config.Group;
-import dev.tern.config.Operation;
-import dev.tern.config.Refusal;
-import dev.tern.config.ResourceName;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Cost;
+import dev.tern.config.command.Group;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.Operation;
 import dev.tern.pipeline.CompiledTenant;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.universal.UniversalRule;

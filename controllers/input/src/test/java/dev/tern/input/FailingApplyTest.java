@@ -3,10 +3,10 @@ package dev.tern.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Caller;
-import dev.tern.config.Change;
-import dev.tern.config.Command;
-import dev.tern.config.Precondition;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Precondition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

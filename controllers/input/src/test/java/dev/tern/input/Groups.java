@@ -2,37 +2,40 @@ package dev.tern.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tern.config.Caller;
-import dev.tern.config.Change;
-import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.OperationParser;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.input.api.CheckedApi;
+import dev.tern.input.history.GroupHistory;
+import dev.tern.input.history.SavedChange;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Fills a history from a real state machine. */
-final class Groups {
-  final GroupHistory history;
-  long timeMillis;
+public final class Groups {
+  public final GroupHistory history;
+  public long timeMillis;
   private final ConfigMachine machine = new ConfigMachine();
 
-  Groups(long historyBytes) {
+  public Groups(long historyBytes) {
     this(historyBytes, System::nanoTime);
   }
 
-  Groups(long historyBytes, LongSupplier nanoTime) {
+  public Groups(long historyBytes, LongSupplier nanoTime) {
     history = new GroupHistory(historyBytes, nanoTime);
     machine.found(1);
   }
 
   /** Adds one group, with one change that puts each of the tenants. */
-  void add(String... tenants) {
+  public void add(String... tenants) {
     put("", tenants);
   }
 
   /** The same, and it gives them a description. */
-  void describe(String text, String... tenants) {
+  public void describe(String text, String... tenants) {
     put("'description': '" + text + "'", tenants);
   }
 
@@ -47,7 +50,7 @@ final class Groups {
     return new Command.Submit(Caller.OPERATOR, change).encode();
   }
 
-  static String tenantOf(SavedChange saved) {
+  public static String tenantOf(SavedChange saved) {
     return saved.change().ops().getFirst().target().name();
   }
 }

@@ -3,6 +3,7 @@ package dev.tern.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.consensus.disk.NoteFile;
+import dev.tern.input.api.CheckedApi;
 import dev.tern.launcher.Ports;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
@@ -19,7 +20,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Input controllers in this process, on real sockets and disks, with no layer below them. */
-final class Inputs implements AutoCloseable {
+public final class Inputs implements AutoCloseable {
   static final String TOKEN = "the-operator-token";
 
   private final Ports ports = Ports.reserve(200);
@@ -27,7 +28,7 @@ final class Inputs implements AutoCloseable {
   private final ClusterFile cluster;
   private final List<InputController> controllers;
 
-  Inputs(Path dir, int count, Map<String, Long> tuning) {
+  public Inputs(Path dir, int count, Map<String, Long> tuning) {
     members = IntStream.range(0, count).mapToObj(i -> member("input", i)).toList();
     cluster =
         new ClusterFile(
@@ -57,16 +58,16 @@ final class Inputs implements AutoCloseable {
     return new Member(role + "-" + port, "127.0.0.1", port);
   }
 
-  ClusterFile cluster() {
+  public ClusterFile cluster() {
     return cluster;
   }
 
-  InputController controller(int index) {
+  public InputController controller(int index) {
     return controllers.get(index);
   }
 
   /** An operator's way to one of them. */
-  CheckedApi api(int index) {
+  public CheckedApi api(int index) {
     return new CheckedApi(URI.create("http://127.0.0.1:" + members.get(index).port()), TOKEN);
   }
 

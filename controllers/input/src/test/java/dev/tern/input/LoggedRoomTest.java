@@ -3,6 +3,7 @@ package dev.tern.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.ConfigMachine;
+import dev.tern.input.replica.Configuration;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Member;
 import java.io.IOException;

@@ -2,9 +2,11 @@ package dev.tern.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.confirm.InstallStatus.Reporter;
-import dev.tern.input.ModelCluster.Job;
-import dev.tern.input.ModelCluster.Sent;
+import dev.tern.confirm.tier.InstallStatus.Reporter;
+import dev.tern.input.admission.ChassisProgress;
+import dev.tern.input.admission.ModelCluster;
+import dev.tern.input.admission.ModelCluster.Job;
+import dev.tern.input.admission.ModelCluster.Sent;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

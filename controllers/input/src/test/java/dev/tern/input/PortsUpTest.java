@@ -1,16 +1,17 @@
 package dev.tern.input;
 
-import static dev.tern.input.CheckedApi.put;
+import static dev.tern.input.api.CheckedApi.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Catalog;
-import dev.tern.config.ResourceName;
-import dev.tern.confirm.Adoption;
-import dev.tern.confirm.InputLinks;
-import dev.tern.confirm.LaggingSwitch;
-import dev.tern.confirm.Progress;
-import dev.tern.confirm.SeatReport;
-import dev.tern.confirm.SwitchRules;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.store.Catalog;
+import dev.tern.confirm.report.Adoption;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.Progress;
+import dev.tern.confirm.report.SeatReport;
+import dev.tern.confirm.report.SwitchRules;
+import dev.tern.confirm.uplink.InputLinks;
+import dev.tern.input.api.CheckedApi;
 import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;

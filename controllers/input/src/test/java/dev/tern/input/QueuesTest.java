@@ -1,9 +1,10 @@
 package dev.tern.input;
 
-import static dev.tern.input.CheckedApi.put;
+import static dev.tern.input.api.CheckedApi.put;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.input.api.CheckedApi;
 import dev.tern.launcher.Waiting;
 import java.io.IOException;
 import java.net.Socket;

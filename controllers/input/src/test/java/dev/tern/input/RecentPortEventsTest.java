@@ -1,15 +1,18 @@
 package dev.tern.input;
 
-import static dev.tern.input.CheckedApi.put;
+import static dev.tern.input.api.CheckedApi.put;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Caller;
-import dev.tern.config.Change;
-import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.OperationParser;
-import dev.tern.config.ResourceName;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.input.api.CheckedApi;
+import dev.tern.input.history.GroupHistory;
+import dev.tern.input.history.RecentGroups;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import it.unimi.dsi.fastutil.ints.IntSet;

@@ -1,11 +1,13 @@
 package dev.tern.input;
 
-import static dev.tern.input.CheckedApi.body;
-import static dev.tern.input.CheckedApi.put;
-import static dev.tern.input.CheckedApi.strings;
+import static dev.tern.input.api.CheckedApi.body;
+import static dev.tern.input.api.CheckedApi.put;
+import static dev.tern.input.api.CheckedApi.strings;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.input.CheckedApi.Reply;
+import dev.tern.input.api.CheckedApi;
+import dev.tern.input.api.CheckedApi.Reply;
+import dev.tern.input.http.Routes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -1,14 +1,15 @@
 package dev.tern.input;
 
-import static dev.tern.input.CheckedApi.put;
-import static dev.tern.input.CheckedApi.strings;
+import static dev.tern.input.api.CheckedApi.put;
+import static dev.tern.input.api.CheckedApi.strings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Caller;
-import dev.tern.config.Change;
-import dev.tern.config.Command;
-import dev.tern.config.OperationParser;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.input.api.CheckedApi;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;

@@ -3,9 +3,9 @@ package dev.tern.logical;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.Group;
 import dev.tern.config.RandomChanges;
-import dev.tern.config.RuleEstimate;
+import dev.tern.config.command.Group;
+import dev.tern.config.store.RuleEstimate;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Extent;
 import dev.tern.model.Resource;

@@ -3,7 +3,7 @@ package dev.tern.logical;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Group;
+import dev.tern.config.command.Group;
 import dev.tern.node.Placement;
 import dev.tern.node.Shard;
 import dev.tern.pipeline.Pipeline;

@@ -42,4 +42,11 @@ public record Outlet(
         in.readInt(),
         in.readBoolean() ? Port.Binding.read(in) : null);
   }
+
+  /** The outlet of a router or a floating IP. */
+  public static @Nullable Outlet of(@Nullable Resource resource) {
+    return resource instanceof FloatingIp floating
+        ? floating.outlet()
+        : resource instanceof Router router ? router.outlet() : null;
+  }
 }

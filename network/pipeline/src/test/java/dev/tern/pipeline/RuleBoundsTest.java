@@ -2,7 +2,7 @@ package dev.tern.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.RuleEstimate;
+import dev.tern.config.store.RuleEstimate;
 import dev.tern.model.Extent;
 import dev.tern.model.Resource;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.tern.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Limits;
+import dev.tern.config.field.Limits;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -2,14 +2,14 @@ package dev.tern.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Caller;
-import dev.tern.config.Change;
-import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.Group;
-import dev.tern.config.OperationParser;
-import dev.tern.config.ResourceName;
-import dev.tern.config.Result;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Group;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.model.Resource;
 import dev.tern.node.Json;
 import java.util.List;

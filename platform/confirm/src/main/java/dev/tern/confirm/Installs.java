@@ -3,6 +3,29 @@ package dev.tern.confirm;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tern.confirm.log.AppliedLog;
+import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.confirm.log.CommitPoint;
+import dev.tern.confirm.log.Departures;
+import dev.tern.confirm.log.MarkedTenants;
+import dev.tern.confirm.log.Succession;
+import dev.tern.confirm.log.UpLog;
+import dev.tern.confirm.report.Adoption;
+import dev.tern.confirm.report.Shards;
+import dev.tern.confirm.report.Stamp;
+import dev.tern.confirm.report.SwitchRules;
+import dev.tern.confirm.seats.Hearing;
+import dev.tern.confirm.seats.SeatReports;
+import dev.tern.confirm.tier.AdoptionQuestions;
+import dev.tern.confirm.tier.AwaitedGroups;
+import dev.tern.confirm.tier.ChassisLink;
+import dev.tern.confirm.tier.Divergence;
+import dev.tern.confirm.tier.Divergences;
+import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.confirm.tier.Pending;
+import dev.tern.confirm.tier.Settled;
+import dev.tern.confirm.tier.Tiers;
+import dev.tern.confirm.tier.Waits;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
@@ -27,7 +50,6 @@ import org.jspecify.annotations.Nullable;
  * after it, has confirmed all that tenant's updates through the change's group.
  */
 public final class Installs {
-  static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
   private static final int ABSENT_TICKS = 300;
   private static final int MAX_RULE_QUESTIONS = 256;
@@ -86,7 +108,7 @@ public final class Installs {
                       (node, stamp) -> divergences.verdictOn(node, stamp, log.get(), tiers.chains),
                       () -> voters,
                       this::heard));
-          loop.every(TICK_NANOS, this::tick);
+          loop.every(Waits.TICK_NANOS, this::tick);
         });
   }
 
@@ -111,7 +133,7 @@ public final class Installs {
     return lastApplied;
   }
 
-  /** The {@linkplain Chains#mark mark} of one of the latest groups. Any thread may ask. */
+  /** The {@code mark} of one of the latest groups. Any thread may ask. */
   public int mark(long group) {
     return tiers.chains.mark(group);
   }

@@ -1,2 +1,5 @@
-/** What chassis controllers tell input controllers about installs. */
+/**
+ * What chassis controllers tell input controllers about installs. An input controller asks {@link
+ * Installs}.
+ */
 package dev.tern.confirm;

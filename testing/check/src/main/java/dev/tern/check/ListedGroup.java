@@ -1,8 +1,8 @@
 package dev.tern.check;
 
-import dev.tern.config.Change;
-import dev.tern.config.HistoryStarts.Start;
-import dev.tern.config.OperationParser;
+import dev.tern.config.command.Change;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.config.state.HistoryStarts.Start;
 import dev.tern.load.ChangeId;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;

@@ -1,14 +1,14 @@
 package dev.tern.check;
 
 import dev.tern.check.ListedGroup.Listed;
-import dev.tern.config.Caller;
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.Group;
-import dev.tern.config.HistoryStarts.Start;
-import dev.tern.config.JsonWritable;
-import dev.tern.config.Refusal;
-import dev.tern.config.ResourceName;
-import dev.tern.config.Result;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Group;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.JsonWritable;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.state.HistoryStarts.Start;
 import dev.tern.load.CommittedOrder;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;

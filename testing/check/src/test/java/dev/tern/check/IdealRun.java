@@ -1,11 +1,11 @@
 package dev.tern.check;
 
-import dev.tern.config.Caller;
-import dev.tern.config.Change;
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.OperationParser;
-import dev.tern.config.ResourceName;
-import dev.tern.config.Result;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.load.ChangeId;
 import dev.tern.load.ChangeKind;
 import dev.tern.load.Exchange;

@@ -2,9 +2,9 @@ package dev.tern.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
-import dev.tern.confirm.Settled;
+import dev.tern.config.command.Command;
+import dev.tern.confirm.tier.Settled;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.openflow.EncodedRule;

@@ -5,11 +5,11 @@ import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Caller;
-import dev.tern.config.Command;
-import dev.tern.config.OperationParser;
-import dev.tern.config.Result;
-import dev.tern.confirm.AwaitedChange;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.node.Json;
 import dev.tern.node.Tuning;
 import dev.tern.node.sim.SimHost;
@@ -176,7 +176,7 @@ class LargeChangeTest {
   /** Returns a flag that is set once an input controller calls the change installed. */
   private AtomicBoolean commit(String ops) {
     var json = Json.MAPPER.readTree("[" + ops.replace('\'', '"') + "]");
-    var change = new dev.tern.config.Change(OperationParser.operations(json), null);
+    var change = new dev.tern.config.command.Change(OperationParser.operations(json), null);
     var accepted =
         (Result.Accepted)
             cluster

@@ -4,11 +4,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Caller;
-import dev.tern.config.Change;
-import dev.tern.config.Command;
-import dev.tern.config.OperationParser;
-import dev.tern.config.Result;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.node.Json;
 import dev.tern.node.Tuning;
 import dev.tern.node.sim.SimWorld;

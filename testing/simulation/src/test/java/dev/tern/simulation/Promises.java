@@ -3,8 +3,8 @@ package dev.tern.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
-import dev.tern.config.Result;
-import dev.tern.confirm.Settled;
+import dev.tern.config.command.Result;
+import dev.tern.confirm.tier.Settled;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.simulation.CommittedLog.Table;
 import java.util.HashMap;

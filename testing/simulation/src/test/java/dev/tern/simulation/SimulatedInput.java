@@ -1,10 +1,10 @@
 package dev.tern.simulation;
 
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.Group;
-import dev.tern.confirm.CommitPoint;
+import dev.tern.config.command.Group;
 import dev.tern.confirm.Installs;
-import dev.tern.input.GroupPublisher;
+import dev.tern.confirm.log.CommitPoint;
+import dev.tern.input.publish.GroupPublisher;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Host;
 import dev.tern.node.Loop;

@@ -6,12 +6,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
-import dev.tern.config.Caller;
-import dev.tern.config.Command;
 import dev.tern.config.RandomChanges;
-import dev.tern.config.Result;
-import dev.tern.confirm.AwaitedChange;
-import dev.tern.confirm.Settled;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.confirm.tier.Settled;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Member;
 import dev.tern.node.Tuning;
@@ -132,7 +132,7 @@ final class Story {
     commit(changes::next, count);
   }
 
-  private void commit(Supplier<dev.tern.config.Change> source, int count) {
+  private void commit(Supplier<dev.tern.config.command.Change> source, int count) {
     List<Command> commands =
         IntStream.range(0, count)
             .<Command>mapToObj(_ -> new Command.Submit(Caller.OPERATOR, source.get()))

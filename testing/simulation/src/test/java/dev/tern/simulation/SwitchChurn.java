@@ -1,7 +1,7 @@
 package dev.tern.simulation;
 
-import dev.tern.config.Change;
-import dev.tern.config.OperationParser;
+import dev.tern.config.command.Change;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.node.Json;
 import java.util.Random;
 

@@ -1,5 +1,6 @@
 package dev.tern.system;
 
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -15,6 +16,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,56 @@ class ArchitectureTest {
           entry("load", "node client"),
           entry("check", "node client load model stream config pipeline universal openflow"),
           entry("bench", "node client launcher load check"));
+
+  /** A module's packages from the bottom up. Its own package is above them all. */
+  private static final Map<String, String> PACKAGES =
+      Map.of(
+          "config", "table field schema store parse numbers command state change",
+          "confirm", "log report seats uplink tier",
+          "input",
+              "http history publish trail admission replica health waits duty event status api route write",
+          "cli", "common file parts change read operate local");
+
+  /** These build a resource from the change that is being applied. */
+  private static final Set<String> REACH_UP =
+      Set.of(
+          "Written",
+          "AddressPairs",
+          "FloatingIpSchema",
+          "RouterSchema",
+          "SubnetSchema",
+          "ExternalNetworkSchema");
+
+  @Test
+  void aPackageUsesOnlyThoseBelowIt() {
+    PACKAGES.forEach(
+        (module, names) -> {
+          String top = "dev.tern." + module;
+          List<String> order =
+              Stream.concat(
+                      Stream.of(names.split(" ")).map(name -> top + "." + name), Stream.of(top))
+                  .toList();
+          classes()
+              .that()
+              .resideInAPackage(packageOf(module))
+              .should()
+              .resideInAnyPackage(order.toArray(String[]::new))
+              .check(TERN);
+          for (int i = 0; i < order.size() - 1; i++) {
+            noClasses()
+                .that(
+                    describe(
+                        "have no excuse",
+                        (JavaClass type) -> !REACH_UP.contains(type.getSimpleName())))
+                .and()
+                .resideInAPackage(order.get(i))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(order.subList(i + 1, order.size()).toArray(String[]::new))
+                .check(TERN);
+          }
+        });
+  }
 
   @Test
   void eachModuleUsesOnlyThoseItMay() {

@@ -1,11 +1,11 @@
 package dev.tern.system;
 
-import static dev.tern.input.CheckedApi.put;
-import static dev.tern.input.CheckedApi.strings;
+import static dev.tern.input.api.CheckedApi.put;
+import static dev.tern.input.api.CheckedApi.strings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tern.input.CheckedApi;
+import dev.tern.input.api.CheckedApi;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.OpenVSwitch;

@@ -1,9 +1,9 @@
 package dev.tern.system;
 
-import static dev.tern.input.CheckedApi.put;
+import static dev.tern.input.api.CheckedApi.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.input.CheckedApi;
+import dev.tern.input.api.CheckedApi;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Waiting;
 import java.io.IOException;

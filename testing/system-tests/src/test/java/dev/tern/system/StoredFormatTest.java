@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.client.TernClient;
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.Image;
-import dev.tern.config.Schema;
+import dev.tern.config.field.Form;
+import dev.tern.config.schema.Schema;
+import dev.tern.config.state.Image;
 import dev.tern.consensus.disk.NoteFile;
 import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.input.InputController;
@@ -210,7 +211,7 @@ class StoredFormatTest {
             .flatMap(
                 kind ->
                     Schema.of(kind)
-                        .describe(Schema.Form.SAVED)
+                        .describe(Form.SAVED)
                         .path("properties")
                         .propertyNames()
                         .stream())

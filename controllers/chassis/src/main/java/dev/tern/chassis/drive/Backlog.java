@@ -1,7 +1,7 @@
 package dev.tern.chassis.drive;
 
 import dev.tern.chassis.table.Update;
-import dev.tern.confirm.Lack;
+import dev.tern.confirm.report.Lack;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

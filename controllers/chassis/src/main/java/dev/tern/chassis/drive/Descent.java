@@ -3,8 +3,8 @@ package dev.tern.chassis.drive;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.chassis.session.Version;
-import dev.tern.confirm.Chains;
-import dev.tern.confirm.Stamp;
+import dev.tern.confirm.log.Chains;
+import dev.tern.confirm.report.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /**

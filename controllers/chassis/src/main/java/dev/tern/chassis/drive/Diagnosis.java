@@ -1,8 +1,8 @@
 package dev.tern.chassis.drive;
 
-import dev.tern.confirm.Lack;
-import dev.tern.confirm.LaggingSwitch;
-import dev.tern.confirm.LaggingSwitch.Condition;
+import dev.tern.confirm.report.Lack;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.LaggingSwitch.Condition;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.util.List;
 import java.util.Objects;

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.chassis.session.Sessions;
 import dev.tern.chassis.session.Stage;
-import dev.tern.confirm.Chains;
-import dev.tern.confirm.Stamp;
+import dev.tern.confirm.log.Chains;
+import dev.tern.confirm.report.Stamp;
 import dev.tern.node.Loop;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.tern.chassis.drive;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.report.LaggingSwitch;
 import org.jspecify.annotations.Nullable;
 
 /**

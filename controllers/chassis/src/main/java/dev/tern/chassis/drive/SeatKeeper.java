@@ -3,7 +3,7 @@ package dev.tern.chassis.drive;
 import dev.tern.chassis.seat.Sighting;
 import dev.tern.chassis.seat.WantedSeats;
 import dev.tern.chassis.table.Update;
-import dev.tern.confirm.SeatReport;
+import dev.tern.confirm.report.SeatReport;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import dev.tern.chassis.seat.Sighting;
 import dev.tern.chassis.session.Job;
 import dev.tern.chassis.session.Session;
 import dev.tern.chassis.session.Version;
-import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

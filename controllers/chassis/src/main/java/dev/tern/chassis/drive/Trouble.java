@@ -1,7 +1,7 @@
 package dev.tern.chassis.drive;
 
-import dev.tern.confirm.LaggingSwitch;
-import dev.tern.confirm.LaggingSwitch.Condition;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.LaggingSwitch.Condition;
 
 /** Why a replica cannot bring a switch up to date just now. */
 enum Trouble {

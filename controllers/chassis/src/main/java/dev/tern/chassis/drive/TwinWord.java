@@ -1,6 +1,6 @@
 package dev.tern.chassis.drive;
 
-import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.report.LaggingSwitch;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package dev.tern.chassis.drive;
 
-import dev.tern.confirm.Lack;
+import dev.tern.confirm.report.Lack;
 import dev.tern.universal.UniversalRule;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;

@@ -1,6 +1,6 @@
 package dev.tern.chassis.session;
 
-import dev.tern.confirm.Chains;
+import dev.tern.confirm.log.Chains;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;

@@ -2,7 +2,7 @@ package dev.tern.chassis.drive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.confirm.Lack;
+import dev.tern.confirm.report.Lack;
 import org.junit.jupiter.api.Test;
 
 class UnconfirmedChangesTest {

@@ -2,9 +2,9 @@ package dev.tern.pipeline.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Caller;
-import dev.tern.config.Literals;
-import dev.tern.config.ResourceName;
+import dev.tern.config.command.Caller;
+import dev.tern.config.field.Literals;
+import dev.tern.config.field.ResourceName;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.pipeline.Saved;

@@ -1,0 +1,2 @@
+/** The commands that change resources. */
+package dev.tern.cli.change;

@@ -1,0 +1,2 @@
+/** Reads operations from YAML and JSON files, and remembers where each stood. */
+package dev.tern.cli.file;

@@ -1,0 +1,75 @@
+package dev.tern.cli.local;
+
+import dev.tern.bench.Bench;
+import dev.tern.cli.common.ClientOptions;
+import dev.tern.cli.common.OutputOptions;
+import dev.tern.daemon.ExitCode;
+import dev.tern.load.HeavyWork;
+import dev.tern.load.HonestTimes;
+import dev.tern.load.Load;
+import dev.tern.load.LoadOptions;
+import dev.tern.load.LoadSummary;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tern load}. */
+@Command(
+    name = "load",
+    sortOptions = false,
+    description = {
+      "Send a seeded, open-loop load, and record it for 'tern check'.",
+      "It makes tenants named load-*, replacing those of an earlier load."
+    })
+public final class LoadCommand implements Callable<Integer> {
+  @Mixin LoadOptions options = new LoadOptions();
+
+  @Option(
+      names = "--heavy",
+      description =
+          "Also do the heavy work of 'tern bench --scenario heavy', and time it. It works once on a cluster, of any release.")
+  boolean heavy;
+
+  @Mixin RecordOption record = new RecordOption();
+  @Mixin ClientOptions client = new ClientOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    try (var load =
+            new Load(client.access(), options, record.path(client.dir), output.err()::println);
+        var work = heavy ? new HeavyWork(client.access(), options, load.switches()) : null) {
+      load.populate();
+      var measuring = new CompletableFuture<Boolean>();
+      var worked =
+          measuring.thenApplyAsync(
+              _ -> {
+                output.err().println("measuring");
+                return work == null ? null : work.play(output.err()::println);
+              },
+              Thread.ofPlatform().daemon()::start);
+      LoadSummary summary = load.run(() -> measuring.complete(true));
+      measuring.complete(true);
+      HonestTimes times = Bench.await(worked);
+      if (times == null) {
+        output.print(summary, out -> out.print(summary.text()));
+      } else {
+        output.print(
+            Map.of("load", summary, "honest", times),
+            out ->
+                out.println(
+                    summary.text()
+                        + "\n"
+                        + times.text()
+                        + "\n"
+                        + times.summary().replaceFirst("; $", "")));
+      }
+      return load.settle(Duration.ofSeconds(60)) ? 0 : ExitCode.NOT_INSTALLED;
+    }
+  }
+}

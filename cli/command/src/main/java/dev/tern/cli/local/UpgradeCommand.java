@@ -1,0 +1,30 @@
+package dev.tern.cli.local;
+
+import dev.tern.cli.common.DirOption;
+import dev.tern.cli.common.OutputOptions;
+import dev.tern.launcher.Chaos;
+import dev.tern.launcher.LocalCluster;
+import dev.tern.launcher.Node;
+import dev.tern.launcher.Upgrade;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code tern upgrade}. */
+@Command(
+    name = "upgrade",
+    description = "Move the running cluster on this machine to this release, while changes flow.")
+public final class UpgradeCommand implements Runnable {
+  @Mixin DirOption dir = new DirOption();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public void run() {
+    var cluster = LocalCluster.open(dir.path());
+    Upgrade.run(cluster, new Chaos(cluster, output.err()::println), output.err()::println);
+    List<String> names = cluster.controllers().stream().map(Node::name).toList();
+    output.print(
+        Map.of("controllers", names), out -> out.println("Running: " + String.join(", ", names)));
+  }
+}

@@ -1,0 +1,139 @@
+package dev.tern.cli.operate;
+
+import dev.tern.cli.common.DirOption;
+import dev.tern.cli.common.OutputOptions;
+import dev.tern.cli.common.TextTable;
+import dev.tern.client.ApiAccess;
+import dev.tern.daemon.Converters;
+import dev.tern.launcher.Deployment;
+import dev.tern.launcher.Folders;
+import dev.tern.launcher.Role;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Member;
+import dev.tern.node.Sha256;
+import dev.tern.node.Tuning;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tern init}. */
+@Command(
+    name = "init",
+    sortOptions = false,
+    description = {
+      "Write the cluster file, operator token and certificates for a deployment.",
+      "Nodes are named input-0, logical-0 and so on, in the order given. A host may repeat."
+    })
+public final class InitCommand implements Runnable {
+  private static final Pattern HOST = Pattern.compile("([A-Za-z0-9._-]+)(?::(\\d{1,5}))?");
+
+  @Option(
+      names = "--inputs",
+      required = true,
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
+      paramLabel = "HOST[:PORT]",
+      description = "3 or 5.")
+  List<String> inputs = new ArrayList<>();
+
+  @Option(
+      names = "--logical",
+      required = true,
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
+      paramLabel = "HOST[:PORT]",
+      description = "2 or more.")
+  List<String> logical = new ArrayList<>();
+
+  @Option(
+      names = "--chassis",
+      required = true,
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
+      paramLabel = "HOST[:PORT]",
+      description = "2 or more.")
+  List<String> chassis = new ArrayList<>();
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "Each host's first port; a node takes " + Member.PORTS + " (default: 8400).")
+  int basePort = 8400;
+
+  @Option(names = "--plaintext", description = "Use no TLS. Only for a network that you trust.")
+  boolean plaintext;
+
+  @Option(names = "--set", paramLabel = "NAME=NUMBER", description = "Tuning for the cluster file.")
+  Map<String, Long> tuning = new LinkedHashMap<>();
+
+  @Mixin DirOption dir = new DirOption();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  private final Map<String, Integer> nextPort = new HashMap<>();
+
+  @Override
+  public void run() {
+    Path file = dir.path().resolve(Deployment.FILE);
+    Path access = dir.path().resolve("cluster.json");
+    if (Files.exists(file) || Files.exists(access)) {
+      throw new IllegalArgumentException(
+          dir.path() + " already holds a cluster; choose another --dir");
+    }
+    Deployment.requireOdd(inputs.size());
+    String token = Deployment.newToken();
+    var cluster =
+        new ClusterFile(
+            ClusterFile.FORMAT,
+            Sha256.hex(token),
+            plaintext ? null : Deployment.TLS_FOLDER,
+            plaintext,
+            members(Role.INPUT, inputs),
+            members(Role.LOGICAL, logical),
+            members(Role.CHASSIS, chassis),
+            new Tuning(tuning));
+    cluster.requireDistinctPorts();
+    ApiAccess api = Deployment.access(cluster, token);
+    Folders.create(dir.path());
+    Deployment.write(file, cluster);
+    Folders.writeJson(access, api);
+    output.print(
+        cluster,
+        out -> {
+          var table = new TextTable("NODE", "HOST", "PORT");
+          cluster.members().forEach(node -> table.row(node.name(), node.host(), node.port()));
+          table.print(out);
+          out.println("\nEvery node needs " + file + ".");
+          if (!plaintext) {
+            out.println(
+                "From tls/ beside it, each needs ca.pem and its own two files. Keep ca.key here.");
+          }
+          out.println("The operator token is in " + access + ".");
+        });
+  }
+
+  private List<Member> members(Role role, List<String> hosts) {
+    var members = new ArrayList<Member>();
+    for (String entry : hosts) {
+      var parts = HOST.matcher(entry.strip());
+      if (!parts.matches()) {
+        throw new IllegalArgumentException("'" + entry + "' is not HOST or HOST:PORT");
+      }
+      String host = parts.group(1);
+      int port =
+          parts.group(2) == null
+              ? nextPort.getOrDefault(host, basePort)
+              : Integer.parseInt(parts.group(2));
+      nextPort.put(host, port + Member.PORTS);
+      members.add(new Member(role + "-" + members.size(), host, port));
+    }
+    return members;
+  }
+}

@@ -1,0 +1,150 @@
+package dev.tern.cli.read;
+
+import dev.tern.cli.common.ClientOptions;
+import dev.tern.cli.common.OutputOptions;
+import dev.tern.cli.common.TextTable;
+import dev.tern.client.TernClient;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code tern status}. */
+@Command(name = "status", description = "Show the controllers, and the switches that are behind.")
+public final class StatusCommand implements Callable<Integer> {
+  private static final int MOST_SWITCHES_SHOWN = 20;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "SWITCH",
+      description = "Show what waits for this switch instead.")
+  @Nullable String switchName;
+
+  @Mixin ClientOptions client = new ClientOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() {
+    try (TernClient api = client.connect()) {
+      if (switchName != null) {
+        JsonNode waiting = api.get("/v1/status/switches/" + TernClient.escape(switchName));
+        output.print(waiting, out -> printWaiting(waiting, out));
+        return 0;
+      }
+      JsonNode status = api.get("/v1/status");
+      output.print(status, out -> print(status, out));
+      return 0;
+    }
+  }
+
+  private static void printWaiting(JsonNode waiting, PrintWriter out) {
+    String tenants =
+        waiting
+            .path("tenants")
+            .valueStream()
+            .map(JsonNode::asString)
+            .collect(Collectors.joining(", "));
+    out.println("Tenants that wait for it: " + (tenants.isEmpty() ? "none known" : tenants));
+    out.println(
+        "Changes that wait for it: "
+            + (waiting.path("at_least").asBoolean() ? "at least " : "")
+            + cell(waiting, "count"));
+    if (!waiting.path("changes").isEmpty()) {
+      var table = new TextTable("GROUP", "TIME", "CALLER", "OPERATIONS", "FIRST");
+      waiting
+          .path("changes")
+          .forEach(
+              each ->
+                  table.row(
+                      cell(each, "group"),
+                      cell(each, "time"),
+                      cell(each, "caller"),
+                      cell(each, "operations"),
+                      cell(each, "first")));
+      table.print(out);
+    }
+  }
+
+  private static void print(JsonNode status, PrintWriter out) {
+    var nodes = new TextTable("NODE", "ROLE", "STATE", "GROUP", "LAG", "");
+    for (JsonNode node : status.path("nodes")) {
+      nodes.row(
+          cell(node, "name"),
+          cell(node, "role"),
+          cell(node, "state"),
+          cell(node, "group"),
+          cell(node, "lag"),
+          node.path("detail").asString(""));
+    }
+    nodes.print(out);
+    JsonNode lagging = status.path("lagging_switches");
+    out.printf("%n%s%n", summary(status, lagging.size()));
+    status.path("advice").forEach(advice -> out.println(advice.asString()));
+    for (JsonNode gone : status.path("gone_switches")) {
+      out.printf(
+          "Another datapath has the address of the deleted %s. If that one is gone for good, run 'tern forget %<s'.%n",
+          gone.asString());
+    }
+    if (lagging.isEmpty()) {
+      return;
+    }
+    out.println();
+    var switches = new TextTable("SWITCH", "LAG", "SINCE", "REASON");
+    lagging
+        .valueStream()
+        .limit(MOST_SWITCHES_SHOWN)
+        .forEach(
+            each ->
+                switches.row(
+                    cell(each, "name"),
+                    lag(status, each),
+                    cell(each, "since"),
+                    cell(each, "reason")));
+    switches.print(out);
+    if (lagging.size() > MOST_SWITCHES_SHOWN) {
+      out.println("and " + (lagging.size() - MOST_SWITCHES_SHOWN) + " more; -o json lists them");
+    }
+  }
+
+  private static String lag(JsonNode status, JsonNode lagging) {
+    return lagging.path("unknown").asBoolean(false) || !lagging.has("lag")
+        ? "-"
+        : (status.path("at_least").asBoolean(false) ? "at least " : "") + cell(lagging, "lag");
+  }
+
+  private static String summary(JsonNode status, int lagging) {
+    boolean level =
+        status
+            .path("nodes")
+            .valueStream()
+            .filter(node -> node.path("name").equals(status.path("node")))
+            .anyMatch(
+                node ->
+                    node.path("healthy").asBoolean(false)
+                        || node.path("group").asLong(-1)
+                            >= status.path("committed").asLong(Long.MAX_VALUE));
+    String committed =
+        status.has("committed")
+            ? "Committed through group "
+                + cell(status, "committed")
+                + (status.path("at_least").asBoolean(false) ? " at least" : "")
+            : "How far the log has come is not known";
+    if (!level) {
+      return "%s. %s has not caught up, and may not know of every switch."
+          .formatted(committed, cell(status, "node"));
+    } else if (lagging > 0) {
+      return "%s. Of %s switches, %d %s not known to be up to date."
+          .formatted(committed, cell(status, "switches"), lagging, lagging == 1 ? "is" : "are");
+    }
+    return "%s, and installed through %s on all %s switches."
+        .formatted(committed, cell(status, "installed"), cell(status, "switches"));
+  }
+
+  private static String cell(JsonNode object, String field) {
+    return object.hasNonNull(field) ? object.get(field).asString() : "-";
+  }
+}

@@ -1,0 +1,2 @@
+/** The commands that only read. */
+package dev.tern.cli.read;

@@ -1,0 +1,129 @@
+package dev.tern.cli.parts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.cli.common.ResourceFinder;
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.ResourceName;
+import dev.tern.model.Kind;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
+
+/** No part allocates a value of a sort that a later one names. */
+class PartsTest {
+  private final List<ObjectNode> ops = new ArrayList<>();
+  private final Map<ResourceName, Integer> partOf = new HashMap<>();
+
+  private ObjectNode put(Kind kind, String tenant, String name) {
+    ops.add(ResourceFinder.op("put", new ResourceName(kind, tenant, name)));
+    return ops.getLast();
+  }
+
+  /** The tenant's router and most of its ports name nothing. Some ports name one value each. */
+  private void tenant(String name, int ports, boolean names) {
+    put(Kind.TENANT, "", name);
+    put(Kind.NETWORK, name, "n");
+    put(Kind.ROUTER, name, "r").put("external_network", "x");
+    put(Kind.SUBNET, name, "s").put("network", "n").put("router", "r");
+    for (int i = 0; i < ports; i++) {
+      ObjectNode port = put(Kind.PORT, name, "p" + i).put("subnet", "s").put("switch", "hv");
+      if (names && i == ports - 1) {
+        put(Kind.FLOATING_IP, name, "f")
+            .put("external_network", "x")
+            .put("ip", "198.51.100.9")
+            .put("port", "p" + i);
+      } else if (names && i == ports - 2) {
+        port.put("ofport", 7);
+      } else if (names && i == ports - 3) {
+        port.put("ip", "10.0.0.7");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 15000, 1", "3, 9000, 2", "1, 19999, 1", "300, 100, 30", "300, 100, 1"})
+  void whateverTheTenantsNameAndLeaveOut(int tenants, int ports, int everyNthNames) {
+    for (int i = 1; i <= tenants; i++) {
+      tenant("t%03d".formatted(i), ports, i % everyNthNames == 0);
+    }
+    split();
+    assertThat(partOf.values().stream().distinct()).hasSizeBetween(2, 4);
+    assertThat(last(Kind.FLOATING_IP, "ip")).isLessThanOrEqualTo(first(Kind.ROUTER, "external_ip"));
+    assertThat(last(Kind.PORT, "ofport")).isLessThanOrEqualTo(first(Kind.PORT, "ofport"));
+    assertThat(last(Kind.PORT, "ip")).isLessThanOrEqualTo(first(Kind.PORT, "ip"));
+    for (ObjectNode op : ops) {
+      ResourceName name = ResourceFinder.nameOf(op);
+      for (Kind kind : List.of(Kind.NETWORK, Kind.ROUTER, Kind.SUBNET, Kind.PORT)) {
+        if (op.has(kind.toString())) {
+          var referent = new ResourceName(kind, name.tenant(), op.get(kind.toString()).asString());
+          assertThat(partOf.get(referent)).isLessThanOrEqualTo(partOf.get(name));
+        }
+      }
+    }
+  }
+
+  /** Each floating IP names its address, and needs a router that does not. */
+  @Test
+  @KnownBug("parts-clash-past-one-change")
+  void norIfWhatMustGoAheadFillsMoreThanOneChange() {
+    for (int i = 1; i <= 4000; i++) {
+      tenant("t%04d".formatted(i), 1, true);
+    }
+    split();
+    int named = last(Kind.FLOATING_IP, "ip");
+    int allocated = first(Kind.ROUTER, "external_ip");
+    KnownBugs.demand(() -> assertThat(named).isLessThanOrEqualTo(allocated));
+  }
+
+  /** The first may be giving up the very address that the second names. */
+  @ParameterizedTest
+  @CsvSource({"a, z, m", "z, a, m", "a, z, a", "a, z, z"})
+  void whatLeavesAValueOutSharesAPartWithWhatNamesOneIfTheyFit(
+      String leaves, String names, String large) {
+    put(Kind.FLOATING_IP, leaves, "f").put("external_network", "y");
+    put(Kind.FLOATING_IP, names, "f").put("external_network", "x").put("ip", "198.51.100.9");
+    IntStream.range(0, 25_000).forEach(i -> put(Kind.NETWORK, large, "n" + i));
+    split();
+    assertThat(last(Kind.FLOATING_IP, "ip")).isEqualTo(first(Kind.FLOATING_IP, "ip"));
+  }
+
+  private void split() {
+    var parts = new Parts(ops);
+    assertThat(parts.ops()).hasSameSizeAs(ops);
+    for (int from = 0; from < ops.size(); ) {
+      int to = parts.end(from, Limits.OPERATIONS_PER_CHANGE);
+      for (ObjectNode op : parts.ops().subList(from, to)) {
+        partOf.put(ResourceFinder.nameOf(op), from);
+      }
+      from = to;
+    }
+    assertThat(partOf).hasSameSizeAs(ops);
+  }
+
+  /** The last part that names the field. */
+  private int last(Kind kind, String field) {
+    return partsWith(kind, field, true).getLast();
+  }
+
+  /** The first that leaves it out. */
+  private int first(Kind kind, String field) {
+    return partsWith(kind, field, false).getFirst();
+  }
+
+  private List<Integer> partsWith(Kind kind, String field, boolean given) {
+    return ops.stream()
+        .filter(op -> ResourceFinder.nameOf(op).kind() == kind && op.has(field) == given)
+        .map(op -> partOf.get(ResourceFinder.nameOf(op)))
+        .sorted()
+        .toList();
+  }
+}

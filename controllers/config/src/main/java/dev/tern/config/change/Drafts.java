@@ -1,0 +1,628 @@
+package dev.tern.config.change;
+
+import dev.tern.config.field.Field;
+import dev.tern.config.field.Fields;
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.Problem.Code;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.Access;
+import dev.tern.config.schema.ExternalNetworkSchema;
+import dev.tern.config.schema.FloatingIpSchema;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.Operation.Verb;
+import dev.tern.config.schema.PortSchema;
+import dev.tern.config.schema.Schema;
+import dev.tern.config.schema.SecurityGroupSchema;
+import dev.tern.config.schema.SubnetSchema;
+import dev.tern.config.schema.SwitchSchema;
+import dev.tern.config.schema.TenantSchema;
+import dev.tern.config.schema.Views;
+import dev.tern.config.state.Deletions;
+import dev.tern.config.state.HistoryOpening;
+import dev.tern.config.state.Spending;
+import dev.tern.config.state.State;
+import dev.tern.config.state.Tombstones;
+import dev.tern.config.store.Catalog;
+import dev.tern.config.store.Draft;
+import dev.tern.config.store.Store;
+import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.Router;
+import dev.tern.model.SecurityGroup;
+import dev.tern.model.Subnet;
+import dev.tern.model.Switch;
+import dev.tern.model.Tenant;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.Suggestions;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first half of a change: takes its operations in order, by name, over the store and without
+ * touching it. References are left for {@link Transaction} to check against the end state.
+ */
+public final class Drafts {
+  /** Past this many names of a kind, a missing one gets no suggestion: finding it scans them. */
+  private static final int MOST_NAMES_SEARCHED = 1000;
+
+  private static final int MOST_SCANNED = 8;
+
+  /** Of the same class as the other lists, so that loops over them compile to less. */
+  private static final ArrayList<Draft> NONE = new ArrayList<>(0);
+
+  private final Store store;
+  private final Deletions deletions;
+  private final Tombstones tombstones;
+  private final Access access;
+  private final long revision;
+  private final long historyBegan;
+
+  private final int level;
+
+  /** Null while there are so few that a scan is quicker. */
+  private @Nullable Map<ResourceName, Draft> byName;
+
+  private final List<Draft> all = new ArrayList<>(2);
+
+  @SuppressWarnings({"unchecked", "rawtypes"})
+  private final @Nullable ArrayList<Draft>[] byKind = new ArrayList[Operation.KINDS.size()];
+
+  /**
+   * For each tenant, subnet and switch, the drafts that have named it at some point. A change of
+   * one operation keeps none, since it takes another operation to ask.
+   */
+  private Map<ResourceName, List<Draft>> mentions = Map.of();
+
+  /** The drafts that a parent has led to, by {@link Store#id}. Null until one has. */
+  private @Nullable Long2ObjectMap<Draft> reachedById;
+
+  private final Function<Draft, @Nullable SubnetMove> planner;
+  private @Nullable SubnetMove move;
+  private Spending.@Nullable Tab tab;
+  private boolean lone;
+  private boolean failover;
+  private List<Operation> taken = List.of();
+  private List<Operation> adoptions = List.of();
+  private int entries;
+  private int reached;
+
+  Drafts(State state, Access access) {
+    this.planner = draft -> SubnetMove.plan(state, draft);
+    this.level = state.levels.current();
+    this.store = state.store;
+    this.deletions = state.deletions;
+    this.tombstones = state.tombstones;
+    this.access = access;
+    this.revision = state.revision + 1;
+    this.historyBegan = state.historyBegan;
+  }
+
+  /** Returns the operations as an operator would have to write them for the same effect. */
+  List<Operation> take(List<Operation> ops, Spending.Tab account) {
+    tab = account;
+    account.reach(ops.size());
+    lone = ops.size() == 1;
+    failover =
+        level >= FeatureLevel.MENDED
+            && lone
+            && ExternalNetworkSchema.onlySaysWhichAreDown(ops.getFirst());
+    mentions = lone ? mentions : new HashMap<>();
+    taken = new ArrayList<>(ops.size());
+    for (Operation op : ops) {
+      try {
+        access.checkWrite(op);
+        taken.add(adoptsOnlyTombstones(op) ? op : take(op, taken.size()));
+      } catch (Refusal refusal) {
+        throw refusal.at(taken.size(), op.target());
+      }
+    }
+    if (level >= FeatureLevel.GUESTS) {
+      followRanges();
+    }
+    reachDependants();
+    if (level >= FeatureLevel.MENDED) {
+      reachFloatingIps();
+    }
+    for (Draft draft : all()) {
+      if (draft.live) {
+        var _ = draft.fields();
+      }
+      Resource continued = draft.continued();
+      if (draft.reached && continued != null && level >= FeatureLevel.MENDED) {
+        draft.readBefore = new Views(store).asRead(continued);
+      }
+    }
+    return taken;
+  }
+
+  /**
+   * A change that only moves tenants between gateways cannot be split, so no size limit holds for
+   * it.
+   */
+  boolean isFailover() {
+    return failover;
+  }
+
+  /** The operations that adopt deleted switches. */
+  List<Operation> adoptions() {
+    return adoptions;
+  }
+
+  /**
+   * Puts a value that was chosen for a draft into its last operation, in the list that {@link
+   * #take} gave.
+   */
+  <T> void spellOut(Draft draft, Field<T> field, T value) {
+    Operation op = taken.get(draft.writtenBy);
+    taken.set(draft.writtenBy, op.withFields(op.fields().with(field, value)));
+  }
+
+  boolean byOperator() {
+    return access.isOperator();
+  }
+
+  /** In the order in which they were reached. */
+  List<Draft> all() {
+    return all;
+  }
+
+  List<Draft> of(Kind kind) {
+    ArrayList<Draft> some = byKind[Store.index(kind)];
+    return some == null ? NONE : some;
+  }
+
+  /** What carries the ports that have no drafts, if the change is a plain move of a subnet. */
+  @Nullable SubnetMove subnetMove() {
+    return move;
+  }
+
+  public @Nullable Draft find(ResourceName name) {
+    List<Draft> some = of(name.kind());
+    if (byName != null && !some.isEmpty()) {
+      return byName.get(name);
+    }
+    for (int i = 0; i < some.size(); i++) {
+      if (some.get(i).name.equals(name)) {
+        return some.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** The refusal for a name that stands for nothing. */
+  Refusal missing(ResourceName name) {
+    ResourceName tenant = ResourceName.ofTenant(name.tenant());
+    if (name.kind().inTenant() && store.find(tenant) == null && find(tenant) == null) {
+      return missing(tenant);
+    }
+    // Release 0.2.0 suggested a name here, and answers are part of the state.
+    if (level >= FeatureLevel.IDENTITY) {
+      return Refusal.missing(name);
+    }
+    Set<String> near = new LinkedHashSet<>();
+    if ((access.isOperator() || name.kind().inTenant())
+        && store.countAround(name) <= MOST_NAMES_SEARCHED) {
+      near.addAll(Catalog.near(store.namesAround(name).get(), name));
+    }
+    for (Draft draft : of(name.kind())) {
+      if (draft.name.tenant().equals(name.tenant())) {
+        var _ = draft.live ? near.add(draft.name.name()) : near.remove(draft.name.name());
+      }
+    }
+    return new Refusal(Code.NOT_FOUND, "there is no " + name + Suggestions.hint(name.name(), near));
+  }
+
+  /**
+   * Notes an adoption, which also holds for the deleted switches of that name. Those need no draft.
+   */
+  private boolean adoptsOnlyTombstones(Operation op) {
+    if (level < FeatureLevel.MENDED
+        || SwitchSchema.onlyAdoptsFrom(op) == 0
+        || !tombstones.mayHave(op.target().name())) {
+      return false;
+    }
+    adoptions = adoptions.isEmpty() ? new ArrayList<>() : adoptions;
+    adoptions.add(op);
+    return find(op.target()) == null && store.find(op.target()) == null;
+  }
+
+  private Operation take(Operation op, int index) {
+    Draft draft = draft(op.target());
+    if (!draft.live && op.verb() != Verb.PUT) {
+      throw missing(op.target());
+    }
+    if (!access.isOperator() && op.target().kind() == Kind.PORT) {
+      PortEdits.checkLock(op, draft);
+    }
+    checkRevision(op, draft);
+    draft.writtenBy = index;
+    draft.blame = index;
+    draft.revised = true;
+    draft.putBack = draft.before == null && putsBack(op);
+    if (op.verb() == Verb.DELETE) {
+      delete(draft, op.cascade());
+      return op;
+    }
+    Operation full = access.isOperator() ? op : asOperator(op, draft);
+    write(draft, full);
+    return full;
+  }
+
+  /**
+   * Whether it puts a floating IP of an export. That has a revision, unless it is to overwrite the
+   * deletion of its tenant.
+   */
+  private boolean putsBack(Operation op) {
+    if (level < FeatureLevel.MENDED
+        || op.verb() != Verb.PUT
+        || op.target().kind() != Kind.FLOATING_IP
+        || op.fields().get(FloatingIpSchema.IP) == null) {
+      return false;
+    }
+    ResourceName tenant = ResourceName.ofTenant(op.target().tenant());
+    return op.readAt() != 0 || (store.find(tenant) == null && deletions.anySince(tenant, 0));
+  }
+
+  private void checkRevision(Operation op, Draft draft) {
+    Resource continued = draft.continued();
+    long current = !draft.live ? 0 : continued == null ? revision : continued.revision();
+    if (op.ifRevision() != Operation.ANY_REVISION && op.ifRevision() != current) {
+      String reason =
+          current == 0
+              ? "it does not exist"
+              : op.ifRevision() == 0
+                  ? "it exists already"
+                  : "its revision is " + current + ", not " + op.ifRevision();
+      throw new Refusal(Code.REVISION, reason).in("if_revision");
+    }
+    if (op.readAt() == Operation.ANY_READ && level >= FeatureLevel.MENDED) {
+      return;
+    }
+    if (op.readAt() != 0 && continued != null && op.readAt() != current) {
+      draft.staleRead = op.readAt();
+      if (op.verb() == Verb.DELETE && level >= FeatureLevel.MENDED) {
+        throw Revisions.stale(op.readAt());
+      }
+    }
+    // A lost history may have made it and deleted it again.
+    boolean lost =
+        level >= FeatureLevel.MENDED
+            && (op.readAt() < historyBegan
+                || HistoryOpening.isOfWiderHistory(op.readAt(), revision));
+    if (op.readAt() != 0
+        && draft.before == null
+        && (lost || deletions.anySince(op.target(), op.readAt()))) {
+      throw new Refusal(
+              Code.REVISION,
+              "it does not exist, and may have been deleted since it was read at revision "
+                  + op.readAt()
+                  + "; leave the revision out to create it")
+          .in("revision");
+    }
+  }
+
+  /** A tenant's put cannot name the port's switch, and so must not unbind the port. */
+  private static Operation asOperator(Operation op, Draft draft) {
+    if (op.fields().mentions(TenantSchema.QUOTA)
+        && !op.fields().sameIn(draft.fields(), TenantSchema.QUOTA)) {
+      throw Access.operatorsOnly(TenantSchema.QUOTA);
+    }
+    if (op.verb() != Verb.PUT || !draft.live) {
+      return op;
+    }
+    Fields full = op.fields();
+    for (Field<?> field : Schema.of(op.target().kind()).fields.members()) {
+      full = field.operatorsOnly && !field.kept ? full.orFrom(draft.fields(), field) : full;
+    }
+    return op.withFields(full);
+  }
+
+  private void delete(Draft draft, boolean cascade) {
+    draft.live = false;
+    draft.replaced = true;
+    if (!cascade) {
+      return;
+    }
+    for (Draft dependant : dependants(draft)) {
+      if (draft.name.kind() == Kind.TENANT) {
+        dependant.live = false;
+        dependant.replaced = true;
+      } else {
+        Fields left = PortEdits.without(draft.name.name(), dependant.fields());
+        dependant.revised |= !left.equals(dependant.fields());
+        dependant.set(left);
+      }
+    }
+  }
+
+  private void write(Draft draft, Operation op) {
+    boolean fromScratch = op.verb() == Verb.PUT && op.target().kind() == Kind.SECURITY_GROUP;
+    Fields last = fromScratch ? Fields.EMPTY : draft.fields();
+    Fields old = draft.live ? last : Fields.EMPTY;
+    Fields given = op.fields();
+    draft.set((op.verb() == Verb.PUT ? Fields.EMPTY : old).patched(given));
+    draft.live = true;
+    if (op.verb() == Verb.PUT && !old.isEmpty()) {
+      for (Field<?> field : Schema.of(op.target().kind()).fields.members()) {
+        if ((field.kept || (field.operatorsOnly && level >= FeatureLevel.GUESTS))
+            && !given.mentions(field)) {
+          draft.set(draft.fields().orFrom(old, field));
+        }
+      }
+    }
+    if (op.target().kind() == Kind.PORT) {
+      PortEdits.write(draft, old, given, level);
+      mentionParents(draft);
+    } else if (op.target().kind() == Kind.SECURITY_GROUP) {
+      draft.set(SecurityGroupSchema.edited(draft.fields()));
+    } else if (level >= FeatureLevel.MENDED
+        && (op.target().kind() == Kind.ROUTER || op.target().kind() == Kind.FLOATING_IP)) {
+      Outlets.write(draft, op);
+    } else if (level >= FeatureLevel.GUESTS) {
+      draft.pinned |= given.mentions(SubnetSchema.GATEWAY_IP);
+    } else if (last.get(SubnetSchema.CIDR) != null
+        && !last.sameIn(draft.fields(), SubnetSchema.CIDR)) {
+      move(draft, last.require(SubnetSchema.CIDR), given);
+    }
+  }
+
+  private void mentionParents(Draft port) {
+    String destination = port.fields().get(PortSchema.MIGRATING_TO);
+    if (destination != null) {
+      mention(ResourceName.ofSwitch(destination), port);
+    }
+    String switchName = port.fields().get(PortSchema.SWITCH);
+    if (switchName != null) {
+      mention(ResourceName.ofSwitch(switchName), port);
+    }
+    mention(port.name.referent(Kind.SUBNET, port.fields().require(PortSchema.SUBNET)), port);
+  }
+
+  /**
+   * Takes the gateway and the ports along to each subnet's new range, once all operations are in,
+   * so that their order does not matter. An address that was given, or that still fits, stays. Any
+   * other keeps its offset.
+   */
+  private void followRanges() {
+    List<Draft> subnets = of(Kind.SUBNET);
+    for (int i = 0; i < subnets.size(); i++) {
+      Draft subnet = subnets.get(i);
+      if (!subnet.live || !(subnet.before instanceof Subnet old)) {
+        continue;
+      }
+      Cidr to = subnet.fields().require(SubnetSchema.CIDR);
+      if (to.equals(old.cidr())) {
+        continue;
+      }
+      follow(subnet, SubnetSchema.GATEWAY_IP, old.cidr(), to, subnet);
+      for (Draft port : carriesItsPorts(subnet) ? Set.<Draft>of() : dependants(subnet)) {
+        if (port.live
+            && port.continued() instanceof Port was
+            && was.subnet() == old.key()
+            && subnet.name.name().equals(port.fields().get(PortSchema.SUBNET))) {
+          follow(port, PortSchema.IP, old.cidr(), to, subnet);
+        }
+      }
+    }
+  }
+
+  private static void follow(Draft draft, Field<Integer> field, Cidr from, Cidr to, Draft subnet) {
+    Integer ip = draft.fields().get(field);
+    if (ip != null && !draft.pinned && !to.hasHost(ip)) {
+      shift(draft, field, from, to.base() - from.base(), subnet);
+    }
+  }
+
+  /**
+   * Below {@link FeatureLevel#GUESTS}, every address kept its offset, in the order of operations.
+   */
+  private void move(Draft subnet, Cidr from, Fields given) {
+    int distance = subnet.fields().require(SubnetSchema.CIDR).base() - from.base();
+    if (!given.mentions(SubnetSchema.GATEWAY_IP)) {
+      shift(subnet, SubnetSchema.GATEWAY_IP, from, distance, subnet);
+    }
+    if (carriesItsPorts(subnet)) {
+      return;
+    }
+    for (Draft port : dependants(subnet)) {
+      if (port.live && subnet.name.name().equals(port.fields().get(PortSchema.SUBNET))) {
+        shift(port, PortSchema.IP, from, distance, subnet);
+      }
+    }
+  }
+
+  private boolean carriesItsPorts(Draft draft) {
+    if (lone && move == null) {
+      beforeReaching(draft);
+      move = planner.apply(draft);
+    }
+    return move != null;
+  }
+
+  private static void shift(
+      Draft draft, Field<Integer> field, Cidr from, int distance, Draft subnet) {
+    Integer ip = draft.fields().get(field);
+    if (ip != null && from.contains(ip)) {
+      draft.set(draft.fields().with(field, ip + distance));
+      draft.shifted = true;
+      draft.revised = true;
+      draft.blame = subnet.blame;
+    }
+  }
+
+  /** Drafts the unnamed resources that hold a key or address which the change makes stale. */
+  private void reachDependants() {
+    for (int index = 0; index < byKind.length; index++) {
+      Kind kind = Operation.KINDS.get(index);
+      List<Draft> drafts = of(kind);
+      for (int i = 0, count = drafts.size(); i < count; i++) {
+        Draft draft = drafts.get(i);
+        if (kind != Kind.TENANT && draft.live && draft.before != null) {
+          // Another datapath is another switch, and the old one needs its tombstone.
+          if (!draft.replaced
+              && draft.before instanceof Switch old
+              && old.datapathId() != draft.fields().require(SwitchSchema.DATAPATH_ID)) {
+            if (level >= FeatureLevel.MENDED && draft.staleRead != 0) {
+              throw draft.blame(Revisions.stale(draft.staleRead));
+            }
+            draft.replaced = true;
+          }
+          if ((draft.replaced || changesWhatPortsRepeat(draft, draft.before))
+              && !carriesItsPorts(draft)) {
+            dependants(draft);
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Drafts the floating IP of each port that may get another address, since its connections must
+   * then end.
+   */
+  private void reachFloatingIps() {
+    List<Draft> ports = of(Kind.PORT);
+    for (int i = 0; i < ports.size(); i++) {
+      Draft port = ports.get(i);
+      if (port.continued() instanceof Port old
+          && (port.isLoose(PortSchema.IP)
+              || !Objects.equals(port.fields().get(PortSchema.IP), old.ip()))) {
+        Resource floating = FloatingIpSchema.of(old, store);
+        if (floating != null) {
+          var _ = reach(floating, port);
+        }
+      }
+    }
+  }
+
+  private boolean changesWhatPortsRepeat(Draft draft, Resource before) {
+    if (before instanceof Switch old) {
+      // The first database gives seats to the ports that were plugged by number.
+      return old.tunnelIp() != draft.fields().require(SwitchSchema.TUNNEL_IP)
+          || (old.ovsdb() == null && draft.fields().get(SwitchSchema.OVSDB) != null);
+    }
+    if (before.kind() != Kind.SUBNET) {
+      return before.kind() == Kind.EXTERNAL_NETWORK;
+    }
+    Draft network =
+        find(draft.name.referent(Kind.NETWORK, draft.fields().require(SubnetSchema.NETWORK)));
+    return (network != null && network.replaced)
+        || !draft.fields().sameIn(new Views(store).fields(before), SubnetSchema.NETWORK);
+  }
+
+  /** Everything that refers, or did refer during the change, to the parent. */
+  private Set<Draft> dependants(Draft parent) {
+    beforeReaching(parent);
+    List<Draft> saved = savedDependants(parent);
+    List<Draft> drafted = mentions.getOrDefault(parent.name, List.of());
+    reached += saved.size() + drafted.size();
+    if (reached > Limits.RESOURCES_PER_CHANGE && !failover) {
+      throw parent.blame(
+          new Refusal(
+              Code.TOO_LARGE,
+              "the change reaches more than "
+                  + Limits.RESOURCES_PER_CHANGE
+                  + " resources; split it"));
+    }
+    Set<Draft> dependants = new LinkedHashSet<>(drafted);
+    dependants.addAll(saved);
+    return dependants;
+  }
+
+  /** It decodes each resource once, however many parents lead to it, and however often. */
+  private List<Draft> savedDependants(Draft parent) {
+    if (parent.savedDependants == null && parent.before != null) {
+      List<Draft> found = new ArrayList<>();
+      if (parent.before instanceof Tenant) {
+        store
+            .referrers(parent.before)
+            .forEach(resource -> found.add(reach(Objects.requireNonNull(weigh(resource)), parent)));
+      } else {
+        reachedById = reachedById == null ? new Long2ObjectOpenHashMap<>() : reachedById;
+        for (long id : store.referrerIdsInOrder(parent.before).toArray()) {
+          found.add(reachedById.computeIfAbsent(id, (long _) -> reach(store.get(id), parent)));
+        }
+      }
+      parent.savedDependants = found;
+    }
+    return parent.savedDependants == null ? List.of() : parent.savedDependants;
+  }
+
+  private Draft reach(Resource resource, Draft parent) {
+    ResourceName name = store.nameOf(resource);
+    Draft draft = find(name);
+    if (draft == null) {
+      draft = add(name, resource);
+      draft.blame = parent.blame;
+    }
+    draft.reached = true;
+    return draft;
+  }
+
+  private void beforeReaching(Draft parent) {
+    if (tab != null && parent.before != null) {
+      tab.reach(all.size() + store.countReferrers(parent.before));
+    }
+  }
+
+  private Draft draft(ResourceName name) {
+    Draft draft = find(name);
+    return draft != null ? draft : add(name, weigh(store.find(name)));
+  }
+
+  /**
+   * Each takes time, even if the operation that names it is short. No one tenant has enough to be
+   * refused.
+   */
+  private @Nullable Resource weigh(@Nullable Resource saved) {
+    entries +=
+        saved instanceof SecurityGroup group
+            ? group.rules().size()
+            : saved instanceof Router router ? router.routes().size() : 0;
+    if (entries > Limits.ENTRIES_PER_CHANGE && level >= FeatureLevel.MENDED) {
+      throw new Refusal(
+          Code.TOO_LARGE,
+          "the resources that the change touches have more than "
+              + Limits.ENTRIES_PER_CHANGE
+              + " rules and routes; split it");
+    }
+    return saved;
+  }
+
+  private Draft add(ResourceName name, @Nullable Resource saved) {
+    Draft draft = new Draft(name, saved, store);
+    all.add(draft);
+    if (all.size() > MOST_SCANNED) {
+      byName = byName == null ? new HashMap<>() : byName;
+      for (int i = byName.size(); i < all.size(); i++) {
+        byName.put(all.get(i).name, all.get(i));
+      }
+    }
+    ArrayList<Draft> some = byKind[Store.index(name.kind())];
+    some = some == null ? new ArrayList<>(2) : some;
+    some.add(draft);
+    byKind[Store.index(name.kind())] = some;
+    if (saved == null && name.kind().inTenant()) {
+      mention(ResourceName.ofTenant(name.tenant()), draft);
+    }
+    return draft;
+  }
+
+  private void mention(ResourceName parent, Draft draft) {
+    if (!lone) {
+      mentions.computeIfAbsent(parent, _ -> new ArrayList<>()).add(draft);
+    }
+  }
+}

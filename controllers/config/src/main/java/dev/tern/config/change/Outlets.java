@@ -1,0 +1,333 @@
+package dev.tern.config.change;
+
+import dev.tern.config.field.Field;
+import dev.tern.config.field.FieldSet;
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.numbers.ReleasedAddresses;
+import dev.tern.config.schema.Claim;
+import dev.tern.config.schema.FloatingIpSchema;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.PortSchema;
+import dev.tern.config.schema.RouterSchema;
+import dev.tern.config.schema.Written;
+import dev.tern.config.state.State;
+import dev.tern.config.store.Draft;
+import dev.tern.config.store.Store;
+import dev.tern.config.table.FillingRing;
+import dev.tern.config.table.SmallMap;
+import dev.tern.model.Addresses;
+import dev.tern.model.Cidr;
+import dev.tern.model.ExternalNetwork;
+import dev.tern.model.Kind;
+import dev.tern.model.Outlet;
+import dev.tern.model.Port.Binding;
+import dev.tern.model.Resource;
+import dev.tern.model.Switch;
+import dev.tern.node.Digests;
+import dev.tern.node.FeatureLevel;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settles the outside addresses of one change's routers and floating IPs, and their gateways.
+ *
+ * <p>A tenant has one gateway for each external network: the working switch that scores highest for
+ * it. So a router and its floating IPs agree without knowing of each other, tenants spread over the
+ * switches, and a switch that fails moves only its own.
+ */
+public final class Outlets {
+  /** In place of a tenant: external networks may overlap. */
+  private static final int SEVERAL = -1;
+
+  private final Store store;
+  private final ReleasedAddresses released;
+  private final int level;
+  private final Drafts drafts;
+  private final @Nullable Seating seating;
+
+  /** What the change's drafts have or ask for, since some of them are not yet in the store. */
+  private @Nullable IntSet spokenFor;
+
+  /** The offsets in the pools. Null until an address is allocated. */
+  private @Nullable Map<Search, FillingRing> rings;
+
+  /** By key, the datapaths of the gateways that the drafts had. */
+  private Int2LongMap datapaths = Int2LongMaps.EMPTY_MAP;
+
+  /** The addresses that the drafts had on a gateway, with their tenants. */
+  private final SmallMap vacated = new SmallMap();
+
+  Outlets(State state, Drafts drafts, @Nullable Seating seating) {
+    this.store = state.store;
+    this.released = state.numbers.addresses;
+    this.level = state.levels.current();
+    this.drafts = drafts;
+    this.seating = seating;
+  }
+
+  /** Notes the drafts' addresses, while the store is still as it was before the change. */
+  void vacate() {
+    for (int i = 0; level >= FeatureLevel.MENDED && i < drafts.all().size(); i++) {
+      Resource old = drafts.all().get(i).before;
+      Outlet outlet = Outlet.of(old);
+      if (old != null && outlet != null && outlet.at() != null) {
+        int key = outlet.at().switchKey();
+        datapaths = datapaths.isEmpty() ? new Int2LongOpenHashMap() : datapaths;
+        datapaths.put(key, ((Switch) store.get(Kind.SWITCH, key)).datapathId());
+        int other = vacated.getOrDefault(outlet.ip(), old.tenant());
+        vacated.put(outlet.ip(), other == old.tenant() ? other : SEVERAL);
+      }
+    }
+  }
+
+  /** Releases the addresses that have left their gateways. */
+  void commit(long group) {
+    if (vacated.size() > 0) {
+      released.release(drafts.all(), datapaths, group);
+    }
+  }
+
+  public static <R extends Resource> Field<String> gatewaySwitch(FieldSet<R> in, int id) {
+    return in.reference(
+            id,
+            "gateway_switch",
+            Kind.SWITCH,
+            saved ->
+                saved.bindings().isEmpty()
+                    ? Resource.NO_KEY
+                    : saved.bindings().getFirst().switchKey())
+        .since(FeatureLevel.GUESTS)
+        .derived()
+        .operatorsOnly()
+        .about("The switch that translates its addresses.");
+  }
+
+  /** Notes whether an operation on a router or a floating IP gives its address, or keeps it. */
+  static void write(Draft draft, Operation op) {
+    boolean router = op.target().kind() == Kind.ROUTER;
+    Field<Integer> address = router ? RouterSchema.EXTERNAL_IP : FloatingIpSchema.IP;
+    if (op.verb() == Operation.Verb.PUT
+        || op.fields().mentions(address)
+        || op.fields()
+            .mentions(router ? RouterSchema.EXTERNAL_NETWORK : FloatingIpSchema.EXTERNAL_NETWORK)) {
+      draft.namesOutside = op.fields().get(address) != null;
+    }
+  }
+
+  /** The list may be added to. */
+  public static List<Claim> claims(Outlet outlet) {
+    List<Claim> claims = new ArrayList<>(3);
+    claims.add(FloatingIpSchema.ADDRESSES.claim(outlet.network(), outlet.ip()));
+    outlet.bindings().forEach(at -> claims.add(PortSchema.SEATS.claim(at.switchKey(), at.seat())));
+    return claims;
+  }
+
+  /**
+   * An address that comes to another use gets another zone, so that no connection outlives that.
+   *
+   * @param used whether it leads anywhere
+   * @param sameUse whether it leads where it did
+   */
+  public Outlet of(
+      Written it, Field<String> reference, Field<Integer> address, boolean used, boolean sameUse) {
+    var network = (ExternalNetwork) store.get(Kind.EXTERNAL_NETWORK, it.keyOf(reference));
+    Outlet old = Outlet.of(it.draft().continued());
+    Integer ip = it.fields().get(address);
+    boolean had = old != null && ip != null && old.ip() == ip;
+    boolean moved = old != null && old.network() != network.key();
+    boolean vouched = drafts.byOperator();
+    if (ip == null || (had && moved && !serves(network, ip) && !it.draft().namesOutside)) {
+      vouched = false;
+      ip = avoidHeld(it, network, address, allocate(it, network, reference));
+    } else if (!serves(network, ip)) {
+      String pool = level < FeatureLevel.MENDED || drafts.byOperator() ? network.pool() + ", " : "";
+      throw Refusal.invalid(
+              Addresses.ip(ip) + " is not a host in " + pool + "the pool of " + network.name())
+          .in(address);
+    }
+    if (old == null || old.ip() != ip || moved) {
+      checkReleased(network, ip, it.tenant(), address, vouched);
+    }
+    return outlet(
+        network, ip, used ? place(it, network, sameUse && had && !moved ? old : null) : null);
+  }
+
+  /**
+   * One that is taken is left for the save, which names its holder.
+   *
+   * @param vouched whether an operator named it, as in giving back what a lost history gave
+   */
+  private void checkReleased(
+      ExternalNetwork network, int ip, int tenant, Field<?> field, boolean vouched) {
+    if (store.isTaken(FloatingIpSchema.ADDRESSES.claim(network.key(), ip))) {
+      return;
+    }
+    if (vacated.getOrDefault(ip, tenant) != tenant) {
+      throw new Refusal(
+              Problem.Code.CONFLICT,
+              Addresses.ip(ip)
+                  + " passes from one tenant to another; release it in an earlier change")
+          .in(field);
+    }
+    if (released.allUnsettled(network)) {
+      throw new Refusal(
+              Problem.Code.UNSETTLED,
+              "a switch that was down at the upgrade may hold any free address of "
+                  + network.name()
+                  + "; retry once it is back, or is deleted and forgotten")
+          .in(field);
+    }
+    if (!vouched && released.anyLost(network)) {
+      throw new Refusal(
+              Problem.Code.UNSETTLED,
+              "since a restore or a recovery, a gateway may hold any free address of "
+                  + network.name()
+                  + "; retry once each is adopted and back, or is deleted and forgotten")
+          .in(field);
+    }
+    if (released.unsettled(ip, tenant)) {
+      throw new Refusal(
+              Problem.Code.UNSETTLED,
+              "another tenant had "
+                  + Addresses.ip(ip)
+                  + ", and a gateway has not confirmed its release yet; retry, or choose another address")
+          .in(field);
+    }
+  }
+
+  private static Outlet outlet(ExternalNetwork network, int ip, @Nullable Binding at) {
+    return new Outlet(
+        network.key(), network.label(), network.cidr(), network.gatewayIp(), network.mtu(), ip, at);
+  }
+
+  private static boolean serves(ExternalNetwork network, int ip) {
+    return network.cidr().hasHost(ip) && network.pool().contains(ip);
+  }
+
+  private @Nullable Binding place(Written it, ExternalNetwork network, @Nullable Outlet old) {
+    return network.switches().stream()
+        .max(
+            Comparator.comparing((Integer key) -> !network.downSwitches().contains(key))
+                .thenComparingLong(key -> Digests.HASH.hashLongLongToLong(it.tenant(), key)))
+        .map(
+            key ->
+                it.resolver()
+                    .referent(
+                        it.draft().name.referent(Kind.EXTERNAL_NETWORK, network.name()),
+                        Kind.SWITCH,
+                        key))
+        .map(gateway -> seat(gateway.key(), it.tenant(), network, old == null ? null : old.at()))
+        .orElse(null);
+  }
+
+  /**
+   * What finds no seat stays on its gateway if that is down, so that it keeps no other from
+   * leaving.
+   */
+  private Binding seat(int gateway, int tenant, ExternalNetwork network, @Nullable Binding had) {
+    Seating seats = Objects.requireNonNull(seating);
+    try {
+      return seats.besides(gateway, tenant, had);
+    } catch (Refusal refusal) {
+      if (level < FeatureLevel.MENDED
+          || refusal.problem().code() != Problem.Code.EXHAUSTED
+          || had == null
+          || !network.downSwitches().contains(had.switchKey())
+          || !store.has(Kind.SWITCH, had.switchKey())) {
+        throw refusal;
+      }
+      return seats.besides(had.switchKey(), tenant, had);
+    }
+  }
+
+  /** What a search passes over, besides what is in use. */
+  private enum Skipping {
+    NOTHING,
+    VACATED,
+    VACATED_AND_HELD
+  }
+
+  private record Search(int network, Skipping skipping) {}
+
+  /** What the change itself gives up comes last, since only its own tenant may take that. */
+  private int allocate(Written it, ExternalNetwork network, Field<?> field) {
+    Integer ip = search(it, network, Skipping.VACATED);
+    ip = ip != null ? ip : search(it, network, Skipping.NOTHING);
+    if (ip == null) {
+      throw new Refusal(
+              Problem.Code.EXHAUSTED, "external network " + network.name() + " has no free address")
+          .in(field);
+    }
+    return ip;
+  }
+
+  /**
+   * Takes another address in place of one that a gateway may still hold. A replay of the accepted
+   * changes does not know which those are, so the choice is written into the operation.
+   */
+  private int avoidHeld(Written it, ExternalNetwork network, Field<Integer> address, int ip) {
+    Integer other =
+        it.draft().writtenBy >= 0 && released.unsettled(ip, it.tenant())
+            ? search(it, network, Skipping.VACATED_AND_HELD)
+            : null;
+    if (other == null) {
+      return ip;
+    }
+    drafts.spellOut(it.draft(), address, other);
+    return other;
+  }
+
+  /**
+   * It starts at a place that the change decides, so that a released address seldom returns soon.
+   */
+  private @Nullable Integer search(Written it, ExternalNetwork network, Skipping skipping) {
+    Cidr pool = network.pool();
+    long start = Digests.HASH.hashLongLongToLong(it.revision(), it.key()) & (pool.size() - 1);
+    rings = rings == null ? new HashMap<>() : rings;
+    long offset =
+        rings
+            .computeIfAbsent(new Search(network.key(), skipping), _ -> new FillingRing(pool.size()))
+            .firstFree(start, at -> isFree(network, pool.base() | (int) at, skipping));
+    return offset == FillingRing.FULL ? null : pool.base() | (int) offset;
+  }
+
+  private boolean isFree(ExternalNetwork network, int ip, Skipping skipping) {
+    return serves(network, ip)
+        && !store.isTaken(FloatingIpSchema.ADDRESSES.claim(network.key(), ip))
+        && !spokenFor().contains(ip)
+        && (skipping == Skipping.NOTHING || !vacated.containsKey(ip))
+        && (skipping != Skipping.VACATED_AND_HELD || !released.unsettled(ip, Resource.NO_KEY));
+  }
+
+  private IntSet spokenFor() {
+    if (spokenFor == null) {
+      spokenFor = new IntOpenHashSet();
+      for (Draft draft : drafts.all()) {
+        Integer ip =
+            !draft.live
+                ? null
+                : draft
+                    .fields()
+                    .get(
+                        draft.fields().get(RouterSchema.EXTERNAL_NETWORK) != null
+                            ? RouterSchema.EXTERNAL_IP
+                            : FloatingIpSchema.IP);
+        if (ip != null) {
+          spokenFor.add(ip.intValue());
+        }
+      }
+    }
+    return spokenFor;
+  }
+}

@@ -1,0 +1,276 @@
+package dev.tern.config.change;
+
+import dev.tern.config.field.Field;
+import dev.tern.config.field.Problem.Code;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.numbers.Cursors;
+import dev.tern.config.numbers.Numbers;
+import dev.tern.config.numbers.ReleasedOfports;
+import dev.tern.config.schema.Claim;
+import dev.tern.config.schema.PortSchema;
+import dev.tern.config.schema.SubnetSchema;
+import dev.tern.config.state.State;
+import dev.tern.config.store.Draft;
+import dev.tern.config.store.Store;
+import dev.tern.config.table.SmallMap;
+import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
+import dev.tern.model.Switch;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settles the address, MAC and ofport of a change's ports, in three passes so that the order of the
+ * operations does not matter: values that were asked for or stay in place, then values that a port
+ * takes along if they are free, then new ones. Clashes in the first pass are left for the save.
+ */
+final class PortAllocator {
+  /** Locally administered; the port's key fills the last four bytes. */
+  private static final long MAC_PREFIX = 0x0674_0000_0000L;
+
+  private static final int IN_USE = -1;
+
+  private record Placed(Draft draft, int tenant, Subnet subnet, int switchKey) {}
+
+  private final Store store;
+  private final Numbers numbers;
+  private final Courtesy courtesy;
+  private final int level;
+
+  /** What the ports have so far. A lone port cannot clash with itself, and needs none. */
+  private @Nullable Set<Claim> claimed;
+
+  /** The ofports that the change's ports had before it, with their tenants. */
+  private final SmallMap vacated = new SmallMap();
+
+  private final SmallMap lastOffsets = new SmallMap();
+  private final SmallMap lastOfports = new SmallMap();
+
+  PortAllocator(State state) {
+    this.store = state.store;
+    this.numbers = state.numbers;
+    this.courtesy = new Courtesy(state.levels);
+    this.level = state.levels.current();
+  }
+
+  /** Notes the ports' ofports, while the store is still as it was before the change. */
+  void vacate(List<Draft> drafts) {
+    for (Draft draft : drafts) {
+      if (draft.before instanceof Port old && old.binding() != null) {
+        vacated.put(slot(old.binding().switchKey(), old.binding().ofport()), old.tenant());
+      }
+    }
+  }
+
+  /** Fills in the drafts' fields. None of these ports may be in the store. */
+  void allocate(List<Draft> drafts, Resolver resolver) {
+    List<Placed> ports = new ArrayList<>(drafts.size());
+    for (Draft draft : drafts) {
+      try {
+        if (draft.live) {
+          ports.add(
+              new Placed(
+                  draft,
+                  resolver.tenantOf(draft),
+                  resolver.subnetOf(draft),
+                  resolver.switchOf(draft)));
+        }
+      } catch (Refusal refusal) {
+        throw draft.blame(refusal);
+      }
+    }
+    claimed = ports.size() > 1 ? new HashSet<>() : null;
+    pass(ports, this::claimFirm);
+    pass(ports, this::claimLoose);
+    pass(ports, this::claimNew);
+  }
+
+  /** Releases the ofports that no port has now, and makes the next change carry on from here. */
+  void commit(List<Draft> drafts, long group, long revision) {
+    for (int i = 0; vacated.size() > 0 && i < drafts.size(); i++) {
+      if (drafts.get(i).after instanceof Port port && port.binding() != null) {
+        vacated.put(slot(port.binding().switchKey(), port.binding().ofport()), IN_USE);
+      }
+    }
+    for (int i = 0; i < vacated.size(); i++) {
+      if (vacated.value(i) != IN_USE) {
+        numbers.ofports.release(vacated.key(i), vacated.value(i), group, revision);
+      }
+    }
+    numbers.ofports.age(revision, ReleasedOfports.rest(level), ReleasedOfports.mostResting(level));
+    numbers.lastOffsets.putAll(lastOffsets);
+    numbers.lastOfports.putAll(lastOfports);
+  }
+
+  private static void pass(List<Placed> ports, Consumer<Placed> step) {
+    for (Placed port : ports) {
+      try {
+        step.accept(port);
+      } catch (Refusal refusal) {
+        ResourceName name = port.draft.name;
+        boolean misfit = SubnetSchema.CIDR.name().equals(refusal.problem().field());
+        throw refusal.at(
+            port.draft.blame,
+            misfit ? name.referent(port.subnet.kind(), port.subnet.name()) : name);
+      }
+    }
+  }
+
+  private void claimFirm(Placed port) {
+    Draft draft = port.draft;
+    Integer ip = draft.fields().get(PortSchema.IP);
+    if (ip != null && !draft.isLoose(PortSchema.IP)) {
+      if (!port.subnet.cidr().hasHost(ip)) {
+        throw Resolver.outside(draft, PortSchema.IP, port.subnet.cidr());
+      }
+      var _ = claim(PortSchema.IPS.claim(port.tenant, port.subnet.key(), ip));
+    }
+    Long mac = draft.fields().get(PortSchema.MAC);
+    if (mac != null && !draft.isLoose(PortSchema.MAC)) {
+      var _ = claim(PortSchema.MACS.claim(port.tenant, port.subnet.network(), mac));
+    }
+    Integer ofport = draft.fields().get(PortSchema.OFPORT);
+    if (ofport != null && port.switchKey == Resource.NO_KEY) {
+      throw Refusal.invalid("needs a switch").in(PortSchema.OFPORT);
+    }
+    if (ofport != null && !draft.isLoose(PortSchema.OFPORT)) {
+      Claim claim = PortSchema.OFPORTS.claim(port.switchKey, ofport);
+      long slot = slot(port.switchKey, ofport);
+      if (vacatedByAnother(slot, port)) {
+        throw new Refusal(
+                Code.CONFLICT,
+                ofport + " passes from one tenant to another; release it in an earlier change")
+            .in(PortSchema.OFPORT);
+      }
+      if (!store.isTaken(claim)) {
+        numbers.ofports.checkSettled(slot, port.tenant);
+      }
+      var _ = claim(claim);
+    }
+  }
+
+  private void claimLoose(Placed port) {
+    Draft draft = port.draft;
+    keepIf(
+        draft,
+        PortSchema.IP,
+        ip ->
+            port.subnet.cidr().hasHost(ip)
+                && take(PortSchema.IPS.claim(port.tenant, port.subnet.key(), ip)));
+    keepIf(
+        draft,
+        PortSchema.MAC,
+        mac -> take(PortSchema.MACS.claim(port.tenant, port.subnet.network(), mac)));
+    courtesy.renew();
+    keepIf(draft, PortSchema.OFPORT, ofport -> takeOfport(port, ofport));
+  }
+
+  private static <T> void keepIf(Draft draft, Field<T> field, Predicate<T> take) {
+    T value = draft.fields().get(field);
+    if (value != null && draft.isLoose(field) && !take.test(value)) {
+      draft.set(draft.fields().with(field, null));
+    }
+  }
+
+  private void claimNew(Placed port) {
+    Draft draft = port.draft;
+    Subnet subnet = port.subnet;
+    if (draft.fields().get(PortSchema.IP) == null) {
+      Cidr cidr = subnet.cidr();
+      int offset =
+          next(
+              lastOffsets,
+              numbers.lastOffsets,
+              subnet.key(),
+              (int) cidr.size() - 2,
+              at -> take(PortSchema.IPS.claim(port.tenant, subnet.key(), cidr.base() + at)));
+      if (offset == 0) {
+        throw new Refusal(
+                Code.EXHAUSTED, "subnet " + subnet.name() + " (" + cidr + ") has no free address")
+            .in(PortSchema.IP);
+      }
+      draft.set(draft.fields().with(PortSchema.IP, cidr.base() + offset));
+    }
+    if (draft.fields().get(PortSchema.MAC) == null) {
+      int low = draft.key;
+      while (!take(PortSchema.MACS.claim(port.tenant, subnet.network(), mac(low)))) {
+        // An odd stride visits every value, and leaves the next ports' own alone.
+        low += 0x9e3779b1;
+      }
+      draft.set(draft.fields().with(PortSchema.MAC, mac(low)));
+    }
+    if (draft.fields().get(PortSchema.OFPORT) == null && port.switchKey != Resource.NO_KEY) {
+      courtesy.renew();
+      int ofport =
+          next(
+              lastOfports,
+              numbers.lastOfports,
+              port.switchKey,
+              Port.Binding.LAST_OFPORT,
+              at -> takeOfport(port, at));
+      if (ofport == 0) {
+        throw new Refusal(Code.EXHAUSTED, "the switch has no free port number")
+            .in(PortSchema.OFPORT);
+      }
+      draft.set(draft.fields().with(PortSchema.OFPORT, ofport));
+    }
+  }
+
+  /**
+   * Takes the first number from 1 to {@code most} after the scope's last, wrapping once; or gives
+   * 0.
+   */
+  private static int next(SmallMap drafted, Cursors saved, int scope, int most, IntPredicate take) {
+    int number = drafted.getOrDefault(scope, saved.getOrDefault(scope, 0));
+    for (int tried = 0; tried < most; tried++) {
+      number = number >= most ? 1 : number + 1;
+      if (take.test(number)) {
+        drafted.put(scope, number);
+        return number;
+      }
+    }
+    return 0;
+  }
+
+  /** The MAC that a port with this key gets, unless it is taken. */
+  static long mac(int key) {
+    return MAC_PREFIX | Integer.toUnsignedLong(key);
+  }
+
+  private boolean take(Claim claim) {
+    return !store.isTaken(claim) && claim(claim);
+  }
+
+  private boolean claim(Claim claim) {
+    return claimed == null || claimed.add(claim);
+  }
+
+  private boolean takeOfport(Placed port, int ofport) {
+    long slot = slot(port.switchKey, ofport);
+    if (vacatedByAnother(slot, port)
+        || courtesy.passesOver(numbers.ofports, slot, port.tenant)
+        || !take(PortSchema.OFPORTS.claim(port.switchKey, ofport))) {
+      return false;
+    }
+    numbers.ofports.checkSettled(slot, port.tenant);
+    return true;
+  }
+
+  private boolean vacatedByAnother(long slot, Placed port) {
+    return vacated.getOrDefault(slot, port.tenant) != port.tenant;
+  }
+
+  private long slot(int switchKey, int ofport) {
+    return ReleasedOfports.slot(((Switch) store.get(Kind.SWITCH, switchKey)).datapathId(), ofport);
+  }
+}

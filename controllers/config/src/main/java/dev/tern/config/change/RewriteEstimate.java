@@ -1,0 +1,392 @@
+package dev.tern.config.change;
+
+import static dev.tern.config.store.RuleEstimate.localRules;
+import static dev.tern.config.store.RuleEstimate.sharedRules;
+
+import dev.tern.config.command.FewRules;
+import dev.tern.config.store.Draft;
+import dev.tern.config.store.RuleEstimate;
+import dev.tern.config.store.Store;
+import dev.tern.config.table.SmallMap;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.SecurityGroup;
+import dev.tern.model.Subnet;
+import dev.tern.node.FeatureLevel;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work of installing one change, over all its tenants, in weighted rules. Like {@link
+ * RuleEstimate} it is frozen, since stored logs must replay to the same refusals: the sums may
+ * change only with a new {@code Command}. That holds for the rules of each switch too, which a
+ * {@code Budget} bounds.
+ */
+final class RewriteEstimate {
+  /** A security group's rule travels as a record for each switch. */
+  private static final int FILTER_WEIGHT = 5;
+
+  /** Each distinct rule is compiled, and one switch may need them all in a single bundle. */
+  private static final int DISTINCT_WEIGHT = 30;
+
+  private static final int SHORT_LIST = 8;
+
+  /** A tenant's shared rules or a security group's, which lie on the switches of some ports. */
+  private static final class Spread {
+    final int tenant;
+
+    /** Or {@link RuleEstimate#ANY_GROUP} for the shared rules. */
+    final int group;
+
+    /** By switch, the ports that it gains. */
+    final SmallMap ports = new SmallMap();
+
+    /** The rules that it gains, and those that it adds or removes. */
+    long gained;
+
+    long rewritten;
+
+    /** The part of that which a security group had before and still has. */
+    long unchanged;
+
+    Spread(int tenant, int group) {
+      this.group = group;
+      this.tenant = tenant;
+    }
+
+    void count(int rules, int sign, int kept) {
+      gained += (long) sign * rules;
+      rewritten += rules - kept;
+    }
+
+    /** A switch that joins gets all the rules, and one that leaves loses all that there were. */
+    long work(long rules, int stayed, int joined, int left, int weight) {
+      long had = rules - gained;
+      long distinct =
+          Math.max(stayed > 0 ? rewritten : 0, (joined > 0 ? rules : 0) + (left > 0 ? had : 0));
+      return weight * (stayed * rewritten + joined * rules + left * had)
+          + DISTINCT_WEIGHT * distinct;
+    }
+  }
+
+  private final Store store;
+  private final List<Spread> spreads = new ArrayList<>(2);
+
+  /** Numbers them by tenant and group. */
+  private final SmallMap places = new SmallMap();
+
+  /** By the key of each drafted subnet, the network that it was on. */
+  private final SmallMap networksBefore = new SmallMap();
+
+  /** By switch, the rules that its own ports and outside addresses add or remove. */
+  private final SmallMap local = new SmallMap();
+
+  /** By tenant and group, the switches. Finding them takes time for all of a tenant's groups. */
+  private @Nullable Map<Integer, Int2ObjectMap<IntList>> spans;
+
+  /** By switch, the parts of a few rules each, but for those that go wherever a spread lies. */
+  private final SmallMap few = new SmallMap();
+
+  /** All such parts together. */
+  private long fewInAll;
+
+  private Int2LongMap bySwitch = Int2LongMaps.EMPTY_MAP;
+  private long work;
+
+  /** The part of the work that the switches turn out to be spared. */
+  private long spared;
+
+  private RewriteEstimate(Store store) {
+    this.store = store;
+  }
+
+  /** The store must hold the change's end state. */
+  static RewriteEstimate of(Store store, Drafts drafts, int level) {
+    var estimate = new RewriteEstimate(store);
+    for (Draft draft : drafts.of(Kind.SUBNET)) {
+      if (draft.before instanceof Subnet subnet) {
+        estimate.networksBefore.put(subnet.key(), subnet.network());
+        if (draft.after instanceof Subnet now && changesOnlyLeases(subnet, now)) {
+          estimate.addLeases(now);
+        }
+      }
+    }
+    for (Draft draft : drafts.all()) {
+      estimate.count(draft.before, draft.after, draft.continued());
+    }
+    SubnetMove move = drafts.subnetMove();
+    if (move != null) {
+      move.forEach((before, after) -> estimate.count(before, after, before));
+    }
+    for (Spread spread : estimate.spreads) {
+      if (spread.group == RuleEstimate.ANY_GROUP) {
+        estimate.addTenant(spread);
+      } else {
+        estimate.addGroup(spread.group, spread);
+      }
+    }
+    for (int i = 0; level >= FeatureLevel.MENDED && i < estimate.local.size(); i++) {
+      estimate.load((int) estimate.local.key(i), estimate.local.value(i));
+    }
+    return estimate;
+  }
+
+  long work() {
+    return work;
+  }
+
+  long cost() {
+    return work - spared;
+  }
+
+  /** The rules for each switch that gets more than a few. */
+  Int2LongMap bySwitch() {
+    return bySwitch;
+  }
+
+  /** Adds the parts of {@link FewRules a few rules} to that. */
+  void countFew(long revision, IntSet watched) {
+    FewRules.count(revision, fewInAll, watched, this::fewBySwitch).forEach(this::enter);
+  }
+
+  private Int2LongMap fewBySwitch() {
+    var sums = new Int2LongOpenHashMap();
+    for (int i = 0; i < few.size(); i++) {
+      sums.put((int) few.key(i), few.value(i));
+    }
+    for (Spread spread : spreads) {
+      long rules = spread.rewritten - spread.unchanged;
+      if (rules > 0 && rules <= FewRules.MOST) {
+        switchesOf(spread.tenant, spread.group).forEach(at -> sums.addTo(at, rules));
+      }
+    }
+    return sums;
+  }
+
+  private void count(
+      @Nullable Resource before, @Nullable Resource after, @Nullable Resource continued) {
+    int kept = 0;
+    if (continued != null && after != null) {
+      if (sameRules(continued, after)) {
+        return;
+      }
+      if (continued instanceof Port old && after instanceof Port now) {
+        kept = sameAddress(old, now) || sameLocation(old, now) ? 1 : 0;
+      } else if (continued instanceof SecurityGroup old && after instanceof SecurityGroup now) {
+        spread(now.tenant(), now.key()).unchanged = 2L * RuleEstimate.filters(shared(old, now));
+      }
+    }
+    // A port that keeps its seats keeps most of its own rules.
+    if (!(continued instanceof Port
+        && after != null
+        && continued.bindings().equals(after.bindings()))) {
+      countLocal(before);
+      countLocal(after);
+    }
+    count(before, -1, kept);
+    count(after, 1, kept);
+  }
+
+  private void countLocal(@Nullable Resource resource) {
+    List<Port.Binding> bindings = resource == null ? List.of() : resource.bindings();
+    for (int i = 0; resource != null && i < bindings.size(); i++) {
+      local.addTo(bindings.get(i).switchKey(), localRules(resource) / bindings.size());
+    }
+  }
+
+  /** A group of the rules that both have, each once. Hashing pays only for long lists. */
+  private static SecurityGroup shared(SecurityGroup old, SecurityGroup now) {
+    Collection<SecurityGroup.Rule> had =
+        old.rules().size() > SHORT_LIST ? new HashSet<>(old.rules()) : old.rules();
+    Collection<SecurityGroup.Rule> both =
+        had.size() > SHORT_LIST ? new HashSet<>() : new ArrayList<>();
+    for (SecurityGroup.Rule rule : now.rules()) {
+      if (had.contains(rule) && !both.contains(rule)) {
+        both.add(rule);
+      }
+    }
+    return new SecurityGroup(0, 0, "", 0, List.copyOf(both));
+  }
+
+  private void count(@Nullable Resource resource, int sign, int kept) {
+    if (resource instanceof SecurityGroup group) {
+      spread(group.tenant(), group.key()).count(RuleEstimate.filters(group), sign, 0);
+    } else if (resource != null) {
+      int shared = sharedRules(resource);
+      int local = localRules(resource);
+      if (shared + local == 0) {
+        return;
+      }
+      Spread tenant = spread(resource.tenant(), RuleEstimate.ANY_GROUP);
+      tenant.count(shared, sign, kept);
+      work += (1L + DISTINCT_WEIGHT) * local;
+      List<Port.Binding> bindings = resource.bindings();
+      for (int i = 0; i < bindings.size(); i++) {
+        Port.Binding binding = bindings.get(i);
+        int at = binding.switchKey();
+        tenant.ports.addTo(at, sign);
+
+        if (resource instanceof Port port && port.enabled() && port.filtered()) {
+          for (int k = 0; k < port.securityGroups().size(); k++) {
+            int group = port.securityGroups().get(k);
+            spread(port.tenant(), group).ports.addTo(at, sign);
+          }
+        }
+      }
+    }
+  }
+
+  private Spread spread(int tenant, int group) {
+    int place = places.enter((long) tenant << Integer.SIZE | group);
+    if (place == spreads.size()) {
+      spreads.add(new Spread(tenant, group));
+    }
+    return spreads.get(place);
+  }
+
+  /** Whether its ports' DHCP rules change, while their other rules may well stay. */
+  private static boolean changesOnlyLeases(Subnet old, Subnet now) {
+    return now.dhcp() != null
+        && old.network() == now.network()
+        && old.cidr().overlaps(now.cidr())
+        && !(old.cidr().equals(now.cidr())
+            && old.gatewayIp() == now.gatewayIp()
+            && old.routed() == now.routed()
+            && old.dhcpOrDefault().equals(now.dhcp()));
+  }
+
+  /**
+   * Each port loses a rule and gains one. Any of the tenant's ports on a switch may be one of them.
+   */
+  private void addLeases(Subnet subnet) {
+    int ports = store.referrerIds(subnet).size();
+    work += 2L * (1 + DISTINCT_WEIGHT) * ports;
+    if (ports > 0) {
+      RuleEstimate tenant = store.holdings(subnet.tenant()).estimate();
+      switchesOf(subnet.tenant(), RuleEstimate.ANY_GROUP)
+          .forEach(at -> load(at, 2L * Math.min(ports, tenant.portsOn(at))));
+    }
+  }
+
+  private void addTenant(Spread tenant) {
+    RuleEstimate after = store.holdings(tenant.tenant).estimate();
+    int joined = 0;
+    int left = 0;
+    for (int i = 0; i < tenant.ports.size(); i++) {
+      int at = (int) tenant.ports.key(i);
+      int gain = tenant.ports.value(i);
+      if (gain != 0) {
+        int ports = after.portsOn(at);
+        joined += ports == gain ? 1 : 0;
+        left += ports == 0 ? 1 : 0;
+        if (ports == 0 || ports == gain) {
+          load(at, after.shared() - (ports == 0 ? tenant.gained : tenant.rewritten));
+        }
+      }
+    }
+    work += tenant.work(after.shared(), after.switches() - joined, joined, left, 1);
+    loadAll(tenant);
+  }
+
+  /**
+   * The store also counts members for which a group is not enforced. So any that comes may be its
+   * switch's first, and any that goes its last.
+   */
+  private void addGroup(int key, Spread group) {
+    RuleEstimate after = store.holdings(group.tenant).estimate();
+    long rules = after.filtersOf(key);
+    int switches = after.switchesOf(key);
+    int joined = 0;
+    int left = 0;
+    for (int i = 0; i < group.ports.size(); i++) {
+      int gain = group.ports.value(i);
+      joined += gain > 0 ? 1 : 0;
+      left += gain < 0 ? 1 : 0;
+      load((int) group.ports.key(i), gain == 0 ? 0 : rules - (gain < 0 ? group.gained : 0));
+    }
+    // New rules count on every switch with a member, so those that join are among them.
+    int others = group.rewritten > 0 ? 0 : joined;
+    work += group.work(rules, switches, others, left, FILTER_WEIGHT);
+    spared += FILTER_WEIGHT * group.unchanged * switches;
+    loadAll(group);
+  }
+
+  private IntList switchesOf(int tenant, int group) {
+    spans = spans == null ? new HashMap<>() : spans;
+    return spans
+        .computeIfAbsent(tenant, _ -> store.holdings(tenant).estimate().switchesByGroup())
+        .get(group);
+  }
+
+  private void loadAll(Spread spread) {
+    long rules = spread.rewritten - spread.unchanged;
+    if (rules > FewRules.MOST) {
+      switchesOf(spread.tenant, spread.group).forEach(switchKey -> load(switchKey, rules));
+    } else if (rules > 0) {
+      fewInAll += rules;
+    }
+  }
+
+  private void load(int switchKey, long rules) {
+    if (rules > FewRules.MOST) {
+      enter(switchKey, rules);
+    } else if (rules > 0) {
+      few.addTo(switchKey, (int) rules);
+      fewInAll += rules;
+    }
+  }
+
+  private void enter(int account, long rules) {
+    bySwitch = bySwitch.isEmpty() ? new Int2LongOpenHashMap() : bySwitch;
+    bySwitch.mergeLong(account, rules, Long::sum);
+  }
+
+  /**
+   * Any stored field of any kind counts, so a new one cannot escape. Ports are judged more closely,
+   * and the pattern stops compiling when they get a field that must be judged too.
+   */
+  private boolean sameRules(Resource before, Resource after) {
+    return before instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _)
+        ? sameAddress((Port) before, (Port) after) && sameLocation((Port) before, (Port) after)
+        : store.sameFields(before, after);
+  }
+
+  /** Of a port's two shared rules, one gives its address and the other its location. */
+  private boolean sameAddress(Port old, Port now) {
+    return old.ip() == now.ip()
+        && old.securityGroups().equals(now.securityGroups())
+        && sameInterface(old, now);
+  }
+
+  private boolean sameLocation(Port old, Port now) {
+    return old.bindings().equals(now.bindings())
+        && old.filtered() == now.filtered()
+        && sameInterface(old, now);
+  }
+
+  /** What both rules depend on. */
+  private boolean sameInterface(Port old, Port now) {
+    int networkBefore = networksBefore.getOrDefault(old.subnet(), Resource.NO_KEY);
+    return (old.binding() == null) == (now.binding() == null)
+        && old.enabled() == now.enabled()
+        && old.mac() == now.mac()
+        && old.pairs().equals(now.pairs())
+        && (networkBefore == Resource.NO_KEY ? network(old) : networkBefore) == network(now);
+  }
+
+  private int network(Port port) {
+    return ((Subnet) store.get(Kind.SUBNET, port.subnet())).network();
+  }
+}

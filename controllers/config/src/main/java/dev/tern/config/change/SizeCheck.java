@@ -1,0 +1,141 @@
+package dev.tern.config.change;
+
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.Problem.Code;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.schema.Access;
+import dev.tern.config.store.Draft;
+import dev.tern.config.store.RuleEstimate;
+import dev.tern.config.store.Store;
+import dev.tern.config.table.SmallMap;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.Tenant;
+import dev.tern.node.FeatureLevel;
+import java.util.Collection;
+
+/**
+ * Holds a change's end state to quotas and limits. Only growth is refused, so a tenant whose quota
+ * was lowered can still edit and shrink.
+ */
+final class SizeCheck {
+  private final Store store;
+  private final Collection<Draft> drafts;
+
+  /** The tenants that the change makes. They may start above their quota, as their export may. */
+  private final SmallMap founded = new SmallMap();
+
+  /** Made before the store is touched. */
+  SizeCheck(Store store, Collection<Draft> drafts, int level) {
+    this.store = store;
+    this.drafts = drafts;
+    for (Draft draft : drafts) {
+      if (isNew(draft)) {
+        draft.countBefore = store.countAround(draft.name);
+        if (draft.name.kind() == Kind.TENANT && level >= FeatureLevel.MENDED) {
+          founded.put(draft.key, 0);
+        }
+      }
+    }
+  }
+
+  void check(Access access) {
+    for (Draft draft : drafts) {
+      Resource resource = draft.after;
+      if (resource != null) {
+        try {
+          if (isNew(draft)) {
+            checkCount(draft, resource, store.count(resource.tenant(), resource.kind()));
+          }
+          if (resource.kind().inTenant()) {
+            checkRules(store.holdings(resource.tenant()).estimate(), access);
+          }
+        } catch (Refusal refusal) {
+          throw draft.blame(refusal);
+        }
+      }
+    }
+  }
+
+  /** Takes the count so far of the security group rules that a change puts on switches. */
+  static void checkFiltersPlaced(long count) {
+    if (count > Limits.PLACED_FILTERS_PER_CHANGE) {
+      throw new Refusal(
+          Code.TOO_LARGE,
+          "the change would put too many security group rules on switches; split it or use fewer rules");
+    }
+  }
+
+  /** A tenant is not told the count, which shows how many switches it is on. */
+  static void checkRewritten(long rules, long limit, Access access) {
+    if (rules > limit) {
+      throw new Refusal(
+          Code.TOO_LARGE,
+          "the change "
+              + (access.isOperator()
+                  ? "counts as rewriting " + rules + " rules, and the limit is " + limit
+                  : "would rewrite too many rules")
+              + "; split it, and wait until each part is installed. To move or delete a large"
+              + (access.isOperator() ? " subnet, tenant or switch" : " subnet or tenant")
+              + ", first move or delete its ports, some at a time");
+    }
+  }
+
+  private void checkCount(Draft draft, Resource resource, int count) {
+    Kind kind = resource.kind();
+    if (count > kind.limit()) {
+      throw new Refusal(
+          Code.TOO_LARGE, having(draft, count) + ", and the limit is " + kind.limit());
+    }
+    if (store.find(Kind.TENANT, resource.tenant()) instanceof Tenant tenant
+        && count > tenant.quota().of(kind)
+        && count > draft.countBefore
+        && !founded.containsKey(tenant.key())) {
+      throw new Refusal(
+          Code.QUOTA, having(draft, count) + ", and its quota is " + tenant.quota().of(kind));
+    }
+  }
+
+  /** A tenant is not told the total, which shows how many switches it is on. */
+  private static void checkRules(RuleEstimate estimate, Access access) {
+    if (estimate.perSwitch() > Limits.RULES_PER_TENANT_ON_A_SWITCH) {
+      throw tooManyRules(
+          estimate.perSwitch()
+              + " rules on a switch, and the limit is "
+              + Limits.RULES_PER_TENANT_ON_A_SWITCH);
+    }
+    if (estimate.placedFilters() > Limits.PLACED_FILTERS_PER_TENANT) {
+      throw tooManyRules(
+          access.isOperator()
+              ? estimate.placedFilters()
+                  + " security group rules on all its switches, and the limit is "
+                  + Limits.PLACED_FILTERS_PER_TENANT
+              : "too many rules");
+    }
+    if (estimate.inAll() > Limits.RULES_PER_TENANT) {
+      throw tooManyRules(
+          access.isOperator()
+              ? estimate.inAll()
+                  + " rules on all its switches, and the limit is "
+                  + Limits.RULES_PER_TENANT
+              : "too many rules");
+    }
+  }
+
+  private static Refusal tooManyRules(String howMany) {
+    return new Refusal(Code.TOO_LARGE, "the tenant could need " + howMany);
+  }
+
+  private static String having(Draft draft, int count) {
+    Kind kind = draft.name.kind();
+    return (kind.inTenant() ? "tenant " + draft.name.tenant() : "the cluster")
+        + " would have "
+        + count
+        + " "
+        + kind.collection().replace('-', ' ');
+  }
+
+  private static boolean isNew(Draft draft) {
+    return draft.live && draft.before == null;
+  }
+}

@@ -1,0 +1,591 @@
+package dev.tern.config.change;
+
+import dev.tern.config.command.Altered;
+import dev.tern.config.command.Altered.Step;
+import dev.tern.config.command.Answers;
+import dev.tern.config.command.Cost;
+import dev.tern.config.command.Levels;
+import dev.tern.config.command.Result;
+import dev.tern.config.command.UpPorts;
+import dev.tern.config.field.Problem.Code;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.numbers.KeySpace;
+import dev.tern.config.numbers.Numbers;
+import dev.tern.config.schema.Access;
+import dev.tern.config.schema.AddressPairs;
+import dev.tern.config.schema.Claim;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.Operation.Verb;
+import dev.tern.config.schema.RouterSchema;
+import dev.tern.config.schema.SubnetSchema;
+import dev.tern.config.schema.SwitchSchema;
+import dev.tern.config.schema.View;
+import dev.tern.config.schema.Views;
+import dev.tern.config.state.Deletions;
+import dev.tern.config.state.Marks;
+import dev.tern.config.state.Spending;
+import dev.tern.config.state.State;
+import dev.tern.config.state.SwitchMoves;
+import dev.tern.config.state.Tombstones;
+import dev.tern.config.store.Draft;
+import dev.tern.config.store.Notes;
+import dev.tern.config.store.Store;
+import dev.tern.config.table.SmallMap;
+import dev.tern.model.ExternalNetwork;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.Router;
+import dev.tern.model.Subnet;
+import dev.tern.model.Switch;
+import dev.tern.node.FeatureLevel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One change. It takes every drafted resource out of the store and puts the new ones in, so that
+ * each is checked against the end state. Until {@link #commit} only the store has changed, and
+ * {@link #rollBack} restores that exactly.
+ */
+public final class Transaction {
+  private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
+
+  private final Store store;
+  private final Numbers numbers;
+  private final Deletions deletions;
+  private final Marks marks;
+  private final Tombstones tombstones;
+  private final SwitchMoves moves;
+  private final Access access;
+  private final long group;
+  private final long revision;
+  private final @Nullable Long mostRules;
+  private final Levels levels;
+  private final UpPorts upPorts;
+  private final Spending.Tab tab;
+  private final Drafts drafts;
+  private final PortAllocator ports;
+  private final Outlets outlets;
+  private final Revisions revisions;
+
+  /** Null below {@link FeatureLevel#IDENTITY}. */
+  private final @Nullable Seating seating;
+
+  /** By the {@link Store#index} of a kind, or of the one whose keys it shares. */
+  private final SmallMap lastKeys = new SmallMap();
+
+  private final List<Resource> removed = new ArrayList<>(2);
+  private final List<Resource> added = new ArrayList<>(2);
+  private @Nullable SubnetMove carried;
+  private @Nullable RewriteEstimate rewrites;
+  private long filtersPlaced;
+
+  /** Whether the store is halfway through a write, which {@link #rollBack} cannot undo. */
+  private boolean writing;
+
+  /** It may cut off no running guest. */
+  public boolean mustSpare;
+
+  /** That does not hold for a port that it leaves disabled. */
+  public boolean sparesOnlyEnabled;
+
+  /** See {@code Command.Sparing.BLIND_TYPE}. */
+  public boolean sparesBlindly;
+
+  /**
+   * By a switch's key. The log does not know which guests go unseen, so only dry runs have this.
+   */
+  @Nullable IntFunction<GuestSight> sight;
+
+  /** There is no room for its answer, so it may only take permissions away. */
+  public boolean mustTakeAway;
+
+  /** See {@link Answers#isShort}. */
+  public boolean mustAnswerShortly;
+
+  /** What room is left for long answers is kept for changes that put no rule in another's place. */
+  public boolean mustAddNoRule;
+
+  Transaction(State state, Access access, Spending.Tab tab) {
+    this.tab = tab;
+    this.store = state.store;
+    this.numbers = state.numbers;
+    this.deletions = state.deletions;
+    this.marks = state.marks;
+    this.tombstones = state.tombstones;
+    this.moves = state.moves;
+    this.access = access;
+    this.group = state.position.group() + 1;
+    this.revision = state.revision + 1;
+    this.upPorts = state.upPorts;
+    this.levels = state.levels;
+    this.mostRules = state.rulesPerChange;
+    this.drafts = new Drafts(state, access);
+    this.ports = new PortAllocator(state);
+    this.revisions = new Revisions(store, levels.current(), revision);
+    this.seating = levels.current() < FeatureLevel.IDENTITY ? null : new Seating(state);
+    this.outlets = new Outlets(state, drafts, seating);
+  }
+
+  /**
+   * Puts the change's end state in the store.
+   *
+   * @return the operations as an operator would have to write them
+   * @throws Refusal with the store as it was; so too a {@link Spending.Deferral}. Any other
+   *     exception comes from halfway through a write to the store, and must stop the process
+   */
+  public List<Operation> run(List<Operation> ops) {
+    try {
+      levels.require(ops);
+      List<Operation> taken = drafts.take(ops, tab);
+      for (Draft draft : drafts.all()) {
+        assignKey(draft);
+      }
+      SizeCheck sizes = new SizeCheck(store, drafts.all(), levels.current());
+      ports.vacate(drafts.of(Kind.PORT));
+      outlets.vacate();
+      if (seating != null) {
+        seating.vacate(drafts.all());
+      }
+      for (int kind = Operation.KINDS.size() - 1; kind >= 0; kind--) {
+        takeOut(drafts.of(Operation.KINDS.get(kind)));
+      }
+      carried = drafts.subnetMove();
+      if (carried != null) {
+        writing = true;
+        carried.apply();
+        writing = false;
+      }
+      Resolver resolver =
+          new Resolver(store, drafts, group, revision, levels.current(), outlets, new HashMap<>());
+      for (int kind = 0; kind < Operation.KINDS.size(); kind++) {
+        putIn(Operation.KINDS.get(kind), resolver);
+      }
+      for (Draft draft : drafts.all()) {
+        checkUnreferenced(draft);
+      }
+      if (levels.current() >= FeatureLevel.MENDED) {
+        marks.check(drafts.of(Kind.PORT));
+      }
+      for (Resource revised : revisions.settle(drafts.all())) {
+        writing = true;
+        store.swap(revised);
+        writing = false;
+      }
+      if (!drafts.isFailover()) {
+        sizes.check(access);
+      }
+      rewrites = RewriteEstimate.of(store, drafts, levels.current());
+      // A change to one resource cannot be split, and the tenant's own limits bound it.
+      if (mostRules != null
+          && !drafts.isFailover()
+          && (drafts.all().size() > 1 || carried != null)) {
+        SizeCheck.checkRewritten(rewrites.work(), mostRules, access);
+      }
+      List<Cutoff> cutoffs = mustSpare ? cutoffs() : List.of();
+      if (!cutoffs.isEmpty()) {
+        throw new Refusal(Cutoff.problem(cutoffs));
+      }
+      boolean mustBeShort =
+          mustAnswerShortly
+              || (mustAddNoRule && drafts.all().stream().anyMatch(Revocations::addsRule));
+      if ((mustTakeAway && !onlyTakesAway()) || (mustBeShort && !Answers.isShort(ops, answer()))) {
+        throw Answers.full();
+      }
+      if (levels.current() >= FeatureLevel.MENDED) {
+        rewrites.countFew(revision, tab.watched());
+      }
+      tab.write(rewrites.bySwitch());
+      Notes.check(drafts.all(), store, levels.current());
+      writing = true;
+      Notes.save(drafts.all(), store);
+      return taken;
+    } catch (Refusal | Spending.Deferral stop) {
+      rollBack();
+      throw stop;
+    } catch (RuntimeException unforeseen) {
+      if (writing) {
+        throw unforeseen;
+      }
+      LOG.error("a change could not be applied, and is refused", unforeseen);
+      rollBack();
+      // The exception's text differs between JVMs, and every member must answer alike.
+      throw new Refusal(
+          Code.INTERNAL,
+          "Tern failed to work out this change, and applied none of it; the input controllers' logs have the cause");
+    }
+  }
+
+  /** Closes the change's tab. Call once, when it has its result. */
+  public Cost cost(List<Operation> ops, long ticket, Result result) {
+    long rules = 0;
+    int span = 0;
+    if (result instanceof Result.Accepted answer) {
+      rules = Objects.requireNonNull(rewrites).cost();
+      span =
+          answer.tenants().isEmpty()
+              ? 0
+              : store.holdings(answer.tenants().getFirst()).estimate().switches();
+    }
+    return new Cost(
+        Cost.tenantOf(access, ops), access.isOperator(), ticket, rules, span, tab.close(), result);
+  }
+
+  void rollBack() {
+    added.reversed().forEach(store::remove);
+    if (carried != null) {
+      carried.undo();
+    }
+    removed.reversed().forEach(store::add);
+  }
+
+  /** Records the allocations and releases, and passes on each resource that changed. */
+  public void commit(Effects effects) {
+    for (int i = 0; i < lastKeys.size(); i++) {
+      numbers.keys(Operation.KINDS.get((int) lastKeys.key(i))).advanceTo(lastKeys.value(i));
+    }
+    ports.commit(drafts.of(Kind.PORT), group, revision);
+    if (seating != null) {
+      seating.commit(group, revision);
+      upPorts.follow(drafts.of(Kind.PORT));
+    }
+    adoptDeleted(effects);
+    for (Draft draft : drafts.all()) {
+      if (draft.replaced && draft.before != null) {
+        numbers.release(draft.before, group);
+      }
+    }
+    if (levels.current() >= FeatureLevel.MENDED) {
+      deletions.add(drafts.all(), revision);
+      marks.commit(drafts.of(Kind.PORT));
+      outlets.commit(group);
+      moves.add(drafts.of(Kind.SWITCH), store, group);
+    }
+    report(effects);
+  }
+
+  void adoptDeleted(Effects effects) {
+    for (Operation op : drafts.adoptions()) {
+      for (Switch node :
+          tombstones.adopt(op.target().name(), SwitchSchema.onlyAdoptsFrom(op), revision, group)) {
+        effects.saved(node, null, false);
+        added.add(node);
+      }
+    }
+  }
+
+  /** Deletions come first. */
+  void report(Effects effects) {
+    for (Draft draft : drafts.all()) {
+      if (draft.replaced && draft.before != null) {
+        effects.deleted(draft.before);
+      }
+    }
+    for (Draft draft : drafts.all()) {
+      if (draft.after != null && !draft.after.equals(draft.before)) {
+        effects.saved(draft.after, draft.encoded, draft.continued() == null);
+      }
+    }
+    if (carried != null) {
+      carried.rewritten().forEach(port -> effects.saved(port, null, false));
+    }
+  }
+
+  /** Receives what a change did. */
+  public interface Effects {
+    void deleted(Resource resource);
+
+    /** Takes the bytes of its record too, if they are at hand. */
+    void saved(Resource resource, byte @Nullable [] encoded, boolean created);
+  }
+
+  /** The answer, while the store holds the change. */
+  public Result.Accepted answer() {
+    List<View> views = new ArrayList<>(2);
+    for (Draft draft : drafts.all()) {
+      if (draft.after != null && draft.writtenBy >= 0) {
+        views.add(
+            new View(
+                draft.name,
+                draft.after.revision(),
+                access.visible(draft.name.kind(), new Views(store).fields(draft.after).packed())));
+      }
+    }
+    return new Result.Accepted(
+        group,
+        views,
+        withRepeated(reached(false), moves::tenantsOf),
+        withRepeated(reached(true), key -> moves.formerDatapathsOf(key, store, tombstones)));
+  }
+
+  /** An unchanged write of a switch also reaches what its last move did. */
+  private List<Integer> withRepeated(List<Integer> keys, IntFunction<List<Integer>> ofMove) {
+    if (drafts.of(Kind.SWITCH).isEmpty()) {
+      return keys;
+    }
+    var all = new TreeSet<>(keys);
+    drafts.of(Kind.SWITCH).stream()
+        .filter(this::isIdle)
+        .forEach(draft -> all.addAll(ofMove.apply(draft.key)));
+    return List.copyOf(all);
+  }
+
+  /** Call while the store holds the change. */
+  public Altered altered(List<Operation> ops) {
+    List<Integer> idle = List.of();
+    List<Step> others = List.of();
+    boolean wrote = false;
+    boolean anyIdle = false;
+    for (Draft draft : drafts.all()) {
+      boolean written = draft.after != null && draft.after.revision() == revision;
+      wrote |= written;
+      if (draft.writtenBy >= 0) {
+        anyIdle |= isIdle(draft);
+      } else if (written || draft.after == null) {
+        others = others.isEmpty() ? new ArrayList<>() : others;
+        others.add(new Step(written ? Verb.PATCH : Verb.DELETE, draft.name));
+      }
+    }
+    if (carried != null && !carried.rewritten().isEmpty()) {
+      others =
+          carried.rewritten().stream().map(it -> new Step(Verb.PATCH, store.nameOf(it))).toList();
+    }
+    if (anyIdle) {
+      idle =
+          IntStream.range(0, ops.size())
+              .filter(i -> isIdle(drafts.find(ops.get(i).target())))
+              .boxed()
+              .toList();
+    }
+    return new Altered(wrote ? revision : 0, idle, others);
+  }
+
+  /** Call while the store holds the change. */
+  List<Cutoff> cutoffs() {
+    List<Cutoff> found = new ArrayList<>();
+    for (Draft draft : drafts.of(Kind.PORT)) {
+      if (draft.before != null) {
+        judge(draft.name.tenant(), draft.before, draft.replaced ? null : draft.after, found);
+      }
+    }
+    if (carried != null) {
+      carried.forEach((old, now) -> judge(store.name(Kind.TENANT, old.tenant()), old, now, found));
+    }
+    return found;
+  }
+
+  private void judge(String tenant, Resource old, @Nullable Resource now, List<Cutoff> found) {
+    var was = (Port) old;
+    String reason = Cutoff.reason(was, (Port) now, store, upPorts::isTaken, sparesBlindly);
+    if (reason == null && was.enabled() && sight != null) {
+      reason = assumedReason(was, (Port) now, sight);
+    }
+    if (reason != null && !(sparesOnlyEnabled && now instanceof Port port && !port.enabled())) {
+      found.add(new Cutoff(tenant, old.name(), reason));
+    }
+  }
+
+  private @Nullable String assumedReason(Port was, @Nullable Port now, IntFunction<GuestSight> of) {
+    for (GuestSight unseen : List.of(GuestSight.UNADOPTED, GuestSight.UNHEARD)) {
+      String reason =
+          Cutoff.reason(
+              was,
+              now,
+              store,
+              at -> upPorts.isTaken(at) || (at != null && of.apply(at.switchKey()) == unseen),
+              false);
+      if (reason != null) {
+        return reason + unseen.remark;
+      }
+    }
+    return null;
+  }
+
+  private boolean isIdle(@Nullable Draft draft) {
+    return draft != null && draft.after != null && draft.after.revision() != revision;
+  }
+
+  public boolean mayCutOff(long historyBegan) {
+    return drafts.all().stream()
+        .anyMatch(
+            draft ->
+                isIdle(draft)
+                    ? Revocations.mayRepeatOne(draft)
+                    : Revocations.mayCutOff(draft, historyBegan));
+  }
+
+  private boolean onlyTakesAway() {
+    List<Draft> changed = drafts.all().stream().filter(draft -> !isIdle(draft)).toList();
+    return !changed.isEmpty() && changed.stream().allMatch(Revocations::takesAway);
+  }
+
+  /** The keys of the switches, or else the tenants, that the change touched: rising, each once. */
+  private List<Integer> reached(boolean switches) {
+    Set<Integer> keys = null;
+    int last = Resource.NO_KEY;
+    for (int i = 0; i < removed.size() + added.size(); i++) {
+      Resource resource = i < removed.size() ? removed.get(i) : added.get(i - removed.size());
+      int key = switches ? resource.key() : resource.tenant();
+      if (resource instanceof Switch == switches
+          && key != last
+          && !(resource instanceof ExternalNetwork)) {
+        if (last != Resource.NO_KEY) {
+          keys = keys == null ? new TreeSet<>(List.of(last)) : keys;
+          keys.add(key);
+        }
+        last = key;
+      }
+    }
+    return keys != null ? List.copyOf(keys) : last == Resource.NO_KEY ? List.of() : List.of(last);
+  }
+
+  private void assignKey(Draft draft) {
+    Resource continued = draft.continued();
+    if (continued != null) {
+      draft.key = continued.key();
+    } else if (draft.live) {
+      Kind kind = draft.name.kind();
+      Kind sharing = kind == Kind.NETWORK ? Kind.ROUTER : kind == Kind.ROUTER ? Kind.NETWORK : kind;
+      KeySpace space = numbers.keys(kind);
+      int index = Math.min(Store.index(kind), Store.index(sharing));
+      draft.key =
+          space.next(
+              lastKeys.getOrDefault(index, space.last()),
+              key -> store.has(kind, key) || (sharing != kind && store.has(sharing, key)));
+      lastKeys.put(index, draft.key);
+    }
+  }
+
+  private void takeOut(List<Draft> ofKind) {
+    for (int i = 0; i < ofKind.size(); i++) {
+      Draft draft = ofKind.get(i);
+      if (draft.before != null) {
+        writing = true;
+        store.remove(draft.before);
+        writing = false;
+        removed.add(draft.before);
+      }
+    }
+  }
+
+  private void putIn(Kind kind, Resolver resolver) {
+    if (drafts.of(kind).isEmpty()) {
+      return;
+    }
+    if (kind == Kind.PORT) {
+      ports.allocate(drafts.of(kind), resolver);
+      if (levels.current() >= FeatureLevel.MENDED) {
+        AddressPairs.findKept(drafts.of(kind), resolver);
+      }
+    }
+    // What the change left alone goes first, so that a clash is laid to an operation that made it.
+    for (boolean written : new boolean[] {false, true}) {
+      for (Draft draft : drafts.of(kind)) {
+        if (draft.live && (draft.writtenBy >= 0) == written) {
+          putIn(draft, resolver);
+        }
+      }
+    }
+  }
+
+  private void putIn(Draft draft, Resolver resolver) {
+    try {
+      Resource resource = resolver.resolve(draft);
+      if (seating != null && resource instanceof Port port) {
+        resource = seating.migrate(draft, seating.seat(draft, port, revision), resolver);
+      }
+      resource = revisions.unlessSame(draft, resource);
+      List<Claim> claims = store.claimsOf(resource);
+      for (int i = 0; i < claims.size(); i++) {
+        Claim claim = claims.get(i);
+        Resource owner = store.owner(claim);
+        if (owner != null) {
+          String holder =
+              access.isOperator()
+                      || owner.tenant() == access.key()
+                      || owner instanceof ExternalNetwork
+                  ? (owner instanceof Subnet || owner instanceof ExternalNetwork
+                          ? "the gateway of "
+                          : "")
+                      + nameOf(owner)
+                  : "another tenant";
+          throw new Refusal(Code.CONFLICT, claim + " is taken by " + holder)
+              .in(
+                  resource instanceof Subnet
+                      ? SubnetSchema.GATEWAY_IP
+                      : resource instanceof Router
+                          ? RouterSchema.EXTERNAL_IP
+                          : claim.unique().field);
+        }
+      }
+      if (resource instanceof Subnet subnet) {
+        checkOverlap(subnet, Kind.NETWORK, subnet.network());
+        checkOverlap(subnet, Kind.ROUTER, subnet.router());
+      }
+      long filtersBefore = store.placedFilters(resource.tenant());
+      writing = true;
+      draft.encoded = store.add(resource, claims);
+      writing = false;
+      added.add(resource);
+      filtersPlaced += store.placedFilters(resource.tenant()) - filtersBefore;
+      SizeCheck.checkFiltersPlaced(filtersPlaced);
+      draft.after = resource;
+    } catch (Refusal refusal) {
+      throw draft.blame(refusal);
+    }
+  }
+
+  private void checkOverlap(Subnet subnet, Kind kind, int parent) {
+    Subnet other = store.overlapping(subnet.tenant(), parent, subnet.cidr());
+    if (other != null) {
+      throw new Refusal(
+              Code.CONFLICT,
+              subnet.cidr()
+                  + " overlaps subnet "
+                  + other.name()
+                  + " ("
+                  + other.cidr()
+                  + ") on "
+                  + kind
+                  + " "
+                  + store.get(kind, parent).name())
+          .in(SubnetSchema.CIDR);
+    }
+  }
+
+  private void checkUnreferenced(Draft draft) {
+    if (draft.replaced && draft.before != null) {
+      Optional<Resource> referrer = store.firstReferrer(draft.before);
+      if (referrer.isPresent()) {
+        throw Resolver.inUse(draft, nameOf(referrer.get()));
+      }
+    }
+  }
+
+  /** Works also for a resource whose tenant the change has taken out of the store. */
+  private ResourceName nameOf(Resource resource) {
+    for (Draft tenant : drafts.of(Kind.TENANT)) {
+      if (tenant.before != null
+          && tenant.before.key() == resource.tenant()
+          && resource.kind().inTenant()) {
+        return new ResourceName(resource.kind(), tenant.name.name(), resource.name());
+      }
+    }
+    return store.nameOf(resource);
+  }
+
+  public static Transaction begin(State state, Access access, List<Operation> ops, long ticket) {
+    return new Transaction(state, access, state.spending.new Tab(state.store, ops, ticket));
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tern.config.command;
+
+import dev.tern.config.field.Fields;
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Problem.Code;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.Schema;
+import dev.tern.config.schema.View;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An answer as few bytes. A retry brings its operations again, so each resource is stored as the
+ * operation that wrote it and the fields in which it differs.
+ */
+final class AnswerCodec {
+  private static final int REFUSED = 0;
+  private static final int ACCEPTED = 1;
+  private static final int DONE = 2;
+  private static final int GRANTED = 3;
+
+  private AnswerCodec() {}
+
+  static void write(ByteBuf out, List<Operation> ops, Result result) {
+    switch (result) {
+      case Result.Accepted accepted -> writeAccepted(out.writeByte(ACCEPTED), ops, accepted);
+      case Result.Refused(Problem problem) -> writeProblem(out.writeByte(REFUSED), problem);
+      case Result.Done _ -> out.writeByte(DONE);
+      case Result.Granted(Grant grant) -> Grant.write(out.writeByte(GRANTED), grant);
+      case Result.Deferred _ -> throw new IllegalArgumentException("not a lasting answer");
+    }
+  }
+
+  static Result read(ByteBuf in, List<Operation> ops) {
+    return switch (in.readByte()) {
+      case REFUSED -> new Result.Refused(readProblem(in));
+      case DONE -> new Result.Done();
+      case GRANTED -> new Result.Granted(Grant.read(in));
+      default -> readAccepted(in, ops);
+    };
+  }
+
+  /** The group that an answer gives, or 0 if it is not that of a saved change. */
+  static long groupOf(ByteBuf in) {
+    return in.readByte() == ACCEPTED ? Wire.readVarLong(in) : 0;
+  }
+
+  private static Result readAccepted(ByteBuf in, List<Operation> ops) {
+    return new Result.Accepted(
+        Wire.readVarLong(in),
+        Wire.readList(
+            in,
+            from -> {
+              Operation op = ops.get(Wire.readVarInt(from));
+              return new View(
+                  op.target(),
+                  Wire.readVarLong(from),
+                  op.fields()
+                      .withChanges(Fields.decode(from, Schema.of(op.target().kind()).fields)));
+            }),
+        Wire.readList(in, Wire::readVarInt),
+        Wire.readList(in, Wire::readVarInt));
+  }
+
+  static void writeProblem(ByteBuf out, Problem problem) {
+    Wire.writeString(out, problem.code().name());
+    Wire.writeString(out, problem.reason());
+    Wire.writeVarLong(out, problem.op() + 1L);
+    Wire.writeString(out, Objects.toString(problem.subject(), ""));
+    Wire.writeString(out, Objects.toString(problem.field(), ""));
+  }
+
+  static Problem readProblem(ByteBuf in) {
+    return new Problem(
+        Code.valueOf(Wire.readString(in)),
+        Wire.readString(in),
+        Wire.readVarInt(in) - 1,
+        optional(in),
+        optional(in));
+  }
+
+  private static void writeAccepted(ByteBuf out, List<Operation> ops, Result.Accepted accepted) {
+    // What no later operation wrote was written by the first; most changes have only that one.
+    Map<ResourceName, Integer> lastWrite =
+        ops.size() == 1 ? Map.of() : HashMap.newHashMap(ops.size());
+    for (int i = 1; i < ops.size(); i++) {
+      lastWrite.put(ops.get(i).target(), i);
+    }
+    Wire.writeVarLong(out, accepted.group());
+    Wire.writeList(
+        out,
+        accepted.resources(),
+        (to, view) -> {
+          int index = lastWrite.isEmpty() ? 0 : lastWrite.getOrDefault(view.id(), 0);
+          Wire.writeVarLong(to, index);
+          Wire.writeVarLong(to, view.revision());
+          ops.get(index).fields().changesTo(view.fields()).encode(to);
+        });
+    Wire.writeList(out, accepted.tenants(), (to, key) -> Wire.writeVarLong(to, key));
+    Wire.writeList(out, accepted.switches(), (to, key) -> Wire.writeVarLong(to, key));
+  }
+
+  /** Reads text that is empty for null. */
+  static @Nullable String optional(ByteBuf in) {
+    String text = Wire.readString(in);
+    return text.isEmpty() ? null : text;
+  }
+}

@@ -1,0 +1,32 @@
+package dev.tern.config.command;
+
+import dev.tern.config.schema.Access;
+import dev.tern.config.schema.Operation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a change turned out to cost. Every input controller applies every change, so each knows all
+ * costs.
+ *
+ * @param tenant the {@link #tenantOf tenant} that it is laid to
+ * @param byOperator what operators do to a tenant is counted apart from what it does itself
+ * @param ticket the one that it came with, or 0
+ * @param rules weighted as for {@code Limits.RULES_PER_CHANGE}; 0 unless it was accepted
+ * @param span how many switches its first tenant is on, if it was accepted
+ * @param footprint null if the change is small, and was not counted
+ */
+public record Cost(
+    String tenant,
+    boolean byOperator,
+    long ticket,
+    long rules,
+    int span,
+    @Nullable Footprint footprint,
+    Result result) {
+  public static String tenantOf(Access caller, List<Operation> ops) {
+    return caller.isOperator() && !ops.isEmpty()
+        ? ops.getFirst().target().owner()
+        : caller.tenant();
+  }
+}

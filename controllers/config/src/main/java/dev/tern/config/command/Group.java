@@ -1,0 +1,31 @@
+package dev.tern.config.command;
+
+import dev.tern.config.schema.Access;
+import dev.tern.model.ConfigRecord;
+import dev.tern.stream.Position;
+import java.util.List;
+
+/**
+ * The accepted changes of one log entry.
+ *
+ * @param changes in order. Replayed as an operator's, they give the same resources
+ * @param encodedChanges each of {@code changes} as bytes
+ * @param answers one for each change
+ * @param callers who sent each change
+ * @param altered one for each change
+ * @param revoking the places of the changes that cut traffic off, once there is a new history
+ * @param records their net effect
+ * @param encoded each of {@code records} as bytes
+ * @param tokenActs the tokens that were issued or revoked in the same entry
+ */
+public record Group(
+    Position position,
+    List<Change> changes,
+    List<byte[]> encodedChanges,
+    List<Result.Accepted> answers,
+    List<Access> callers,
+    List<Altered> altered,
+    List<Integer> revoking,
+    List<ConfigRecord> records,
+    List<byte[]> encoded,
+    List<TokenAct> tokenActs) {}

@@ -1,0 +1,31 @@
+package dev.tern.config.command;
+
+import dev.tern.config.field.Problem;
+import dev.tern.config.schema.View;
+import java.util.List;
+
+/** The state machine's answer to one command. */
+public sealed interface Result {
+  /**
+   * The change is saved. A retry with its idempotency key gets an equal answer.
+   *
+   * @param resources what the change put or patched and left in place, each once
+   * @param tenants the keys of the tenants whose resources changed; never the system tenant
+   * @param switches the keys of the switches that were themselves written or deleted, and of the
+   *     datapaths that a move which it repeats has left
+   */
+  record Accepted(long group, List<View> resources, List<Integer> tenants, List<Integer> switches)
+      implements Result {}
+
+  /** Nothing was applied. */
+  record Refused(Problem problem) implements Result {}
+
+  /** Nothing was applied. The change is to be sent again once a {@link Budget} calls its ticket. */
+  record Deferred(long ticket) implements Result {}
+
+  /** The token that the request got when it first came. It may have been revoked since. */
+  record Granted(Grant grant) implements Result {}
+
+  /** Any other command that is not a change took effect. */
+  record Done() implements Result {}
+}

@@ -1,0 +1,59 @@
+package dev.tern.config.field;
+
+/**
+ * The sizes past which a change is refused. Whatever stays within them compiles. Logs are replayed
+ * under these numbers, so one that has been released can change only by a {@code Command}.
+ */
+public final class Limits {
+  public static final int OPERATIONS_PER_CHANGE = 20_000;
+
+  /** Counts also what cascades and subnet moves reach, each time that they do. */
+  public static final int RESOURCES_PER_CHANGE = 200_000;
+
+  /**
+   * The saved rules and routes of the resources that a change names or deletes. From level 6 on.
+   */
+  public static final int ENTRIES_PER_CHANGE = 1_000_000;
+
+  public static final int JSON_DEPTH = 16;
+  public static final int NAME_LENGTH = 128;
+  public static final int DESCRIPTION_LENGTH = 255;
+  public static final int LABELS = 32;
+  public static final int LABELS_LENGTH = 1_024;
+
+  /**
+   * The characters of a tenant's labels and descriptions, and more for each label. From level 6 on.
+   */
+  public static final int NOTES_PER_TENANT = 32_000_000;
+
+  public static final int MORE_PER_LABEL = 64;
+
+  public static final int GROUPS_PER_PORT = 16;
+  public static final int RULES_PER_GROUP = 1_000;
+  public static final int ROUTES_PER_ROUTER = 1_000;
+  public static final int PAIRS_PER_PORT = 10;
+  public static final int EARLIER_SOURCES = 15;
+  public static final int DNS_SERVERS = 5;
+  public static final int HOST_ROUTES = 20;
+  public static final int UPLINKS = 64;
+  public static final int TOKENS_PER_TENANT = 32;
+  public static final int NAMED_TOKENS = 1_000;
+
+  /** These two bound the {@code RuleEstimate}. */
+  public static final long RULES_PER_TENANT = 50_000_000;
+
+  public static final long RULES_PER_TENANT_ON_A_SWITCH = 250_000;
+
+  /** Security groups' rules, counted once for each switch with a member. Controllers hold each. */
+  public static final long PLACED_FILTERS_PER_TENANT = 1_000_000;
+
+  public static final long PLACED_FILTERS_PER_CHANGE = 2_000_000;
+
+  /**
+   * Bounds the {@code RewriteEstimate}, and so the time to install a change, once a {@code
+   * Command.LimitRules} has put it into effect.
+   */
+  public static final long RULES_PER_CHANGE = 23_000_000;
+
+  private Limits() {}
+}

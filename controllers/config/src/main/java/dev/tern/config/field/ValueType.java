@@ -1,0 +1,287 @@
+package dev.tern.config.field;
+
+import static dev.tern.config.field.Refusal.invalid;
+import static dev.tern.node.Suggestions.quote;
+
+import dev.tern.config.field.Problem.Code;
+import dev.tern.model.Addresses;
+import dev.tern.model.Cidr;
+import dev.tern.model.StoredId;
+import dev.tern.model.StoredIds;
+import dev.tern.model.SwitchAddress;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.Json;
+import dev.tern.node.Suggestions;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One type of field value in its two spellings. JSON comes from callers and is checked; bytes come
+ * from the log and are trusted.
+ *
+ * @param describe gives a new JSON Schema
+ * @param level gives the {@link FeatureLevel} that a value needs
+ */
+public record ValueType<T>(
+    Function<JsonNode, T> parse,
+    BiConsumer<JsonGenerator, T> print,
+    BiConsumer<ByteBuf, T> encode,
+    Function<ByteBuf, T> decode,
+    Function<Form, ObjectNode> describe,
+    ToIntFunction<T> level) {
+  /** One of the values of a {@link #choice}, with its id in the log. */
+  public record Word<E extends Enum<E>>(int id, E value, int level) implements StoredId {}
+
+  public static final ValueType<String> NAME =
+      text(Literals::name, name -> name, Wire::writeString, Wire::readString)
+          .described(_ -> keyword("$ref", "#/components/schemas/Name"));
+  public static final ValueType<String> IFACE_ID =
+      text(Literals::ifaceId, id -> id, ValueType::writeId, ValueType::readId)
+          .with("pattern", "^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,127}$");
+  public static final ValueType<String> DESCRIPTION =
+      text(Literals::description, text -> text, Wire::writeString, Wire::readString);
+  public static final ValueType<Integer> IP =
+      text(Literals::hostIp, Addresses::ip, ByteBuf::writeInt, ByteBuf::readInt)
+          .with("format", "ipv4");
+  public static final ValueType<Long> MAC =
+      text(Literals::portMac, Addresses::mac, Wire::writeVarLong, Wire::readVarLong);
+  public static final ValueType<Long> HEX_ID =
+      text(Literals::hexId, HexFormat.of()::toHexDigits, ByteBuf::writeLong, ByteBuf::readLong)
+          .with("pattern", "^[0-9a-fA-F]{16}$");
+  public static final ValueType<SwitchAddress> LISTENER =
+      text(
+          Literals::listener,
+          SwitchAddress::toString,
+          (out, to) ->
+              Wire.writeString(out.writeBoolean(to.tls()).writeShort(to.port()), to.host()),
+          in -> {
+            boolean tls = in.readBoolean();
+            int port = in.readUnsignedShort();
+            return new SwitchAddress(tls, Wire.readString(in), port);
+          });
+  public static final ValueType<Boolean> FLAG =
+      new ValueType<>(
+          ValueType::flag,
+          JsonGenerator::writeBoolean,
+          ByteBuf::writeBoolean,
+          ByteBuf::readBoolean,
+          _ -> keyword("type", "boolean"),
+          _ -> FeatureLevel.FIRST);
+
+  public static final ValueType<Integer> MTU = number(576, 9216);
+
+  /** One machine's address is written without a prefix. */
+  public static final ValueType<Cidr> IP_OR_RANGE =
+      text(
+          text ->
+              text.contains("/")
+                  ? Literals.cidr(text)
+                  : new Cidr(Literals.hostIp(text), Integer.SIZE),
+          range ->
+              range.prefix() == Integer.SIZE && Literals.isHost(range.base())
+                  ? Addresses.ip(range.base())
+                  : range.toString(),
+          (out, range) -> range.writeTo(out),
+          Cidr::read);
+
+  public static ValueType<Cidr> range(Function<String, Cidr> parse) {
+    return text(parse, Cidr::toString, (out, cidr) -> cidr.writeTo(out), Cidr::read)
+        .described(
+            _ ->
+                keyword("type", "string")
+                    .set("examples", Json.MAPPER.createArrayNode().add("10.0.1.0/24")));
+  }
+
+  public static ValueType<Integer> number(int least, int most) {
+    return new ValueType<>(
+        node -> (int) whole(node, least, most),
+        (json, value) -> json.writeNumber(value.intValue()),
+        (out, value) -> Wire.writeVarLong(out, value),
+        Wire::readVarInt,
+        _ -> keyword("type", "integer").put("minimum", least).put("maximum", most),
+        _ -> FeatureLevel.FIRST);
+  }
+
+  /** One of a few words, in any case. */
+  public static <E extends Enum<E>> ValueType<E> choice(List<Word<E>> all) {
+    var byId = new StoredIds<>("value", all);
+    List<E> values = all.stream().map(Word::value).toList();
+    List<String> words =
+        values.stream().map(value -> value.name().toLowerCase(Locale.ROOT)).toList();
+    return new ValueType<>(
+        node -> values.get(indexIn(words, string(node).strip())),
+        (json, value) -> json.writeString(words.get(values.indexOf(value))),
+        (out, value) -> out.writeByte(all.get(values.indexOf(value)).id()),
+        in -> byId.read(in).value(),
+        _ -> keyword("type", "string").set("enum", Json.MAPPER.valueToTree(words)),
+        value -> all.get(values.indexOf(value)).level());
+  }
+
+  /** A patch replaces a list whole. */
+  public static <T> ValueType<List<T>> list(ValueType<T> item, int most) {
+    return new ValueType<>(
+        node -> PackedList.of(item.parseAll(node, most), item),
+        (json, values) -> {
+          json.writeStartArray();
+          values.forEach(value -> item.print.accept(json, value));
+          json.writeEndArray();
+        },
+        (out, values) -> PackedList.write(out, values, item),
+        in -> PackedList.read(in, item),
+        form ->
+            keyword("type", "array")
+                .put("maxItems", most)
+                .set("items", item.describe.apply(form == Form.PATCH ? Form.PUT : form)),
+        values -> values.stream().mapToInt(item.level).max().orElse(FeatureLevel.FIRST));
+  }
+
+  static ValueType<Fields> object(FieldSet<?> set) {
+    return new ValueType<>(
+        node -> Fields.parse(node, set.members(), List.of()),
+        (json, fields) -> {
+          fields.writeProperties(json.writeStartObject(), set.members());
+          json.writeEndObject();
+        },
+        (out, fields) -> fields.encode(out),
+        in -> Fields.decode(in, set),
+        form -> set.describe(form).put("additionalProperties", false),
+        fields ->
+            set.members().stream().mapToInt(fields::levelOf).max().orElse(FeatureLevel.FIRST));
+  }
+
+  /** This type, with a further check on what callers send. */
+  ValueType<T> checked(Consumer<T> check) {
+    return new ValueType<>(
+        node -> {
+          T value = parse.apply(node);
+          check.accept(value);
+          return value;
+        },
+        print,
+        encode,
+        decode,
+        describe,
+        level);
+  }
+
+  private ValueType<T> described(Function<Form, ObjectNode> schema) {
+    return new ValueType<>(parse, print, encode, decode, schema, level);
+  }
+
+  private ValueType<T> with(String keyword, String value) {
+    return described(form -> describe.apply(form).put(keyword, value));
+  }
+
+  private static ObjectNode keyword(String name, String value) {
+    return Json.MAPPER.createObjectNode().put(name, value);
+  }
+
+  public static int indexIn(List<String> words, String word) {
+    int index = words.indexOf(word.toLowerCase(Locale.ROOT));
+    if (index < 0) {
+      throw invalid(quote(word) + " is not known" + Suggestions.choices(word, words));
+    }
+    return index;
+  }
+
+  public static String string(JsonNode node) {
+    if (!node.isString()) {
+      throw mismatch("text", node);
+    }
+    return node.stringValue();
+  }
+
+  public static boolean flag(JsonNode node) {
+    if (!node.isBoolean()) {
+      throw mismatch("true or false", node);
+    }
+    return node.booleanValue();
+  }
+
+  public static long whole(JsonNode node, long least, long most) {
+    if (!node.isNumber()
+        || !node.canConvertToLong()
+        || node.longValue() < least
+        || node.longValue() > most) {
+      throw mismatch(
+          "a whole number from " + least + (most < Integer.MAX_VALUE ? " to " + most : " up"),
+          node);
+    }
+    return node.longValue();
+  }
+
+  public static Refusal mismatch(String expected, JsonNode found) {
+    String what =
+        found.isArray()
+            ? "a list"
+            : found.isObject()
+                ? "an object"
+                : found.isString()
+                    ? "the text " + quote(found.stringValue())
+                    : found.isMissingNode() ? "nothing" : found.toString();
+    return invalid("expected " + expected + ", not " + what);
+  }
+
+  /** Most ids are UUIDs, and every answer that is kept for a retry holds one. */
+  private static void writeId(ByteBuf out, String id) {
+    boolean packed = Literals.isUuid(id);
+    out.writeBoolean(packed);
+    if (packed) {
+      UUID uuid = UUID.fromString(id);
+      out.writeLong(uuid.getMostSignificantBits()).writeLong(uuid.getLeastSignificantBits());
+    } else {
+      Wire.writeString(out, id);
+    }
+  }
+
+  private static String readId(ByteBuf in) {
+    return in.readBoolean()
+        ? new UUID(in.readLong(), in.readLong()).toString()
+        : Wire.readString(in);
+  }
+
+  private List<T> parseAll(JsonNode node, int most) {
+    if (!node.isArray()) {
+      throw mismatch("a list", node);
+    }
+    if (node.size() > most) {
+      throw new Refusal(
+          Code.TOO_LARGE, "the list has " + node.size() + " entries, and the limit is " + most);
+    }
+    List<T> values = new ArrayList<>(node.size());
+    for (JsonNode item : node) {
+      try {
+        values.add(parse.apply(item));
+      } catch (Refusal refusal) {
+        throw refusal.in("[" + values.size() + "]");
+      }
+    }
+    return values;
+  }
+
+  private static <T> ValueType<T> text(
+      Function<String, T> parse,
+      Function<T, String> spell,
+      BiConsumer<ByteBuf, T> encode,
+      Function<ByteBuf, T> decode) {
+    return new ValueType<>(
+        node -> parse.apply(string(node).strip()),
+        (json, value) -> json.writeString(spell.apply(value)),
+        encode,
+        decode,
+        _ -> keyword("type", "string"),
+        _ -> FeatureLevel.FIRST);
+  }
+}

@@ -1,0 +1,206 @@
+package dev.tern.config.numbers;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tern.config.store.Draft;
+import dev.tern.config.store.Store;
+import dev.tern.config.table.Section;
+import dev.tern.model.ExternalNetwork;
+import dev.tern.model.Kind;
+import dev.tern.model.Outlet;
+import dev.tern.model.Resource;
+import dev.tern.model.Switch;
+import dev.tern.node.FeatureLevel;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.pcollections.TreePMap;
+
+/**
+ * Keeps an outside address from passing to another tenant while a gateway may still hold the old
+ * tenant's rules for it. A gateway that is cut off goes on answering for its addresses, long after
+ * they have moved to another.
+ *
+ * <p>It goes by the address alone, since one physical network can be declared again under any name.
+ * It is kept from {@link FeatureLevel#MENDED} on.
+ */
+public final class ReleasedAddresses implements Section {
+  /** No host has it. Its entries have an external network in place of a tenant. */
+  private static final int ANY_ADDRESS = 0;
+
+  /** The same for those that a lost history gave out. */
+  private static final int ANY_LOST = -1;
+
+  /** By datapath, and then by {@link #place}, the group that took the address from it. */
+  private TreePMap<Long, TreePMap<Long, Long>> byDatapath = TreePMap.empty();
+
+  /**
+   * Notes each address that the change has taken from its gateway, whose datapath is given by key.
+   */
+  public void release(List<Draft> drafts, Int2LongMap datapaths, long group) {
+    for (Draft draft : drafts) {
+      Outlet old = Outlet.of(draft.before);
+      Outlet now = Outlet.of(draft.after);
+      if (old != null
+          && old.at() != null
+          && !(now != null
+              && draft.continued() != null
+              && now.ip() == old.ip()
+              && now.at() != null
+              && now.at().switchKey() == old.at().switchKey())) {
+        release(
+            datapaths.get(old.at().switchKey()),
+            old.ip(),
+            requireNonNull(draft.before).tenant(),
+            group);
+      }
+    }
+  }
+
+  /**
+   * Nothing was noted at lower levels, so a gateway that is down may hold any of its network's
+   * addresses.
+   */
+  public void releaseFromDownGateways(Store store, long group) {
+    for (Resource network :
+        store.after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "").toList()) {
+      for (int key : ((ExternalNetwork) network).downSwitches()) {
+        long datapath = ((Switch) store.get(Kind.SWITCH, key)).datapathId();
+        release(datapath, ANY_ADDRESS, network.key(), group);
+        for (Resource owner : store.referrers(network)) {
+          if (!owner.bindings().isEmpty()) {
+            release(datapath, requireNonNull(Outlet.of(owner)).ip(), owner.tenant(), group);
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * The same for a gateway that is no longer listed, or was not yet marked as down. All that is
+   * known of it is that it has not confirmed the release of a seat, which may as well have been a
+   * port's.
+   */
+  public void releaseFromUnconfirmed(Store store, long datapath, long group) {
+    store
+        .after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "")
+        .forEach(network -> release(datapath, ANY_ADDRESS, network.key(), group));
+  }
+
+  /** Until it has confirmed a new history, a gateway may hold any address that is free in that. */
+  public void releaseFromLostHistory(Store store, long firstGroup) {
+    for (Resource network :
+        store.after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "").toList()) {
+      for (int key : ((ExternalNetwork) network).switches()) {
+        long datapath = ((Switch) store.get(Kind.SWITCH, key)).datapathId();
+        release(datapath, ANY_LOST, network.key(), firstGroup);
+      }
+    }
+  }
+
+  /** Whether one of the network's gateways has yet to confirm a new history. */
+  public boolean anyLost(ExternalNetwork network) {
+    return byDatapath.values().stream()
+        .anyMatch(held -> held.containsKey(place(ANY_LOST, network.key())));
+  }
+
+  private void release(long datapath, int ip, int tenant, long group) {
+    byDatapath =
+        byDatapath.plus(
+            datapath,
+            byDatapath.getOrDefault(datapath, TreePMap.empty()).plus(place(ip, tenant), group));
+  }
+
+  /**
+   * Whether a gateway has been down since a lower level, at which it may have lost any of the
+   * network's free addresses.
+   */
+  public boolean allUnsettled(ExternalNetwork network) {
+    return byDatapath.values().stream()
+        .anyMatch(held -> held.containsKey(place(ANY_ADDRESS, network.key())));
+  }
+
+  /** Whether a gateway may still hold the address for another tenant. */
+  public boolean unsettled(int ip, int taker) {
+    return byDatapath.values().stream()
+        .anyMatch(
+            held -> {
+              Long first = held.ceilingKey(place(ip, 0));
+              Long other =
+                  first != null && first == place(ip, taker) ? held.higherKey(first) : first;
+              return other != null && other >> Integer.SIZE == ip;
+            });
+  }
+
+  public void settle(long group, LongStream laggingDatapaths) {
+    LongSet lagging = LongOpenHashSet.toSet(laggingDatapaths);
+    byDatapath.forEach(
+        (datapath, held) -> {
+          if (!lagging.contains(datapath.longValue())) {
+            rewrite(datapath, at -> at <= group ? 0 : at);
+          }
+        });
+  }
+
+  /** As for {@link ReleasedOfports#registeredAgain}. */
+  public void registeredAgain(long datapath, long group) {
+    rewrite(datapath, _ -> group);
+  }
+
+  /** Gives each of the datapath's releases another group, or drops it for 0. */
+  private void rewrite(long datapath, LongUnaryOperator groups) {
+    var left = new TreeMap<Long, Long>();
+    byDatapath
+        .getOrDefault(datapath, TreePMap.empty())
+        .forEach((place, group) -> left.put(place, groups.applyAsLong(group)));
+    left.values().removeIf(group -> group == 0);
+    byDatapath =
+        left.isEmpty()
+            ? byDatapath.minus(datapath)
+            : byDatapath.plus(datapath, TreePMap.fromSortedMap(left));
+  }
+
+  boolean awaitsSettling() {
+    return !byDatapath.isEmpty();
+  }
+
+  private static long place(int ip, int tenant) {
+    return (long) ip << Integer.SIZE | tenant;
+  }
+
+  ReleasedAddresses copy() {
+    var copy = new ReleasedAddresses();
+    copy.byDatapath = byDatapath;
+    return copy;
+  }
+
+  @Override
+  public int since() {
+    return FeatureLevel.MENDED;
+  }
+
+  @Override
+  public List<Consumer<ByteBuf>> capture() {
+    var frozen = byDatapath;
+    return List.of(
+        out ->
+            frozen.forEach(
+                (datapath, held) ->
+                    held.forEach(
+                        (place, group) ->
+                            out.writeLong(datapath).writeLong(place).writeLong(group))));
+  }
+
+  @Override
+  public void read(ByteBuf in) {
+    while (in.isReadable()) {
+      release(in.readLong(), in.readInt(), in.readInt(), in.readLong());
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.tern.config.schema;
+
+import dev.tern.config.change.Resolver;
+import dev.tern.config.field.Field;
+import dev.tern.config.field.FieldSet;
+import dev.tern.config.field.Fields;
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ValueType;
+import dev.tern.config.store.Draft;
+import dev.tern.model.AddressPair;
+import dev.tern.model.Addresses;
+import dev.tern.model.Cidr;
+import dev.tern.model.Port;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** A port's allowed address pairs, and the slots of those that several ports may share. */
+public final class AddressPairs {
+  static final FieldSet<AddressPair> PAIR = new FieldSet<>();
+  static final Field<Cidr> IP =
+      PAIR.value(0, "ip", ValueType.IP_OR_RANGE, AddressPair::range)
+          .required()
+          .about("An address, or a range such as 0.0.0.0/0.");
+  static final Field<Long> MAC =
+      PAIR.value(1, "mac", ValueType.MAC, pair -> pair.mac() == 0 ? null : pair.mac())
+          .about("By default the port's own.");
+
+  private AddressPairs() {}
+
+  /** Every earlier port of the change must be in the store. */
+  static List<AddressPair> of(Written it) {
+    List<Fields> given = it.fields().getOr(PortSchema.PAIRS, List.of());
+    if (given.isEmpty()) {
+      return List.of();
+    }
+    Set<AddressPair> distinct = new HashSet<>();
+    Set<Cidr> slotted = new HashSet<>();
+    List<AddressPair> pairs = new ArrayList<>();
+    for (Fields fields : given) {
+      var pair = new AddressPair(fields.require(IP), fields.getOr(MAC, 0L), AddressPair.NO_SLOT);
+      if (distinct.add(pair)) {
+        boolean first = pair.single() && slotted.add(pair.range());
+        pairs.add(first ? new AddressPair(pair.range(), pair.mac(), slot(it, pair.range())) : pair);
+      }
+    }
+    return List.copyOf(pairs);
+  }
+
+  static Claim claim(int subnet, Cidr address, int slot) {
+    return PortSchema.SLOTS.claim(
+        subnet, Integer.toUnsignedLong(address.base()) * AddressPair.SLOTS + slot);
+  }
+
+  /**
+   * Fills {@link Resolver#keptSlots}. The ports are out of the store, so it does not know of them.
+   */
+  public static void findKept(List<Draft> ports, Resolver resolver) {
+    for (Draft draft : ports) {
+      if (draft.continued() instanceof Port old
+          && !old.pairs().isEmpty()
+          && resolver.key(draft, PortSchema.SUBNET) == old.subnet()) {
+        List<Fields> given = draft.fields().getOr(PortSchema.PAIRS, List.of());
+        for (AddressPair pair : old.pairs()) {
+          if (pair.slot() != AddressPair.NO_SLOT
+              && given.stream().anyMatch(each -> pair.range().equals(each.get(IP)))) {
+            resolver.keptSlots().put(claim(old.subnet(), pair.range(), pair.slot()), draft);
+          }
+        }
+      }
+    }
+  }
+
+  private static int slot(Written it, Cidr address) {
+    int subnet = it.keyOf(PortSchema.SUBNET);
+    List<AddressPair> had = it.draft().continued() instanceof Port old ? old.pairs() : List.of();
+    return IntStream.concat(
+            had.stream().filter(pair -> pair.range().equals(address)).mapToInt(AddressPair::slot),
+            IntStream.range(0, AddressPair.SLOTS))
+        .filter(
+            slot ->
+                slot != AddressPair.NO_SLOT
+                    && !it.resolver().store().isTaken(claim(subnet, address, slot))
+                    && it.resolver()
+                        .keptSlots()
+                        .getOrDefault(claim(subnet, address, slot), it.draft())
+                        .equals(it.draft()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new Refusal(
+                        Problem.Code.TOO_LARGE,
+                        "at most "
+                            + AddressPair.SLOTS
+                            + " ports of a subnet may share "
+                            + Addresses.ip(address.base()))
+                    .in(PortSchema.PAIRS));
+  }
+}

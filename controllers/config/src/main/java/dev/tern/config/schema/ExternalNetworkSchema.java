@@ -1,0 +1,94 @@
+package dev.tern.config.schema;
+
+import dev.tern.config.change.Resolver;
+import dev.tern.config.field.Field;
+import dev.tern.config.field.FieldSet;
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.Literals;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.Resources;
+import dev.tern.config.field.ValueType;
+import dev.tern.model.Cidr;
+import dev.tern.model.ExternalNetwork;
+import dev.tern.model.Kind;
+import java.util.List;
+
+/** An external network in the API. {@code Drafts} rewrites its {@code Outlets} with it. */
+public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
+  private static final FieldSet<ExternalNetwork> FIELDS = new FieldSet<>();
+
+  static final Field<Cidr> CIDR =
+      FIELDS
+          .value(0, "cidr", ValueType.range(Literals::subnetCidr), ExternalNetwork::cidr)
+          .required();
+  static final Field<Integer> GATEWAY_IP =
+      FIELDS
+          .value(1, "gateway_ip", ValueType.IP, ExternalNetwork::gatewayIp)
+          .echoed()
+          .about("The physical router that leads further. By default the first host.");
+  static final Field<Cidr> POOL =
+      FIELDS
+          .value(
+              2,
+              "pool",
+              ValueType.range(Literals::cidr),
+              network -> network.pool().equals(network.cidr()) ? null : network.pool())
+          .about("The part of cidr that tenants get addresses from. By default all of it.");
+  static final Field<Integer> MTU =
+      FIELDS
+          .value(3, "mtu", ValueType.MTU, ExternalNetwork::mtu)
+          .byDefault(ExternalNetwork.DEFAULT_MTU)
+          .noColumn();
+  public static final Field<List<String>> SWITCHES =
+      FIELDS
+          .references(4, "switches", Kind.SWITCH, Limits.UPLINKS, ExternalNetwork::switches)
+          .required()
+          .about("Those with an interface whose iface-id is uplink/NAME.");
+  static final Field<List<String>> DOWN_SWITCHES =
+      FIELDS
+          .references(
+              5, "down_switches", Kind.SWITCH, Limits.UPLINKS, ExternalNetwork::downSwitches)
+          .kept()
+          .about(
+              "Those that serve no tenant while another is left. Tern writes this as they fail and return.");
+
+  static final ExternalNetworkSchema INSTANCE = new ExternalNetworkSchema();
+
+  private ExternalNetworkSchema() {
+    super(ExternalNetwork.class, FIELDS);
+  }
+
+  public static boolean onlySaysWhichAreDown(Operation op) {
+    return op.verb() == Operation.Verb.PATCH
+        && op.fields().mentions(DOWN_SWITCHES)
+        && op.fields().with(DOWN_SWITCHES, null).isEmpty();
+  }
+
+  @Override
+  public ExternalNetwork build(Written it) {
+    Cidr cidr = it.get(CIDR);
+    int gateway = it.fields().getOr(GATEWAY_IP, cidr.base() + 1);
+    if (!cidr.hasHost(gateway)) {
+      throw Resolver.outside(it.draft(), GATEWAY_IP, cidr);
+    }
+    Cidr pool = it.fields().getOr(POOL, cidr);
+    if (pool.prefix() < cidr.prefix() || !cidr.contains(pool.base())) {
+      throw Refusal.invalid(pool + " is not within " + cidr).in(POOL);
+    }
+    List<Integer> switches = it.keysOf(SWITCHES);
+    List<String> names = it.get(SWITCHES).stream().distinct().toList();
+    List<Integer> down =
+        it.fields().getOr(DOWN_SWITCHES, List.of()).stream()
+            .distinct()
+            .filter(names::contains)
+            .map(name -> switches.get(names.indexOf(name)))
+            .toList();
+    return new ExternalNetwork(
+        it.key(), it.name(), it.revision(), cidr, gateway, pool, it.get(MTU), switches, down);
+  }
+
+  @Override
+  List<Claim> claims(ExternalNetwork network, Resources others) {
+    return List.of(FloatingIpSchema.ADDRESSES.claim(network.key(), network.gatewayIp()));
+  }
+}

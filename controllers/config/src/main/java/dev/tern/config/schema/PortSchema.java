@@ -1,0 +1,272 @@
+package dev.tern.config.schema;
+
+import dev.tern.config.field.Field;
+import dev.tern.config.field.FieldSet;
+import dev.tern.config.field.Fields;
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.Resources;
+import dev.tern.config.field.ValueType;
+import dev.tern.model.AddressPair;
+import dev.tern.model.Addresses;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Port.Binding;
+import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
+import dev.tern.model.Switch;
+import dev.tern.node.Digests;
+import dev.tern.node.FeatureLevel;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A port in the API. {@code PortAllocator} and {@code Seating} choose what a caller leaves out. */
+public final class PortSchema extends Schema<Port> {
+  private static final FieldSet<Port> FIELDS = new FieldSet<>();
+
+  public static final Field<String> SUBNET =
+      FIELDS.reference(0, "subnet", Kind.SUBNET, Port::subnet).required();
+  public static final Field<Integer> IP =
+      FIELDS.value(1, "ip", ValueType.IP, Port::ip).kept().echoed().about("Allocated if left out.");
+  public static final Field<Long> MAC =
+      FIELDS
+          .value(2, "mac", ValueType.MAC, Port::mac)
+          .kept()
+          .echoed()
+          .about("Allocated if left out.");
+  public static final Field<String> SWITCH =
+      FIELDS
+          .reference(3, "switch", Kind.SWITCH, port -> switchKey(port.binding()))
+          .operatorsOnly()
+          .echoed();
+  public static final Field<Integer> OFPORT =
+      FIELDS
+          .value(4, "ofport", ValueType.number(1, Binding.LAST_OFPORT), PortSchema::ofport)
+          .operatorsOnly()
+          .kept()
+          .echoed()
+          .about("Allocated if left out.");
+  public static final Field<String> IFACE_ID =
+      FIELDS
+          .value(32, "iface_id", ValueType.IFACE_ID, Port::ifaceId)
+          .since(FeatureLevel.IDENTITY)
+          .operatorsOnly()
+          .kept()
+          .echoed()
+          .column(3)
+          .about(
+              "What the hypervisor writes in the interface's external_ids:iface-id. Unique in"
+                  + " the cluster; a UUID if left out.");
+  public static final Field<List<String>> SECURITY_GROUPS =
+      FIELDS
+          .references(
+              5,
+              "security_groups",
+              Kind.SECURITY_GROUP,
+              Limits.GROUPS_PER_PORT,
+              Port::securityGroups)
+          .column(1);
+  static final Field<Boolean> FILTERED =
+      FIELDS.value(6, "filtered", ValueType.FLAG, Port::filtered).byDefault(true);
+  public static final Field<Boolean> ENABLED =
+      FIELDS.value(7, "enabled", ValueType.FLAG, Port::enabled).byDefault(true);
+  public static final Field<Boolean> LOCKED =
+      FIELDS
+          .note(57, "locked", ValueType.FLAG)
+          .kept()
+          .column(4)
+          .about(
+              "Set by operators. The port's tenant can then neither enable nor delete it. Kept if left out.");
+  static final Field<List<Fields>> PAIRS =
+      FIELDS
+          .objects(
+              8,
+              "allowed_address_pairs",
+              AddressPairs.PAIR,
+              Limits.PAIRS_PER_PORT,
+              Port::pairs,
+              pair -> pair.require(AddressPairs.IP),
+              _ -> {})
+          .since(FeatureLevel.GUESTS)
+          .sparse()
+          .noColumn()
+          .about("Further addresses that the port may use.");
+  public static final Field<String> MIGRATING_TO =
+      FIELDS
+          .reference(9, "migrating_to", Kind.SWITCH, port -> switchKey(port.migratingTo()))
+          .since(FeatureLevel.GUESTS)
+          .operatorsOnly()
+          .echoed()
+          .noColumn()
+          .about(
+              "A second switch during a live migration. Patching switch to it ends the migration, and null abandons it.");
+  public static final Field<String> MIGRATED_FROM =
+      FIELDS
+          .reference(10, "migrated_from", Kind.SWITCH, port -> switchKey(port.migratedFrom()))
+          .since(FeatureLevel.GUESTS)
+          .operatorsOnly()
+          .noColumn()
+          .about(
+              "The switch that a migration has just left, which passes traffic on until all others know. Tern sets and clears it; null clears it at once.");
+  public static final Field<List<String>> EARLIER_SOURCES =
+      FIELDS
+          .references(
+              11,
+              "earlier_sources",
+              Kind.SWITCH,
+              Limits.EARLIER_SOURCES,
+              PortSchema::earlierSources)
+          .since(FeatureLevel.MENDED)
+          .operatorsOnly()
+          .sparse()
+          .noColumn()
+          .about(
+              "The switches that migrations before that one have left, and that still pass traffic on. Tern sets it, and it is cleared with migrated_from.");
+  static final Field<Boolean> UP =
+      FIELDS
+          .readOnly(34, "up", ValueType.FLAG)
+          .since(FeatureLevel.IDENTITY)
+          .column(2)
+          .about(
+              "An interface with the port's iface_id is plugged in on its switch, and its rules"
+                  + " are there. Reads and wait=up show it.");
+  static final Field<Boolean> UP_STALE =
+      FIELDS
+          .readOnly(36, "up_stale", ValueType.FLAG)
+          .since(FeatureLevel.MENDED)
+          .column(2)
+          .about(
+              "The port was up when its switch was last heard of, and Tern does not know whether"
+                  + " it still is. Otherwise absent.");
+  static final Field<Boolean> BY_NUMBER =
+      FIELDS
+          .readOnly(35, "by_number", ValueType.FLAG)
+          .since(FeatureLevel.IDENTITY)
+          .noColumn()
+          .about(
+              "Operators only. The port was bound under release 0.2.0, and serves the interface"
+                  + " at its ofport until its switch gets an ovsdb.");
+
+  /** In a subnet, whose gateway has one too. */
+  public static final Unique IPS =
+      new Unique(IP, ip -> Addresses.ip((int) ip))
+          .inTenant(
+              holder -> holder instanceof Port port ? port.ip() : ((Subnet) holder).gatewayIp());
+
+  /** In a network. */
+  public static final Unique MACS =
+      new Unique(MAC, Addresses::mac).inTenant(port -> ((Port) port).mac());
+
+  public static final Unique OFPORTS = new Unique(OFPORT, Long::toString).onSwitchOf(SWITCH);
+
+  /** Seats and zones, on a switch. */
+  public static final Unique SEATS = new Unique(SWITCH, Long::toString).onSwitch();
+
+  /** In a subnet: an address that ports share, with one of its slots. */
+  static final Unique SLOTS = new Unique(PAIRS, Long::toString);
+
+  /** A hash stands for the id. */
+  private static final Unique IFACE_IDS = new Unique(IFACE_ID, _ -> "this id");
+
+  static final PortSchema INSTANCE = new PortSchema();
+
+  private PortSchema() {
+    super(Port.class, FIELDS);
+  }
+
+  @Override
+  public Port build(Written it) {
+    checkMac(it, it.get(MAC), MAC);
+    for (Fields pair : it.fields().getOr(PAIRS, List.of())) {
+      checkMac(it, pair.getOr(AddressPairs.MAC, 0L), PAIRS);
+    }
+    return new Port(
+        it.tenant(),
+        it.key(),
+        it.name(),
+        it.revision(),
+        it.keyOf(SUBNET),
+        it.get(IP),
+        it.get(MAC),
+        binding(it),
+        it.keysOf(SECURITY_GROUPS),
+        it.get(FILTERED),
+        it.get(ENABLED),
+        null,
+        AddressPairs.of(it),
+        null,
+        List.of());
+  }
+
+  /** A port that has such a MAC from an earlier release keeps it. */
+  private static void checkMac(Written it, long mac, Field<?> field) {
+    if (Addresses.isForSharing(mac)
+        && it.resolver().level() >= FeatureLevel.MENDED
+        && !(it.draft().before instanceof Port old
+            && (old.mac() == mac || old.pairs().stream().anyMatch(pair -> pair.mac() == mac)))) {
+      throw Refusal.invalid(
+              "MAC addresses that start with 0e:74, or with 0e:80 to 0e:8f, are kept for shared addresses")
+          .in(field);
+    }
+  }
+
+  @Override
+  List<Claim> claims(Port port, Resources others) {
+    List<Claim> claims = new ArrayList<>(6);
+    claims.add(IPS.claim(port.tenant(), port.subnet(), port.ip()));
+    claims.add(
+        MACS.claim(
+            port.tenant(),
+            ((Subnet) others.get(Kind.SUBNET, port.subnet())).network(),
+            port.mac()));
+    Binding at = port.binding();
+    if (at != null) {
+      claims.add(OFPORTS.claim(at.switchKey(), at.ofport()));
+    }
+    List<Binding> bindings = port.bindings();
+    for (int i = 0; i < bindings.size(); i++) {
+      Binding each = bindings.get(i);
+      claims.add(SEATS.claim(each.switchKey(), each.seat()));
+      if (each.zone() != each.seat()) {
+        claims.add(SEATS.claim(each.switchKey(), each.zone()));
+      }
+    }
+    for (int i = 0; i < port.pairs().size(); i++) {
+      AddressPair pair = port.pairs().get(i);
+      if (pair.slot() != AddressPair.NO_SLOT) {
+        claims.add(AddressPairs.claim(port.subnet(), pair.range(), pair.slot()));
+      }
+    }
+    if (port.ifaceId() != null) {
+      claims.add(claimOf(port.ifaceId()));
+    }
+    return claims;
+  }
+
+  public static Claim claimOf(String ifaceId) {
+    return IFACE_IDS.claim(Unique.CLUSTER, Digests.HASH.hashCharsToLong(ifaceId));
+  }
+
+  private static @Nullable Binding binding(Written it) {
+    int key = it.keyOf(SWITCH);
+    if (key == Resource.NO_KEY) {
+      return null;
+    }
+    Switch node = (Switch) it.resolver().store().get(Kind.SWITCH, key);
+    return new Binding(key, node.tunnelIp(), it.get(OFPORT));
+  }
+
+  private static int switchKey(@Nullable Binding at) {
+    return at == null ? Resource.NO_KEY : at.switchKey();
+  }
+
+  private static List<Integer> earlierSources(Port port) {
+    List<Binding> earlier = port.earlierSources();
+    return earlier.isEmpty() ? List.of() : earlier.stream().map(Binding::switchKey).toList();
+  }
+
+  private static @Nullable Integer ofport(Port port) {
+    return port.binding() == null ? null : port.binding().ofport();
+  }
+}

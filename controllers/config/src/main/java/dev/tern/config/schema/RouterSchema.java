@@ -1,0 +1,110 @@
+package dev.tern.config.schema;
+
+import dev.tern.config.change.Outlets;
+import dev.tern.config.field.Field;
+import dev.tern.config.field.FieldSet;
+import dev.tern.config.field.Fields;
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.Literals;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.Resources;
+import dev.tern.config.field.ValueType;
+import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
+import dev.tern.model.Outlet;
+import dev.tern.model.Resource;
+import dev.tern.model.Router;
+import dev.tern.model.Router.Route;
+import dev.tern.node.FeatureLevel;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** A router in the API. */
+public final class RouterSchema extends Schema<Router> {
+  private static final FieldSet<Router> FIELDS = new FieldSet<>();
+
+  private static final FieldSet<Route> ROUTE = new FieldSet<>();
+
+  static final Field<Cidr> DESTINATION =
+      ROUTE
+          .value(19, "destination", ValueType.range(Literals::cidr), Route::destination)
+          .required();
+  static final Field<Integer> NEXTHOP =
+      ROUTE.value(20, "nexthop", ValueType.IP, Route::nexthop).required();
+
+  static final Field<List<Fields>> ROUTES =
+      routes(FIELDS, 21, "routes", Limits.ROUTES_PER_ROUTER, Router::routes);
+  public static final Field<String> EXTERNAL_NETWORK =
+      FIELDS
+          .reference(
+              22,
+              "external_network",
+              Kind.EXTERNAL_NETWORK,
+              router -> router.outlet() == null ? Resource.NO_KEY : router.outlet().network())
+          .since(FeatureLevel.GUESTS)
+          .about("The router's subnets reach it through source NAT.");
+  public static final Field<Integer> EXTERNAL_IP =
+      FIELDS
+          .value(
+              23,
+              "external_ip",
+              ValueType.IP,
+              router -> router.outlet() == null ? null : router.outlet().ip())
+          .since(FeatureLevel.GUESTS)
+          .kept()
+          .echoed()
+          .about("The address that the outside sees. Allocated if left out.");
+  static final Field<String> GATEWAY_SWITCH = Outlets.gatewaySwitch(FIELDS, 24);
+
+  static final RouterSchema INSTANCE = new RouterSchema();
+
+  private RouterSchema() {
+    super(Router.class, FIELDS);
+  }
+
+  static <R> Field<List<Fields>> routes(
+      FieldSet<R> in, int id, String name, int most, Function<R, List<Route>> routes) {
+    return in.objects(id, name, ROUTE, most, routes, _ -> {}, RouterSchema::checkRoutes);
+  }
+
+  static List<Route> routes(Written it, Field<List<Fields>> field) {
+    return it.fields().getOr(field, List.of()).stream()
+        .map(route -> new Route(route.require(DESTINATION), route.require(NEXTHOP)))
+        .toList();
+  }
+
+  @Override
+  public Router build(Written it) {
+    Outlet outlet = null;
+    if (it.fields().get(EXTERNAL_NETWORK) != null) {
+      outlet = it.resolver().outlets().of(it, EXTERNAL_NETWORK, EXTERNAL_IP, true, true);
+    } else if (it.fields().get(EXTERNAL_IP) != null
+        && (it.draft().namesOutside
+            || !(it.draft().before instanceof Router old && old.outlet() != null))) {
+      throw Refusal.invalid("needs an external_network").in(EXTERNAL_IP);
+    }
+    return new Router(it.tenant(), it.key(), it.name(), it.revision(), routes(it, ROUTES), outlet);
+  }
+
+  @Override
+  List<Claim> claims(Router router, Resources others) {
+    return router.outlet() == null ? List.of() : Outlets.claims(router.outlet());
+  }
+
+  private static void checkRoutes(List<Fields> routes) {
+    Set<Cidr> destinations = new HashSet<>();
+    for (int i = 0; i < routes.size(); i++) {
+      try {
+        Cidr destination = routes.get(i).require(DESTINATION);
+        routes.get(i).require(NEXTHOP);
+        if (!destinations.add(destination)) {
+          throw Refusal.invalid("an earlier route already goes to " + destination).in(DESTINATION);
+        }
+      } catch (Refusal refusal) {
+        throw refusal.in("[" + i + "]");
+      }
+    }
+  }
+}

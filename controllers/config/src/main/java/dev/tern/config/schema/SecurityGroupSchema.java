@@ -1,0 +1,172 @@
+package dev.tern.config.schema;
+
+import static dev.tern.config.field.Refusal.invalid;
+
+import dev.tern.config.field.Field;
+import dev.tern.config.field.FieldSet;
+import dev.tern.config.field.Fields;
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.Literals;
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.Resources;
+import dev.tern.config.field.ValueType;
+import dev.tern.config.field.ValueType.Word;
+import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.SecurityGroup;
+import dev.tern.model.SecurityGroup.Direction;
+import dev.tern.model.SecurityGroup.Protocol;
+import dev.tern.model.SecurityGroup.Rule;
+import dev.tern.node.FeatureLevel;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A security group in the API. */
+public final class SecurityGroupSchema extends Schema<SecurityGroup> {
+  private static final FieldSet<SecurityGroup> FIELDS = new FieldSet<>();
+
+  private static final FieldSet<Rule> RULE = new FieldSet<>();
+  private static final ValueType<Integer> PORT = ValueType.number(0, Rule.LAST_PORT);
+  private static final ValueType<Direction> DIRECTIONS =
+      ValueType.choice(
+          List.of(
+              new Word<>(0, Direction.INGRESS, FeatureLevel.FIRST),
+              new Word<>(1, Direction.EGRESS, FeatureLevel.FIRST)));
+  private static final ValueType<Integer> OCTET = ValueType.number(0, 255);
+
+  static final Field<Direction> DIRECTION =
+      RULE.value(8, "direction", DIRECTIONS, Rule::direction).required();
+  public static final Field<Protocol> PROTOCOL =
+      RULE.value(
+          9,
+          "protocol",
+          Protocols.TYPE,
+          rule -> rule.protocol().equals(Protocol.ANY) ? null : rule.protocol());
+  public static final Field<Integer> PORT_MIN =
+      RULE.value(10, "port_min", PORT, rule -> rule.allPorts() ? null : rule.portMin());
+  public static final Field<Integer> PORT_MAX =
+      RULE.value(11, "port_max", PORT, rule -> rule.allPorts() ? null : rule.portMax());
+  public static final Field<Cidr> REMOTE_CIDR =
+      RULE.value(12, "remote_cidr", ValueType.range(Literals::cidr), Rule::remoteCidr);
+  public static final Field<String> REMOTE_GROUP =
+      RULE.reference(13, "remote_group", Kind.SECURITY_GROUP, Rule::remoteGroup);
+  public static final Field<Integer> ICMP_TYPE =
+      RULE.value(
+              15, "icmp_type", OCTET, rule -> rule.icmpType() == Rule.ALL ? null : rule.icmpType())
+          .since(FeatureLevel.GUESTS);
+  public static final Field<Integer> ICMP_CODE =
+      RULE.value(
+              16, "icmp_code", OCTET, rule -> rule.icmpCode() == Rule.ALL ? null : rule.icmpCode())
+          .since(FeatureLevel.GUESTS);
+
+  public static final Field<List<Fields>> RULES =
+      FIELDS.objects(
+          14,
+          "rules",
+          RULE,
+          Limits.RULES_PER_GROUP,
+          SecurityGroup::rules,
+          SecurityGroupSchema::checkRule,
+          _ -> {});
+
+  public static final Field<List<Fields>> ADD_RULES =
+      FIELDS.edit(58, "add_rules", RULES).about("Rules to append, unless the group has them.");
+  static final Field<List<Fields>> REMOVE_RULES =
+      FIELDS.edit(59, "remove_rules", RULES).about("Rules to take out first. Each must be there.");
+
+  static final SecurityGroupSchema INSTANCE = new SecurityGroupSchema();
+
+  private SecurityGroupSchema() {
+    super(SecurityGroup.class, FIELDS);
+  }
+
+  @Override
+  public SecurityGroup build(Written it) {
+    List<Rule> rules = new ArrayList<>();
+    for (Fields rule : it.fields().getOr(RULES, List.of())) {
+      String remote = rule.get(REMOTE_GROUP);
+      rules.add(
+          new Rule(
+              rule.require(DIRECTION),
+              rule.getOr(PROTOCOL, Protocol.ANY),
+              rule.getOr(PORT_MIN, rule.getOr(PORT_MAX, 0)),
+              rule.getOr(PORT_MAX, rule.getOr(PORT_MIN, Rule.LAST_PORT)),
+              rule.get(REMOTE_CIDR),
+              remote == null
+                  ? Resource.NO_KEY
+                  : it.resolver()
+                      .key(
+                          it.draft(),
+                          "rules[" + rules.size() + "].remote_group",
+                          REMOTE_GROUP,
+                          remote),
+              rule.getOr(ICMP_TYPE, Rule.ALL),
+              rule.getOr(ICMP_CODE, Rule.ALL)));
+    }
+    return new SecurityGroup(it.tenant(), it.key(), it.name(), it.revision(), List.copyOf(rules));
+  }
+
+  @Override
+  List<Claim> claims(SecurityGroup group, Resources others) {
+    return List.of();
+  }
+
+  /** Carries out {@code remove_rules} and {@code add_rules}, if the fields have them. */
+  public static Fields edited(Fields group) {
+    if (group.get(ADD_RULES) == null && group.get(REMOVE_RULES) == null) {
+      return group;
+    }
+    EditedRules rules = EditedRules.of(group.getOr(RULES, List.of()));
+    List<Fields> unwanted = group.getOr(REMOVE_RULES, List.of());
+    for (int i = 0; i < unwanted.size(); i++) {
+      if (!rules.has(unwanted.get(i))) {
+        throw new Refusal(Problem.Code.NOT_FOUND, "the group has no such rule")
+            .in("[" + i + "]")
+            .in(REMOVE_RULES);
+      }
+    }
+    unwanted.forEach(rules::drop);
+    group.getOr(ADD_RULES, List.of()).forEach(rules::appendIfNew);
+    if (rules.size() > Limits.RULES_PER_GROUP) {
+      throw new Refusal(
+              Problem.Code.TOO_LARGE,
+              "the group would have "
+                  + rules.size()
+                  + " rules, and the limit is "
+                  + Limits.RULES_PER_GROUP)
+          .in(ADD_RULES);
+    }
+    return group.with(ADD_RULES, null).with(REMOVE_RULES, null).with(RULES, rules);
+  }
+
+  /** One spelling for all the ways to write a rule's ports. */
+  static Fields spelledOut(Fields rule) {
+    int min = rule.getOr(PORT_MIN, rule.getOr(PORT_MAX, 0));
+    int max = rule.getOr(PORT_MAX, rule.getOr(PORT_MIN, Rule.LAST_PORT));
+    return rule.only(-1).with(PORT_MIN, min).with(PORT_MAX, max);
+  }
+
+  private static void checkRule(Fields rule) {
+    rule.require(DIRECTION);
+    Protocol protocol = rule.getOr(PROTOCOL, Protocol.ANY);
+    Integer min = rule.get(PORT_MIN);
+    Integer max = rule.get(PORT_MAX);
+    if ((min != null || max != null) && !protocol.hasPorts()) {
+      throw invalid("ports need a protocol of tcp or udp").in(min != null ? PORT_MIN : PORT_MAX);
+    }
+    if (rule.get(ICMP_TYPE) != null && !protocol.equals(Protocol.ICMP)) {
+      throw invalid("needs a protocol of icmp").in(ICMP_TYPE);
+    }
+    if (rule.get(ICMP_CODE) != null && rule.get(ICMP_TYPE) == null) {
+      throw invalid("needs an icmp_type").in(ICMP_CODE);
+    }
+    if (min != null && max != null && min > max) {
+      throw invalid(min + " is above port_max, " + max).in(PORT_MIN);
+    }
+    if (rule.get(REMOTE_CIDR) != null && rule.get(REMOTE_GROUP) != null) {
+      throw invalid("a rule has remote_cidr or remote_group, not both").in(REMOTE_GROUP);
+    }
+  }
+}

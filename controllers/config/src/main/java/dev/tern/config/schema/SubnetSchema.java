@@ -1,0 +1,108 @@
+package dev.tern.config.schema;
+
+import dev.tern.config.change.Resolver;
+import dev.tern.config.field.Field;
+import dev.tern.config.field.FieldSet;
+import dev.tern.config.field.Fields;
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.Literals;
+import dev.tern.config.field.Resources;
+import dev.tern.config.field.ValueType;
+import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
+import dev.tern.model.Subnet;
+import dev.tern.node.FeatureLevel;
+import java.util.List;
+
+/** A subnet in the API. {@code Drafts} moves its ports with it. */
+public final class SubnetSchema extends Schema<Subnet> {
+  private static final FieldSet<Subnet> FIELDS = new FieldSet<>();
+
+  public static final Field<String> NETWORK =
+      FIELDS.reference(15, "network", Kind.NETWORK, Subnet::network).required();
+  public static final Field<Cidr> CIDR =
+      FIELDS
+          .value(16, "cidr", ValueType.range(Literals::subnetCidr), Subnet::cidr)
+          .required()
+          .echoed();
+  public static final Field<Integer> GATEWAY_IP =
+      FIELDS
+          .value(17, "gateway_ip", ValueType.IP, Subnet::gatewayIp)
+          .kept()
+          .echoed()
+          .about("By default the first host.");
+  static final Field<String> ROUTER = FIELDS.reference(18, "router", Kind.ROUTER, Subnet::router);
+  static final Field<Boolean> DHCP =
+      FIELDS
+          .value(
+              19,
+              "dhcp",
+              ValueType.FLAG,
+              subnet -> subnet.dhcp() == null ? null : subnet.dhcp().on())
+          .since(FeatureLevel.GUESTS)
+          .byDefault(true)
+          .noColumn();
+  static final Field<List<Integer>> DNS_SERVERS =
+      FIELDS
+          .value(
+              20,
+              "dns_servers",
+              ValueType.list(ValueType.IP, Limits.DNS_SERVERS),
+              subnet -> subnet.dhcpOrDefault().dnsServers())
+          .since(FeatureLevel.GUESTS)
+          .sparse()
+          .noColumn()
+          .about("Given out by DHCP.");
+  static final Field<List<Fields>> HOST_ROUTES =
+      RouterSchema.routes(
+              FIELDS,
+              21,
+              "host_routes",
+              Limits.HOST_ROUTES,
+              subnet -> subnet.dhcpOrDefault().hostRoutes())
+          .since(FeatureLevel.GUESTS)
+          .sparse()
+          .noColumn()
+          .about("Given out by DHCP.");
+
+  static final SubnetSchema INSTANCE = new SubnetSchema();
+
+  private SubnetSchema() {
+    super(Subnet.class, FIELDS);
+  }
+
+  public static int gateway(Fields subnet) {
+    return subnet.getOr(GATEWAY_IP, subnet.require(CIDR).base() + 1);
+  }
+
+  @Override
+  public Subnet build(Written it) {
+    Cidr cidr = it.get(CIDR);
+    int gateway = gateway(it.fields());
+    if (!cidr.hasHost(gateway)) {
+      throw Resolver.outside(it.draft(), GATEWAY_IP, cidr);
+    }
+    return new Subnet(
+        it.tenant(),
+        it.key(),
+        it.name(),
+        it.revision(),
+        it.keyOf(NETWORK),
+        cidr,
+        gateway,
+        it.keyOf(ROUTER),
+        it.hasGuests() ? dhcp(it) : null);
+  }
+
+  private static Subnet.Dhcp dhcp(Written it) {
+    return new Subnet.Dhcp(
+        it.get(DHCP),
+        List.copyOf(it.fields().getOr(DNS_SERVERS, List.of())),
+        RouterSchema.routes(it, HOST_ROUTES));
+  }
+
+  @Override
+  List<Claim> claims(Subnet subnet, Resources others) {
+    return List.of(PortSchema.IPS.claim(subnet.tenant(), subnet.key(), subnet.gatewayIp()));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.tern.config.schema;
+
+import dev.tern.config.field.Field;
+import dev.tern.config.field.FieldSet;
+import dev.tern.config.field.Fields;
+import dev.tern.config.field.Resources;
+import dev.tern.config.field.ValueType;
+import dev.tern.model.Kind;
+import dev.tern.model.Quota;
+import dev.tern.model.Tenant;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A tenant in the API. Every kind that lives in a tenant has a quota. */
+public final class TenantSchema extends Schema<Tenant> {
+  private static final FieldSet<Tenant> FIELDS = new FieldSet<>();
+
+  /** A quota's stored id is its kind's and this, wrapping at {@link Field#IDS}. */
+  private static final int QUOTA_IDS = 24;
+
+  private static final FieldSet<Quota> QUOTA_FIELDS = new FieldSet<>();
+  private static final Map<Kind, Field<Integer>> QUOTAS = quotas();
+
+  public static final Field<Fields> QUOTA =
+      FIELDS
+          .object(31, "quota", QUOTA_FIELDS, TenantSchema::quota)
+          .kept()
+          .about("Set by operators.");
+
+  static final TenantSchema INSTANCE = new TenantSchema();
+
+  private TenantSchema() {
+    super(Tenant.class, FIELDS);
+  }
+
+  @Override
+  public Tenant build(Written it) {
+    Fields given = it.fields().getOr(QUOTA, Fields.EMPTY);
+    Quota quota = Quota.NONE;
+    for (var each : QUOTAS.entrySet()) {
+      quota = quota.with(each.getKey(), given.getOr(each.getValue(), Quota.UNSET));
+    }
+    return new Tenant(it.key(), it.name(), it.revision(), quota);
+  }
+
+  @Override
+  List<Claim> claims(Tenant tenant, Resources others) {
+    return List.of();
+  }
+
+  private static Map<Kind, Field<Integer>> quotas() {
+    Map<Kind, Field<Integer>> quotas = new EnumMap<>(Kind.class);
+    for (Kind kind : Kind.values()) {
+      if (kind.inTenant()) {
+        Field<Integer> field =
+            QUOTA_FIELDS.value(
+                (QUOTA_IDS + kind.id()) % Field.IDS,
+                kind.plural(),
+                ValueType.number(0, Integer.MAX_VALUE),
+                quota -> quota.counts().get(kind));
+        quotas.put(kind, field.since(kind.level()));
+      }
+    }
+    return quotas;
+  }
+
+  private static @Nullable Quota quota(Tenant tenant) {
+    return tenant.quota().equals(Quota.NONE) ? null : tenant.quota();
+  }
+}

@@ -1,0 +1,153 @@
+package dev.tern.config.state;
+
+import dev.tern.config.command.AnswerRooms;
+import dev.tern.config.command.Answers;
+import dev.tern.config.command.Levels;
+import dev.tern.config.command.UpPorts;
+import dev.tern.config.numbers.Identities;
+import dev.tern.config.numbers.Numbers;
+import dev.tern.config.numbers.ReleasedOfports;
+import dev.tern.config.store.Notes;
+import dev.tern.config.store.Store;
+import dev.tern.config.table.Section;
+import dev.tern.config.table.StoredTable;
+import dev.tern.confirm.log.Departures;
+import dev.tern.model.Kind;
+import dev.tern.model.Switch;
+import dev.tern.stream.Position;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that the log determines. A restore replaces it whole. */
+public final class State {
+  public final Store store;
+  public final Numbers numbers;
+  public final Deletions deletions;
+  public final Marks marks;
+  public final Tombstones tombstones;
+  public final Successions successions = new Successions();
+  public final SwitchMoves moves = new SwitchMoves();
+  public final HistoryStarts histories = new HistoryStarts();
+  public final UpPorts upPorts;
+  public final Tokens tokens = new Tokens();
+  public final Spending spending = new Spending();
+  public final Answers answers;
+  public final AnswerRooms rooms;
+  public Position position = new Position(0, 0, 0);
+
+  /** The count of accepted changes. */
+  public long revision;
+
+  /** The group to which the numbers last skipped, or 0. Any thread may read it. */
+  public volatile long historyBegan;
+
+  /** Any thread may read it. */
+  public volatile Levels levels = Levels.FIRST;
+
+  /** Null until the log has put a limit into effect. Any thread may read it. */
+  public volatile @Nullable Long rulesPerChange;
+
+  public State() {
+    store = new Store();
+    numbers = new Numbers();
+    deletions = new Deletions(new StoredTable());
+    marks = new Marks(new StoredTable());
+    tombstones = new Tombstones();
+    upPorts = new UpPorts(() -> this.levels);
+    answers = new Answers();
+    rooms = new AnswerRooms(answers);
+  }
+
+  private State(State other) {
+    store = other.store.copy();
+    numbers = other.numbers.copy();
+    deletions = other.deletions.copy();
+    marks = other.marks.copy();
+    tombstones = other.tombstones.copy();
+    upPorts = other.upPorts.copy();
+    answers = other.answers;
+    rooms = other.rooms;
+  }
+
+  /** By stored id, which is never used again. */
+  Map<Integer, Section> sections() {
+    Map<Integer, Section> sections = new TreeMap<>();
+    sections.put(1, Notes.of(store));
+    sections.put(2, deletions.revisions());
+    sections.put(3, numbers.addresses);
+    sections.put(4, marks.ids());
+    sections.put(5, moves);
+    sections.put(6, histories);
+    sections.put(7, moves.datapaths());
+    sections.put(10, spending);
+    sections.put(11, numbers.ofports.folded);
+    sections.put(12, numbers.seats.released.folded);
+    sections.put(13, rooms);
+    return sections;
+  }
+
+  /** A copy of what a {@code Transaction} reads before it commits, and of nothing else. */
+  public State toTryOn() {
+    var copy = new State(this);
+    copy.position = position;
+    copy.revision = revision;
+    copy.historyBegan = historyBegan;
+    copy.levels = levels;
+    copy.rulesPerChange = rulesPerChange;
+    return copy;
+  }
+
+  /** An ofport means something on its own switch only; a key travels in packets, to any of them. */
+  public void settle(long through, IntSet lagging) {
+    long group = Math.min(through, position.group());
+    List<Switch> behind = switches(lagging);
+    // A key that is gone has passed its datapath on, and only a later report can speak for that.
+    if (behind.size() == lagging.size()) {
+      for (ReleasedOfports released : numbers.released()) {
+        released.settle(group, behind.stream().mapToLong(Switch::datapathId), levels.current());
+      }
+      numbers.addresses.settle(group, behind.stream().mapToLong(Switch::datapathId));
+    }
+    if (lagging.isEmpty()) {
+      numbers.settleKeys(group);
+      moves.settle(group);
+    }
+    tombstones.settle(group, lagging);
+    successions.settle(group, lagging);
+  }
+
+  /** Those of the keys that belong to a switch or a tombstone. */
+  private List<Switch> switches(IntSet keys) {
+    return Stream.concat(
+            keys.intStream()
+                .mapToObj(key -> (Switch) store.find(Kind.SWITCH, key))
+                .filter(Objects::nonNull),
+            tombstones.switches().stream().filter(node -> keys.contains(node.key())))
+        .toList();
+  }
+
+  public Departures departures(List<Integer> switchKeys) {
+    List<Switch> nodes = switches(new IntOpenHashSet(switchKeys));
+    Map<Long, IntSet> left =
+        ReleasedOfports.departures(
+            nodes.stream().mapToLong(Switch::datapathId), numbers.released());
+    Map<Integer, Set<Integer>> byKey = new HashMap<>();
+    for (Switch node : nodes) {
+      byKey.put(
+          node.key(), left.getOrDefault(ReleasedOfports.slot(node.datapathId(), 0), IntSet.of()));
+    }
+    return new Departures(position.group(), byKey);
+  }
+
+  public Identities identities() {
+    return new Identities(position.cluster());
+  }
+}

@@ -1,0 +1,300 @@
+package dev.tern.config.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tern.config.schema.Claim;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.Schema;
+import dev.tern.config.table.SharedTable;
+import dev.tern.config.table.TaggedIndex;
+import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/**
+ * One tenant and all that it owns, in a few arrays that are written in place. The system tenant has
+ * what is in no tenant, but for the switches and the tenants.
+ *
+ * <p>A snapshot freezes only the records, and a {@link Catalog} the indexes too. So the indexes
+ * have an edition of their own, which {@link #prepare} takes.
+ */
+public final class Holdings extends Holder {
+  private static final int LONG_LIST = 200;
+  private static final int ROW_BITS = 24;
+  private static final int NAMES = 1;
+  private static final int KEYS = 2;
+  private static final int CLAIMS = 3;
+  private static final int KINDS = Operation.KINDS.size();
+
+  private record Sorted(Kind kind, NavigableSet<String> names) {}
+
+  public final Records records;
+
+  /** By kind, its resources; and then by kind, the references to them from within the tenant. */
+  private final int[] counts;
+
+  /** Rows by name, by key and by claim. The row that a tag leads to must be checked. */
+  private TaggedIndex index;
+
+  private RuleEstimate estimate;
+
+  /** Who refers to each of its resources. Most tenants never ask, so it is made on first use. */
+  private @Nullable Claims references;
+
+  /** Subnets by the key of their network or router, and then by first address. Made likewise. */
+  private @Nullable TreePMap<Long, Subnet> ranges;
+
+  /** The last long list, for its next page. Readers may race to set it. */
+  private @Nullable Sorted sorted;
+
+  Holdings(int key, @Nullable Holdings other, long writer) {
+    super(key, other == null ? null : other.owner, writer);
+    if (other == null) {
+      records = new Records();
+      counts = new int[2 * KINDS];
+      index = new TaggedIndex(ROW_BITS);
+      estimate = new RuleEstimate();
+    } else {
+      records = other.records.copy();
+      counts = other.counts.clone();
+      index = other.index;
+      estimate = other.estimate;
+      references = other.references;
+      ranges = other.ranges;
+    }
+  }
+
+  /** Call before writing. */
+  Holdings prepare(long edition) {
+    if (index.edition != edition) {
+      index = new TaggedIndex(index, edition);
+      estimate = new RuleEstimate(estimate, edition);
+      references = references == null ? null : references.copy();
+    }
+    return this;
+  }
+
+  /** From now on its records never change: the store writes to a copy. */
+  Holdings frozen() {
+    writer = 0;
+    return this;
+  }
+
+  /** Or {@link Records#NONE}, as are those below. */
+  public int row(Kind kind, String name) {
+    byte[] bytes = name.getBytes(UTF_8);
+    long tag = nameTag(kind, TaggedIndex.HASHER.hashBytesToLong(bytes));
+    for (int slot = index.first(tag); slot != TaggedIndex.END; slot = index.next(tag, slot)) {
+      int row = (int) index.value(slot);
+      if (records.isOf(row, kind) && records.isCalled(row, bytes)) {
+        return row;
+      }
+    }
+    return Records.NONE;
+  }
+
+  int row(Kind kind, int key) {
+    long tag = tag(kind, key);
+    for (int slot = index.first(tag); slot != TaggedIndex.END; slot = index.next(tag, slot)) {
+      if (records.isOf((int) index.value(slot), kind)) {
+        return (int) index.value(slot);
+      }
+    }
+    return Records.NONE;
+  }
+
+  @Nullable Resource owner(Claim claim) {
+    long tag = tag(claim);
+    for (int slot = index.first(tag); slot != TaggedIndex.END; slot = index.next(tag, slot)) {
+      Resource resource = records.resource((int) index.value(slot));
+      if (requireNonNull(claim.unique().valueInTenant).applyAsLong(resource) == claim.value()) {
+        return resource;
+      }
+    }
+    return null;
+  }
+
+  int count(Kind kind) {
+    return counts[Store.index(kind)];
+  }
+
+  /** Do not change the set. It reads only the records. */
+  NavigableSet<String> names(Kind kind) {
+    Sorted last = sorted;
+    if (last != null && last.kind == kind) {
+      return last.names;
+    }
+    var names = new TreeSet<String>();
+    records.forEach(
+        row -> {
+          if (records.isOf(row, kind)) {
+            names.add(records.name(row));
+          }
+        });
+    if (names.size() > LONG_LIST) {
+      sorted = new Sorted(kind, names);
+    }
+    return names;
+  }
+
+  /** Ordered by kind and then name. */
+  List<Resource> all() {
+    List<Resource> all = new ArrayList<>(records.size());
+    records.forEach(row -> all.add(records.resource(row)));
+    all.sort(Comparator.comparing(Resource::kind).thenComparing(Resource::name));
+    return all;
+  }
+
+  /** Whether anything in the tenant refers to a resource of the kind. */
+  boolean refersTo(Kind kind) {
+    return counts[KINDS + Store.index(kind)] > 0;
+  }
+
+  /** Passes on the {@link Store#id} of each referrer, in no order. It counts as a write. */
+  void forEachReferrer(Resource to, LongConsumer action) {
+    if (references == null) {
+      references = new Claims();
+      records.forEach(
+          row -> {
+            Resource from = records.resource(row);
+            Schema.of(from.kind())
+                .findReferences(from, (kind, key) -> note(Store.id(from), kind, key, true));
+          });
+    }
+    references.forEachOwner(Store.id(to), action);
+  }
+
+  /** A subnet of the network or router that overlaps the range. It counts as a write. */
+  @Nullable Subnet overlapping(int parent, Cidr cidr) {
+    if (count(Kind.SUBNET) == 0) {
+      return null;
+    }
+    if (ranges == null) {
+      ranges = TreePMap.empty();
+      records.forEach(
+          row -> {
+            if (records.isOf(row, Kind.SUBNET)) {
+              place((Subnet) records.resource(row), true);
+            }
+          });
+    }
+    Map.Entry<Long, Subnet> last =
+        requireNonNull(ranges).floorEntry(range(parent, cidr.base() | ~cidr.mask()));
+    return last != null
+            && last.getKey() >>> Integer.SIZE == parent
+            && last.getValue().cidr().overlaps(cidr)
+        ? last.getValue()
+        : null;
+  }
+
+  public RuleEstimate estimate() {
+    return estimate;
+  }
+
+  @Override
+  boolean isEmpty() {
+    return records.size() == 0;
+  }
+
+  @Override
+  public long touch(int step) {
+    return switch (step) {
+      case 0 -> key;
+      case 1 -> counts[0] + index.size() + records.size() + estimate.switches() + touchOwner(0);
+      case 2 -> index.length() + records.touch(false) + estimate.touch(false) + touchOwner(1);
+      default -> index.touch() + records.touch(true) + estimate.touch(true) + touchOwner(2);
+    };
+  }
+
+  /** Makes room in the index for the records that were loaded. */
+  void reserve() {
+    index.resize(4 * records.size());
+  }
+
+  /** Enters a row in the indexes or takes it out, but for its claims and references. */
+  void index(int row, Resource resource, boolean present) {
+    Kind kind = records.kind(row);
+    set(nameTag(kind, records.hashOfName(row)), row, present);
+    set(tag(kind, records.key(row)), row, present);
+    counts[Store.index(kind)] += present ? 1 : -1;
+    estimate.count(resource, present ? 1 : -1);
+    if (resource instanceof Subnet subnet) {
+      place(subnet, present);
+    }
+    if (sorted != null) {
+      sorted = null;
+    }
+  }
+
+  void hold(Claim claim, int row, boolean held) {
+    set(tag(claim), row, held);
+  }
+
+  void refer(long from, Kind kind, int key, boolean present) {
+    counts[KINDS + Store.index(kind)] += present ? 1 : -1;
+    note(from, kind, key, present);
+  }
+
+  private void note(long from, Kind kind, int key, boolean present) {
+    if (references != null && kind.inTenant()) {
+      references.set(index.edition, Store.id(kind, key), from, present ? from : Resource.NO_KEY);
+    }
+  }
+
+  private void place(Subnet subnet, boolean present) {
+    for (int parent : new int[] {subnet.network(), subnet.router()}) {
+      if (ranges != null && parent != Resource.NO_KEY) {
+        long range = range(parent, subnet.cidr().base());
+        ranges = present ? ranges.plus(range, subnet) : ranges.minus(range);
+      }
+    }
+  }
+
+  private void set(long tag, int row, boolean present) {
+    if (present) {
+      index.add(tag, row);
+    } else {
+      index.remove(tag, row);
+    }
+  }
+
+  private static long nameTag(Kind kind, long hash) {
+    return tag(NAMES, (int) hash + kind.id());
+  }
+
+  /** No two keys of a kind have the same tag. */
+  private static long tag(Kind kind, int key) {
+    return tag(KEYS, spread(key, kind.id()));
+  }
+
+  /** No two scopes have the same tag for one value, so a record need only show the value. */
+  private static long tag(Claim claim) {
+    return tag(CLAIMS + claim.unique().index, spread(claim.scope(), claim.value()));
+  }
+
+  private static long tag(int sort, int hash) {
+    return (long) hash << Integer.SIZE | (long) sort << ROW_BITS;
+  }
+
+  /** For each salt it is one to one. */
+  private static int spread(int number, long salt) {
+    long scattered = HashCommon.mix((salt + 1) * SharedTable.SCATTER);
+    return HashCommon.murmurHash3(number + (int) (scattered >>> Integer.SIZE));
+  }
+
+  private static long range(int parent, int ip) {
+    return (long) parent << Integer.SIZE | Integer.toUnsignedLong(ip);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.tern.config.store;
+
+import dev.tern.config.field.Resources;
+import dev.tern.config.schema.Claim;
+import dev.tern.config.schema.Schema;
+import dev.tern.config.schema.Unique;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.ResourceCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Fills an empty store. Records are copied to their tenants as they come, in any order. Then the
+ * tenants are indexed side by side, and so are the indexes that span them.
+ */
+public final class Loader implements Records.Sink {
+  private static final int RECORDS_PER_TASK = 2_000;
+  private static final int TASKS_AT_ONCE = 32;
+
+  /** What some tenants add to the indexes that span tenants. */
+  private static final class Shared {
+    /** Pairs of an id and its tenant. */
+    final LongArrayList keys = new LongArrayList();
+
+    /** Pairs of a referrer and what it refers to. */
+    final LongArrayList references = new LongArrayList();
+
+    /** Each is a {@link Unique#index}, a scope, a value and an owner. */
+    final LongArrayList onSwitches = new LongArrayList();
+
+    final LongArrayList elsewhere = new LongArrayList();
+  }
+
+  private final Store store;
+  private final List<Resource> owners = new ArrayList<>();
+
+  /** The last records, which are of one tenant, so that it can get its room at once. */
+  private final ByteBuf run = Unpooled.buffer();
+
+  private final IntArrayList lengths = new IntArrayList();
+  private int tenant;
+
+  public Loader(Store store) {
+    this.store = store;
+  }
+
+  @Override
+  public void accept(byte[] bytes, int start, int length) {
+    if (store.directory(Kind.withId(bytes[start])) != null) {
+      owners.add(ResourceCodec.read(Unpooled.wrappedBuffer(bytes, start, length)));
+      store.enter(owners.getLast());
+      return;
+    }
+    if (Records.tenantAt(bytes, start) != tenant) {
+      endRun();
+      tenant = Records.tenantAt(bytes, start);
+    }
+    run.writeBytes(bytes, start, length);
+    lengths.add(length);
+  }
+
+  private void endRun() {
+    if (!lengths.isEmpty()) {
+      Records records = store.toWrite(tenant).records;
+      records.reserve(lengths.size(), run.writerIndex());
+      for (int i = 0, start = 0; i < lengths.size(); start += lengths.getInt(i++)) {
+        var _ = records.add(run.array(), start, lengths.getInt(i));
+      }
+      run.clear();
+      lengths.clear();
+    }
+  }
+
+  public void finish() {
+    endRun();
+    CompletableFuture<Void> sorted = CompletableFuture.runAsync(this::sortOwners);
+    List<List<Holdings>> tasks = new ArrayList<>();
+    int records = RECORDS_PER_TASK;
+    for (Holdings holdings : store.tenants.all()) {
+      if (records >= RECORDS_PER_TASK) {
+        tasks.add(new ArrayList<>());
+        records = 0;
+      }
+      tasks.getLast().add(store.toWrite(holdings.key));
+      records += holdings.records.size();
+    }
+    List<Consumer<Shared>> indexes =
+        List.of(
+            this::addKeys,
+            it -> hold(it.onSwitches),
+            it -> hold(it.elsewhere),
+            this::addReferences);
+    List<CompletableFuture<?>> filling = new ArrayList<>();
+    for (int from = 0; from < tasks.size(); from += TASKS_AT_ONCE) {
+      List<Shared> all =
+          tasks.subList(from, Math.min(tasks.size(), from + TASKS_AT_ONCE)).parallelStream()
+              .map(Loader::index)
+              .toList();
+      filling.forEach(CompletableFuture::join);
+      filling.clear();
+      indexes.forEach(index -> filling.add(CompletableFuture.runAsync(() -> all.forEach(index))));
+    }
+    filling.forEach(CompletableFuture::join);
+    sorted.join();
+  }
+
+  /** In order, each insertion finds its path in the cache. */
+  private void sortOwners() {
+    owners.sort(Comparator.comparing(Resource::name));
+    owners.forEach(it -> (it.kind() == Kind.SWITCH ? store.switches : store.tenants).sort(it));
+  }
+
+  private void addKeys(Shared shared) {
+    for (int i = 0; i < shared.keys.size(); i += 2) {
+      store.key(shared.keys.getLong(i), (int) shared.keys.getLong(i + 1), true);
+    }
+  }
+
+  private void addReferences(Shared shared) {
+    for (int i = 0; i < shared.references.size(); i += 2) {
+      store.refer(shared.references.getLong(i), shared.references.getLong(i + 1), true);
+    }
+  }
+
+  private void hold(LongArrayList claims) {
+    for (int i = 0; i < claims.size(); i += 4) {
+      Unique unique = Unique.all().get((int) claims.getLong(i));
+      store.hold(
+          unique.claim((int) claims.getLong(i + 1), claims.getLong(i + 2)), claims.getLong(i + 3));
+    }
+  }
+
+  private static Shared index(List<Holdings> tenants) {
+    var shared = new Shared();
+    tenants.forEach(holdings -> index(holdings, shared));
+    return shared;
+  }
+
+  private static void index(Holdings holdings, Shared shared) {
+    holdings.reserve();
+    // No row was ever freed, so they count from 0.
+    Resource[] resources = new Resource[holdings.records.size()];
+    for (int row = 0; row < resources.length; row++) {
+      resources[row] = holdings.records.resource(row);
+      holdings.index(row, resources[row], true);
+    }
+    Resources others = (kind, key) -> resources[holdings.row(kind, key)];
+    for (int row = 0; row < resources.length; row++) {
+      long id = Store.id(resources[row]);
+      Schema<?> schema = Schema.of(Store.kindOf(id));
+      shared.keys.add(id);
+      shared.keys.add(holdings.key);
+      for (Claim claim : schema.claimsOf(resources[row], others)) {
+        if (claim.unique().valueInTenant != null) {
+          holdings.hold(claim, row, true);
+        } else {
+          LongArrayList list = claim.unique().onSwitch ? shared.onSwitches : shared.elsewhere;
+          list.add(claim.unique().index);
+          list.add(claim.scope());
+          list.add(claim.value());
+          list.add(id);
+        }
+      }
+      schema.findReferences(
+          resources[row],
+          (kind, key) -> {
+            if (kind.inTenant()) {
+              holdings.refer(id, kind, key, true);
+            } else {
+              shared.references.add(id);
+              shared.references.add(Store.id(kind, key));
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.tern.config.store;
+
+import dev.tern.config.field.Fields;
+import dev.tern.config.field.Labels;
+import dev.tern.config.field.Limits;
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.schema.PortSchema;
+import dev.tern.config.schema.Schema;
+import dev.tern.config.table.Section;
+import dev.tern.config.table.SmallMap;
+import dev.tern.model.Kind;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The fields of one resource that no rule depends on: its labels, its description and a port's
+ * lock. They are kept beside the resource, so the layers below never get them, and a resource
+ * without any costs nothing.
+ */
+public record Notes(Kind kind, int key, Fields fields) {
+  /** An image has them in several blocks, since no buffer holds over 2 GB. */
+  static final int PER_BLOCK = 16_384;
+
+  /** Those that a live draft has now, without any that are empty or false. */
+  public static Fields of(Draft draft) {
+    Schema<?> schema = Schema.of(draft.name.kind());
+    Fields notes = draft.fields().only(schema.fields.notes());
+    if (notes.isEmpty()) {
+      return Fields.EMPTY;
+    }
+    Labels labels = notes.getOr(schema.labels, Labels.NONE);
+    try {
+      labels.checkSize();
+    } catch (Refusal refusal) {
+      throw draft.blame(refusal.in(schema.labels));
+    }
+    notes = labels.equals(Labels.NONE) ? notes.with(schema.labels, null) : notes;
+    notes = "".equals(notes.get(schema.description)) ? notes.with(schema.description, null) : notes;
+    return notes.getOr(PortSchema.LOCKED, true) ? notes : notes.with(PortSchema.LOCKED, null);
+  }
+
+  /** What they count against {@link Limits#NOTES_PER_TENANT}. */
+  static int weight(Kind kind, Fields notes) {
+    if (notes.isEmpty() || !kind.inTenant()) {
+      return 0;
+    }
+    Labels labels = notes.getOr(Schema.of(kind).labels, Labels.NONE);
+    return labels.length()
+        + Limits.MORE_PER_LABEL * labels.values().size()
+        + notes.getOr(Schema.of(kind).description, "").length();
+  }
+
+  /**
+   * Throws a {@link Refusal} if some are too large, or if a tenant's would grow past their limit.
+   */
+  public static void check(List<Draft> drafts, Store store, int level) {
+    var growth = new SmallMap();
+    for (int i = 0; i < drafts.size(); i++) {
+      Draft draft = drafts.get(i);
+      if (draft.before != null) {
+        growth.addTo(draft.before.tenant(), -weight(draft.name.kind(), store.notes(draft.before)));
+      }
+      if (draft.after != null) {
+        growth.addTo(draft.after.tenant(), weight(draft.name.kind(), of(draft)));
+      }
+    }
+    for (int i = 0; level >= FeatureLevel.MENDED && i < growth.size(); i++) {
+      int tenant = (int) growth.key(i);
+      if (growth.value(i) > 0
+          && store.weightOfNotes(tenant) + growth.value(i) > Limits.NOTES_PER_TENANT) {
+        throw new Refusal(
+            Problem.Code.TOO_LARGE,
+            "the labels and descriptions of tenant "
+                + store.name(Kind.TENANT, tenant)
+                + " would count as over "
+                + Limits.NOTES_PER_TENANT
+                + " characters");
+      }
+    }
+  }
+
+  /** Saves those of a change that nothing can refuse any more. */
+  public static void save(List<Draft> drafts, Store store) {
+    for (int i = 0; i < drafts.size(); i++) {
+      Draft draft = drafts.get(i);
+      if (draft.replaced && draft.before != null) {
+        store.note(draft.before, Fields.EMPTY);
+      }
+      if (draft.after != null) {
+        store.note(draft.after, of(draft));
+      }
+    }
+  }
+
+  public static Section of(Store store) {
+    return new Section() {
+      @Override
+      public List<Consumer<ByteBuf>> capture() {
+        int count = store.countNotes();
+        Supplier<List<Notes>> frozen = store.freezeNotes();
+        List<Notes> all = new ArrayList<>();
+        return IntStream.range(0, Math.max(1, Math.ceilDiv(count, PER_BLOCK)))
+            .<Consumer<ByteBuf>>mapToObj(
+                block ->
+                    out -> {
+                      synchronized (all) {
+                        if (all.isEmpty()) {
+                          all.addAll(frozen.get());
+                        }
+                      }
+                      Wire.writeList(
+                          out,
+                          all.subList(block * PER_BLOCK, Math.min(count, (block + 1) * PER_BLOCK)),
+                          (to, notes) ->
+                              notes.fields.encode(
+                                  to.writeByte(notes.kind.id()).writeInt(notes.key)));
+                    })
+            .toList();
+      }
+
+      @Override
+      public void read(ByteBuf in) {
+        for (int left = Wire.readCount(in); left > 0; left--) {
+          Kind kind = Kind.read(in);
+          store.load(new Notes(kind, in.readInt(), Fields.decode(in, Schema.of(kind).fields)));
+        }
+      }
+    };
+  }
+}

@@ -1,0 +1,242 @@
+package dev.tern.config.store;
+
+import dev.tern.config.table.SharedTable;
+import dev.tern.model.ExternalNetwork;
+import dev.tern.model.FloatingIp;
+import dev.tern.model.Network;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.Router;
+import dev.tern.model.SecurityGroup;
+import dev.tern.model.Subnet;
+import dev.tern.model.Switch;
+import dev.tern.model.Tenant;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * A running count of one tenant's rules, which {@code Limits} bound. It is frozen: stored logs must
+ * replay to the same refusals, so it must not follow the pipeline. It leaves out one rule that a
+ * group with ingress UDP ports has.
+ */
+public final class RuleEstimate {
+  private static final int SHARED_PER_PORT = 2;
+  private static final int LOCAL_PER_PORT = 4;
+  private static final int SHARED_PER_SUBNET = 5;
+  private static final int SHARED_PER_OUTLET = 2;
+  private static final int LOCAL_PER_OUTLET = 8;
+  private static final int SHARED_PER_MTU = 2;
+
+  /** These stand in for a group or a switch in {@link #counts}; no key is below 1. */
+  public static final int ANY_GROUP = 0;
+
+  private static final int SWITCHES = -1;
+  private static final int RULES = -2;
+
+  /**
+   * By group and switch, the ports; and by group, its switches and its rules. One table takes fewer
+   * cache misses than four.
+   */
+  private SharedTable<Void> counts = SharedTable.ofNumbers();
+
+  private final long edition;
+  private int switches;
+
+  /** On every switch of the tenant. */
+  private long shared;
+
+  /** On a port's own switch, summed over the ports. */
+  private long local;
+
+  /** Of security groups: counted once, and counted once for each switch with a member. */
+  private long filters;
+
+  private long placedFilters;
+
+  RuleEstimate() {
+    edition = SharedTable.newEdition();
+  }
+
+  /** Goes on from another, which must count no more. */
+  RuleEstimate(RuleEstimate other, long edition) {
+    this.edition = edition;
+    counts = other.counts;
+    switches = other.switches;
+    shared = other.shared;
+    local = other.local;
+    filters = other.filters;
+    placedFilters = other.placedFilters;
+  }
+
+  /** The estimate for one tenant's resources. */
+  public static RuleEstimate of(Collection<Resource> resources) {
+    RuleEstimate estimate = new RuleEstimate();
+    resources.forEach(resource -> estimate.count(resource, 1));
+    return estimate;
+  }
+
+  /** What the tenant could need on any one switch. */
+  public long perSwitch() {
+    return shared + local + filters;
+  }
+
+  /** What it could need on all its switches together. */
+  public long inAll() {
+    return shared * switches + local + placedFilters;
+  }
+
+  /** The part of {@link #inAll} that is security groups' rules. Each is a record of its own. */
+  public long placedFilters() {
+    return placedFilters;
+  }
+
+  /** The rules that are on every switch of the tenant. */
+  public long shared() {
+    return shared;
+  }
+
+  /** Security groups' rules, each counted once. */
+  long filters() {
+    return filters;
+  }
+
+  public int switches() {
+    return switches;
+  }
+
+  /** For a {@code LookAhead}. */
+  long touch(boolean content) {
+    return content ? counts.touch() : counts.size();
+  }
+
+  public int portsOn(int switchKey) {
+    return (int) counts.number(place(ANY_GROUP, switchKey));
+  }
+
+  public int switchesOf(int group) {
+    return (int) counts.number(place(group, SWITCHES));
+  }
+
+  /** Names each switch with a member of the group, or with any port for {@link #ANY_GROUP}. */
+  public void forEachSwitch(int group, IntConsumer action) {
+    counts.forEachNumber(
+        (place, _) -> {
+          if (place >> Integer.SIZE == group && (int) place > 0) {
+            action.accept((int) place);
+          }
+        });
+  }
+
+  /** The same for every group, in one pass. */
+  public Int2ObjectMap<IntList> switchesByGroup() {
+    Int2ObjectMap<IntList> all = new Int2ObjectOpenHashMap<>();
+    all.defaultReturnValue(IntList.of());
+    counts.forEachNumber(
+        (place, _) -> {
+          if ((int) place > 0) {
+            all.computeIfAbsent((int) (place >> Integer.SIZE), (int _) -> new IntArrayList())
+                .add((int) place);
+          }
+        });
+    return all;
+  }
+
+  public int filtersOf(int group) {
+    return (int) counts.number(place(group, RULES));
+  }
+
+  /** What a security group puts on each switch with a member. */
+  public static int filters(SecurityGroup group) {
+    int rules = 0;
+    for (int i = 0; i < group.rules().size(); i++) {
+      SecurityGroup.Rule rule = group.rules().get(i);
+      rules += masks(rule);
+    }
+    return rules;
+  }
+
+  /** What a resource puts on every switch of its tenant. */
+  public static int sharedRules(Resource resource) {
+    return switch (resource) {
+      case Port port -> port.binding() == null ? 0 : SHARED_PER_PORT * (1 + port.pairs().size());
+      case Subnet _ -> SHARED_PER_SUBNET;
+      case Router router ->
+          router.routes().size() + (router.outlet() == null ? 0 : SHARED_PER_OUTLET);
+      case Network network -> network.mtuOrDefault() == Network.DEFAULT_MTU ? 0 : SHARED_PER_MTU;
+      case Switch _, Tenant _, ExternalNetwork _, SecurityGroup _, FloatingIp _ -> 0;
+    };
+  }
+
+  /** What a resource puts on its own switches alone, in all. */
+  public static int localRules(Resource resource) {
+    return resource.bindings().size()
+        * (resource instanceof Port port ? localRules(port) : LOCAL_PER_OUTLET);
+  }
+
+  private static int localRules(Port port) {
+    boolean moving = port.migratingTo() != null || port.migratedFrom() != null;
+    return LOCAL_PER_PORT * (1 + port.pairs().size() + (moving ? 1 : 0));
+  }
+
+  /** The security groups whose rules a resource may bring to each of its switches. */
+  static List<Integer> groups(Resource resource) {
+    return resource instanceof Port port ? port.securityGroups() : List.of();
+  }
+
+  /** Adds a resource if {@code sign} is 1, and takes it away if it is -1. */
+  void count(Resource resource, int sign) {
+    shared += (long) sign * sharedRules(resource);
+    local += (long) sign * localRules(resource);
+    if (resource instanceof SecurityGroup group) {
+      int rules = sign * filters(group);
+      add(group.key(), RULES, rules);
+      filters += rules;
+      placedFilters += (long) rules * switchesOf(group.key());
+    }
+    List<Port.Binding> bindings = resource.bindings();
+    for (int i = 0; i < bindings.size(); i++) {
+      Port.Binding binding = bindings.get(i);
+      count(binding, groups(resource), sign);
+    }
+  }
+
+  private void count(Port.Binding binding, List<Integer> groups, int sign) {
+    if (add(ANY_GROUP, binding.switchKey(), sign)) {
+      switches += sign;
+    }
+    for (int k = 0; k < groups.size(); k++) {
+      int group = groups.get(k);
+      if (add(group, binding.switchKey(), sign)) {
+        add(group, SWITCHES, sign);
+        placedFilters += (long) sign * filtersOf(group);
+      }
+    }
+  }
+
+  /**
+   * A range of ports is matched in aligned blocks, which grow from its start and shrink to its end.
+   */
+  private static int masks(SecurityGroup.Rule rule) {
+    int size = rule.portMax() - rule.portMin() + 1;
+    return rule.allPorts()
+        ? 1
+        : Math.min(size, 2 * (Integer.SIZE - Integer.numberOfLeadingZeros(size)));
+  }
+
+  /** Returns whether the count was 0 before, or is now. */
+  private boolean add(int group, int switchKey, int amount) {
+    long place = place(group, switchKey);
+    long before = counts.number(place);
+    counts = counts.withNumber(edition, place, before + amount);
+    return before == 0 || before + amount == 0;
+  }
+
+  private static long place(int group, int switchKey) {
+    return (long) group << Integer.SIZE | Integer.toUnsignedLong(switchKey);
+  }
+}

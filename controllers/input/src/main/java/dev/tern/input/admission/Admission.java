@@ -1,0 +1,610 @@
+package dev.tern.input.admission;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tern.config.command.Budget;
+import dev.tern.config.command.Cost;
+import dev.tern.config.command.Footprint;
+import dev.tern.config.command.Result;
+import dev.tern.input.history.Reach;
+import dev.tern.input.http.ApiException;
+import dev.tern.input.http.Deadlines;
+import dev.tern.input.http.InputMetrics;
+import dev.tern.node.Tunable;
+import dev.tern.node.Tuning;
+import dev.tern.node.http.Response;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a change goes to the log, and makes every refusal for load. It guesses at no cost.
+ *
+ * <ul>
+ *   <li>A change goes at once while the {@link Unwritten} has room. Otherwise it waits in its
+ *       {@link Payer}'s line, and the payers that have lately caused the least work are served
+ *       first. What could not be served within the {@link Deadlines} is refused, the heaviest
+ *       payers' first.
+ *   <li>A tenant whose large parts are late waits for the {@link BulkLane}.
+ *   <li>The state machine may find a change large, and defer it. It then waits for {@link Turns}.
+ * </ul>
+ *
+ * One thread owns all this. Others only take from a count of room and leave messages, so a change
+ * that goes at once takes no lock and wakes nobody.
+ */
+public final class Admission {
+  /** How many changes a tenant's tokens may have on their way to the log. */
+  private static final int MOST_UNSAVED = 16;
+
+  /** Tenants that ask for little have room of their own, which no flood can take. */
+  private static final double STRETCH = 1.25;
+
+  /** The units that any change costs outside the state machine and the switches. */
+  private static final double LEAST_WORK = 0.1;
+
+  /** So many changes may wait, however slowly the last ones came, until the queue is timed. */
+  private static final int UNTIMED_QUEUE = 5000;
+
+  /** Writing to this many switches takes about as long as the rest between groups. */
+  private static final int WIDE = 256;
+
+  private static final Response BACKLOGGED =
+      Response.problem(429, "too many changes have yet to reach the switches");
+  private static final Response NO_TURN =
+      Response.problem(
+          429, "the change would wait too long behind other work, and was not applied");
+  private static final Response UNREAD =
+      Response.problem(429, "this input controller reads requests too late");
+
+  /**
+   * A change that is to be saved.
+   *
+   * @param tenant the one that it is {@link Cost#tenantOf laid to}
+   * @param sinceNanos when its client began to wait
+   * @param over done once its client has left
+   */
+  public record Ask(
+      String tenant, boolean byOperator, long sinceNanos, CompletableFuture<?> over) {}
+
+  /** A change that was tried, and for how long it kept the apply thread. */
+  record Applied(Cost cost, long nanos) {}
+
+  /** A change, until it has a result other than a deferral. */
+  static final class Waiter extends CompletableFuture<Result> {
+    private final Ask ask;
+    private final LongFunction<CompletableFuture<Result>> save;
+
+    /** Whether it keeps its place, whatever comes after it. */
+    private boolean kept;
+
+    private Waiter(Ask ask, LongFunction<CompletableFuture<Result>> save) {
+      this.ask = ask;
+      this.save = save;
+    }
+  }
+
+  /** A future would wrap any other failure in an exception of its own, with a stack trace. */
+  private static final class Refused extends CompletionException {
+    private static final long serialVersionUID = 1;
+
+    Refused(Response refusal) {
+      super(null, new ApiException(refusal));
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
+  }
+
+  // For any thread.
+  private final Map<String, Payer> tenants = new ConcurrentHashMap<>();
+  private final Set<String> wide = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Waiter> byTicket = new ConcurrentHashMap<>();
+  private final Queue<Runnable> messages = new ConcurrentLinkedQueue<>();
+  private final BulkLane bulk = new BulkLane();
+  private final AtomicLong room = new AtomicLong();
+  private final AtomicInteger unsaved = new AtomicInteger();
+  private final AtomicInteger saved = new AtomicInteger();
+  private final AtomicBoolean serveDue = new AtomicBoolean();
+  private volatile long written;
+  private volatile boolean crowded;
+  private volatile boolean refusing;
+  private volatile long servedNanos;
+  private volatile long readLateSinceNanos;
+  private volatile boolean readsLate;
+
+  private final Map<String, Payer> operators = new HashMap<>();
+  private final Set<Payer> waiting = new LinkedHashSet<>();
+  private final Unwritten backlog;
+  private final Debts debts;
+  private final Turns turns;
+  private final Shedding shedding;
+  private final long burst;
+  private final double fadeNanos;
+  private final long floodHoldNanos;
+  private final Consumer<Budget> log;
+  private final Executor loop;
+  private final LongSupplier nanoTime;
+  private long now;
+  private long newestGroup;
+  private long newChanges;
+  private long newUnits;
+  private long untimedQueue = UNTIMED_QUEUE;
+  private long crowdedFromNanos;
+  private long timedFromNanos;
+  private long sweptNanos;
+  private boolean deaf;
+  private boolean hearsNobody = true;
+
+  /**
+   * @param log has every controller {@link #heard hear} a budget, this one too
+   * @param loop the thread that owns this
+   */
+  public Admission(
+      String self,
+      Tuning tuning,
+      Consumer<Budget> log,
+      Debts.Installing installs,
+      Executor loop,
+      LongSupplier nanoTime) {
+    this.log = log;
+    this.loop = loop;
+    this.nanoTime = nanoTime;
+    now = crowdedFromNanos = timedFromNanos = sweptNanos = nanoTime.getAsLong();
+    shedding = new Shedding(now);
+    backlog = new Unwritten(tuning.get(Tunable.BACKLOG_FLOOR), now);
+    debts = new Debts(installs);
+    turns = new Turns(self, debts, now);
+    burst = tuning.get(Tunable.TENANT_BURST);
+    fadeNanos = 1e9 * burst / tuning.get(Tunable.TENANT_RATE);
+    floodHoldNanos = MILLISECONDS.toNanos(tuning.get(Tunable.LOG_WAIT_MS));
+  }
+
+  /**
+   * The 429 for a change that is not worth parsing, or null. A controller that refuses changes and
+   * is short of time stops telling operators' changes apart. For any thread.
+   */
+  public @Nullable Response screen(boolean byOperator, long unreadNanos, long nowNanos) {
+    if (byOperator && refusing && Math.max(unreadNanos, nowNanos - servedNanos) > Deadlines.BUSY) {
+      InputMetrics.BACKLOGGED.inc();
+      return BACKLOGGED;
+    }
+    boolean late = unreadNanos > Deadlines.READ_LATE;
+    if (late != readsLate) {
+      readLateSinceNanos = nowNanos;
+      readsLate = late;
+    }
+    if (unreadNanos > Deadlines.UNREAD
+        || (late && byOperator && nowNanos - readLateSinceNanos > Deadlines.CATCH_UP)) {
+      InputMetrics.STALE.inc();
+      return UNREAD;
+    }
+    return null;
+  }
+
+  /** Whether the tenant was on many switches at its last change. For any thread. */
+  public boolean isWide(String tenant) {
+    return wide.contains(tenant);
+  }
+
+  /**
+   * Saves the change in its turn, or fails with a 429. For any thread.
+   *
+   * @param save takes the change's ticket or 0, and must not block
+   */
+  public CompletableFuture<Result> admit(Ask ask, LongFunction<CompletableFuture<Result>> save) {
+    var waiter = new Waiter(ask, save);
+    Payer tenant = ask.byOperator ? null : payer(ask.tenant, false);
+    if ((tenant == null || (!tenant.hasLine && hasSeat(tenant)))
+        && !bulk.restrains(ask.tenant)
+        && room.decrementAndGet() >= 0) {
+      send(waiter, tenant, 0);
+    } else {
+      messages.add(() -> queue(waiter));
+      if (!crowded) {
+        serveSoon();
+      }
+    }
+    return waiter;
+  }
+
+  /** The same, but it waits for no room. */
+  public CompletableFuture<Result> pass(Ask ask, LongFunction<CompletableFuture<Result>> save) {
+    var waiter = new Waiter(ask, save);
+    send(waiter, null, 0);
+    return waiter;
+  }
+
+  private Payer payer(String tenant, boolean operator) {
+    Map<String, Payer> all = operator ? operators : tenants;
+    Payer known = all.get(tenant);
+    return known != null
+        ? known
+        : all.computeIfAbsent(tenant, _ -> new Payer(operator, nanoTime.getAsLong()));
+  }
+
+  /** A tenant that is over its share has one change under way at a time. */
+  private boolean hasSeat(Payer payer) {
+    return payer.operator
+        || (payer.overShare ? payer.nothingUnderWay(written) : payer.unsaved.get() < MOST_UNSAVED);
+  }
+
+  private void send(Waiter waiter, @Nullable Payer payer, long ticket) {
+    unsaved.incrementAndGet();
+    if (payer != null) {
+      payer.unsaved.incrementAndGet();
+    }
+    CompletableFuture<Result> outcome;
+    try {
+      outcome = waiter.save.apply(ticket);
+    } catch (RuntimeException e) {
+      outcome = CompletableFuture.failedFuture(e);
+    }
+    outcome.whenComplete((result, failure) -> ended(waiter, payer, result, failure));
+  }
+
+  private void ended(
+      Waiter waiter, @Nullable Payer payer, @Nullable Result result, @Nullable Throwable failure) {
+    saved.incrementAndGet();
+    unsaved.decrementAndGet();
+    if (payer != null) {
+      if (result instanceof Result.Accepted accepted && accepted.group() > payer.lastGroup) {
+        payer.lastGroup = accepted.group();
+      }
+      payer.unsaved.decrementAndGet();
+      if (payer.hasLine && !crowded) {
+        serveSoon();
+      }
+    }
+    if (result instanceof Result.Deferred(long ticket)) {
+      byTicket.put(ticket, waiter);
+    } else {
+      var _ = failure == null ? waiter.complete(result) : waiter.completeExceptionally(failure);
+    }
+  }
+
+  /** Takes the changes of one log entry, whichever controller they came to. For any thread. */
+  void applied(List<Applied> changes) {
+    messages.add(() -> changes.forEach(this::charge));
+    for (Applied change : changes) {
+      if (change.cost.ticket() != 0 || change.cost.result() instanceof Result.Deferred) {
+        serveSoon();
+        return;
+      }
+    }
+  }
+
+  /** Takes a budget from the log. For any thread. */
+  void heard(Budget budget) {
+    messages.add(() -> follow(budget));
+    if (!budget.notice().verdicts().isEmpty() || !byTicket.isEmpty()) {
+      serveSoon();
+    }
+  }
+
+  private void serveSoon() {
+    if (serveDue.compareAndSet(false, true)) {
+      loop.execute(this::serve);
+    }
+  }
+
+  private void queue(Waiter waiter) {
+    Payer payer = payer(waiter.ask.tenant, waiter.ask.byOperator);
+    payer.line.add(waiter);
+    payer.hasLine = true;
+    waiting.add(payer);
+  }
+
+  private void charge(Applied change) {
+    Cost cost = change.cost;
+    Payer payer = payer(cost.tenant(), cost.byOperator());
+    double units =
+        LEAST_WORK
+            + (double) cost.rules() / Payer.UNIT_RULES
+            + (double) change.nanos / Deadlines.UNIT;
+    payer.used += Math.max(1, units);
+    payer.work += units;
+    payer.usedInTurns += cost.ticket() == 0 ? 0 : units;
+    fade(payer);
+    Footprint footprint = cost.footprint();
+    if (footprint != null || cost.ticket() != 0) {
+      turns.tried(payer, cost.ticket(), footprint, change.nanos, now);
+    }
+    if (cost.result() instanceof Result.Accepted answer) {
+      payer.lastGroup = newestGroup = answer.group();
+      newChanges++;
+      bulk.charge(cost.tenant(), cost.rules(), now);
+      newUnits += Unwritten.unitsOf(cost.rules());
+      if (footprint != null && !footprint.bySwitch().isEmpty()) {
+        debts.add(Reach.of(answer), footprint.bySwitch(), now);
+      }
+      var _ = cost.span() >= WIDE ? wide.add(cost.tenant()) : wide.remove(cost.tenant());
+    } else if (footprint != null && cost.result() instanceof Result.Deferred) {
+      InputMetrics.DEFERRED.inc();
+      turns.deferred(payer, footprint, now);
+    }
+  }
+
+  private void fade(Payer payer) {
+    payer.fade(fadeNanos, now);
+    payer.overShare = !payer.operator && payer.used > burst;
+  }
+
+  private void follow(Budget budget) {
+    backlog.heard(Math.min(budget.notice().written(), newestGroup));
+    turns.heard(budget, now);
+    for (Budget.Verdict verdict : budget.notice().verdicts()) {
+      Waiter waiter = byTicket.remove(verdict.ticket());
+      if (waiter != null && (verdict.retryMillis() > 0 || waiter.ask.over.isDone())) {
+        long rest = MILLISECONDS.toNanos(verdict.retryMillis()) - Deadlines.VERDICT;
+        refuse(waiter, NO_TURN.retryAfter(rest), InputMetrics.TURN);
+      } else if (waiter != null) {
+        send(waiter, null, verdict.ticket());
+      }
+    }
+  }
+
+  /**
+   * Takes the one signal of how the lower layers keep up. Returns the units that they lack.
+   *
+   * @param through the group through which the switches are written, or {@link
+   *     ChassisProgress#NOBODY}
+   * @param installed the group that every live switch has confirmed
+   * @param outOfDate whether this controller has stopped hearing of their progress
+   */
+  public long lowerLayers(long through, long installed, boolean outOfDate) {
+    readMessages();
+    hearsNobody = through == ChassisProgress.NOBODY;
+    deaf = outOfDate || hearsNobody;
+    backlog.heard(hearsNobody ? 0 : Math.min(through, newestGroup));
+    debts.update(backlog.written(), installed, hearsNobody, now);
+    serve();
+    return backlog.units();
+  }
+
+  /** Takes {@link ChassisProgress#unserved}. */
+  public void unserved(IntPredicate switches) {
+    debts.unserved = switches;
+  }
+
+  /** Takes {@link ChassisProgress#heldNanos}. */
+  public void largePartsTrail(long heldNanos) {
+    bulk.update(heldNanos, nanoTime.getAsLong());
+  }
+
+  /** Whether changes wait for word of progress. */
+  public boolean waitsForProgress() {
+    return !waiting.isEmpty();
+  }
+
+  private void readMessages() {
+    now = nanoTime.getAsLong();
+    int own = saved.getAndSet(0);
+    for (Runnable message; (message = messages.poll()) != null; ) {
+      message.run();
+    }
+    backlog.add(newestGroup, newChanges, newUnits, own, now);
+    newChanges = newUnits = 0;
+  }
+
+  /** Lets go whatever may go, and refuses what cannot go in time. */
+  public void serve() {
+    serveDue.set(false);
+    int underWay = unsaved.get();
+    readMessages();
+    // With no replica loaded there is nothing to wait for, but this controller may only be cut off.
+    backlog.heard(hearsNobody && turns.allDeaf(now) ? newestGroup : 0);
+    backlog.update(shedding.overloaded(now), deaf || debts.total() >= Debts.FULL, now);
+    written = backlog.written();
+    List<Payer> order = new ArrayList<>(waiting);
+    order.forEach(this::fade);
+    order.sort(comparingDouble(Admission::rank));
+    long left =
+        release(
+            order, backlog.room(underWay, 1, crowded), backlog.room(underWay, STRETCH, crowded));
+    crowded = left <= 0;
+    room.set(left);
+    shed(order);
+    refusing = shedding.goesOn(now) && !order.isEmpty();
+    servedNanos = now;
+    order.forEach(payer -> payer.hasLine = !payer.line.isEmpty());
+    waiting.removeIf(payer -> !payer.hasLine);
+    byTicket.values().removeIf(waiter -> expire(waiter, NO_TURN, InputMetrics.TURN));
+    debts.time(now);
+    Budget budget =
+        turns.next(
+            deaf,
+            hearsNobody && backlog.units() > 0,
+            shedding.overloaded(now),
+            hearsNobody ? 0 : written,
+            this::fade,
+            now);
+    if (budget != null) {
+      log.accept(budget);
+    }
+    if (now - sweptNanos > Deadlines.WAIT) {
+      sweptNanos = now;
+      tenants.values().removeIf(this::idle);
+      operators.values().removeIf(this::idle);
+    }
+  }
+
+  /** A change that has been told to stay is passed only by far lighter payers. */
+  private static double rank(Payer payer) {
+    return (payer.work + LEAST_WORK * payer.line.size()) / (payer.line.element().kept ? 4 : 1);
+  }
+
+  private boolean idle(Payer payer) {
+    fade(payer);
+    return payer.used < 1 && !payer.hasLine && payer.nothingUnderWay(written);
+  }
+
+  /**
+   * Serves the payers in turn, and returns the room that is left. In an overload the changes that
+   * were told to stay come first, since it is too late to refuse them quickly. Beside them go only
+   * modest tenants' changes, and one at a time of any other payer's.
+   */
+  private long release(List<Payer> order, long plain, long stretched) {
+    boolean keptFirst =
+        shedding.overloaded(now) && order.stream().anyMatch(payer -> payer.line.element().kept);
+    long sent = keptFirst ? release(order, true, plain, stretched) : 0;
+    return plain - sent - release(order, false, plain - sent, stretched - sent);
+  }
+
+  /** Returns how many went. */
+  private long release(List<Payer> order, boolean keptFirst, long plain, long stretched) {
+    long sent = 0;
+    double light = order.isEmpty() ? 0 : order.get(order.size() / 2).work / 2;
+    for (var round = order; !round.isEmpty(); ) {
+      var again = new ArrayList<Payer>();
+      for (Payer payer : round) {
+        Waiter next = payer.line.peek();
+        boolean resting = payer.nothingUnderWay(written);
+        boolean modest = !payer.operator && (payer.work < light || resting);
+        if (next != null
+            && (!keptFirst || next.kept || modest || resting)
+            && sent < (modest ? stretched : plain)
+            && hasSeat(payer)
+            && bulk.admits(next.ask.tenant, payer)) {
+          if (!expire(payer.line.remove(), NO_TURN, InputMetrics.TURN)) {
+            send(next, payer, 0);
+            sent++;
+          }
+          again.add(payer);
+        }
+      }
+      round = again;
+    }
+    return sent;
+  }
+
+  /**
+   * Cuts the queue to what can be served in time. A burst or a stall may leave a long one. Once the
+   * overload has lasted, a short one keeps the layers just as busy.
+   */
+  private void shed(List<Payer> order) {
+    if (!crowded) {
+      untimedQueue = Math.max(UNTIMED_QUEUE, backlog.own().growthIn(Deadlines.BURST));
+    }
+    crowdedFromNanos = crowded ? crowdedFromNanos : now;
+    // Work that drains in long steps never stops looking stalled.
+    boolean stalled = backlog.stalled(now) && now - crowdedFromNanos < 2 * Deadlines.LASTING;
+    timedFromNanos = !crowded || stalled ? now : timedFromNanos;
+    boolean timed = now - timedFromNanos >= Deadlines.MEASURE;
+    boolean flood = shedding.flood(now);
+    long excess =
+        -Math.max(
+            MOST_UNSAVED,
+            flood
+                ? backlog.own().growthIn(Deadlines.FLOOD)
+                : timed ? backlog.own().growthIn(Deadlines.BURST, timedFromNanos) : untimedQueue);
+    if (order.stream().anyMatch(this::floodsTheLane)) {
+      shedding.shed(now);
+    }
+    // Whatever holds a change up in an overload may last, even if there is room at this moment.
+    boolean keeps = !shedding.overloaded(now);
+    long verdictNanos = flood && crowded ? Deadlines.FLOOD_VERDICT : Deadlines.VERDICT;
+    for (Payer payer : order) {
+      payer.line.removeIf(waiter -> !keeps(payer, waiter, keeps, verdictNanos));
+      excess += queued(payer, flood);
+    }
+    if (crowded && excess > 0) {
+      shedding.shed(now);
+      for (int i = order.size() - 1; i >= 0 && excess > 0; i--) {
+        excess -= shed(order.get(i), excess);
+      }
+    }
+  }
+
+  /**
+   * Such a line is an overload even while there is room. A tenant's own tokens must not be able to
+   * call one.
+   */
+  private boolean floodsTheLane(Payer payer) {
+    return payer.operator
+        && payer.line.size() > BulkLane.LONGEST_LINE
+        && bulk.restrains(payer.line.element().ask.tenant);
+  }
+
+  /** Refuses a change that is too old to stay. */
+  private boolean keeps(Payer payer, Waiter waiter, boolean may, long verdictNanos) {
+    if (!waiter.kept && now - waiter.ask.sinceNanos > verdictNanos) {
+      if (!may) {
+        if (crowded) {
+          shedding.shed(now);
+        }
+        refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
+        return false;
+      }
+      waiter.kept = true;
+      if (crowded && hasSeat(payer) && !bulk.restrains(waiter.ask.tenant)) {
+        shedding.kept(now);
+      }
+    }
+    return crowded
+        ? !expire(waiter, BACKLOGGED, InputMetrics.BACKLOGGED)
+        : !expire(waiter, NO_TURN, InputMetrics.TURN);
+  }
+
+  /** How many of its changes compete for room. A tenant's further ones wait for those. */
+  private static long queued(Payer payer, boolean newOnly) {
+    long count = newOnly ? payer.line.stream().filter(it -> !it.kept).count() : payer.line.size();
+    return payer.operator ? count : Math.min(count, payer.overShare ? 1 : MOST_UNSAVED);
+  }
+
+  /** A flooding tenant's refusals are held back, or it could ask again as fast as they come. */
+  private long shed(Payer payer, long most) {
+    long before = queued(payer, false);
+    if (!payer.operator && payer.line.size() > MOST_UNSAVED) {
+      payer.line.removeIf(it -> now - it.ask.sinceNanos > floodHoldNanos && turnAway(it));
+      return before;
+    }
+    for (long i = 0; i < most && !payer.line.isEmpty() && turnAway(payer.line.getLast()); i++) {
+      payer.line.removeLast();
+    }
+    return before - queued(payer, false);
+  }
+
+  private static boolean turnAway(Waiter waiter) {
+    if (!waiter.kept) {
+      refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
+    }
+    return !waiter.kept;
+  }
+
+  private boolean expire(Waiter waiter, Response refusal, CounterDataPoint cause) {
+    // The layers below may hold more than their share, as when one of them has just failed.
+    long left =
+        Math.clamp(Deadlines.DEADLINE - backlog.ageNanos(now), Deadlines.VERDICT, Deadlines.WAIT);
+    boolean over = waiter.ask.over.isDone() || now - waiter.ask.sinceNanos > left;
+    if (over) {
+      refuse(waiter, refusal, cause);
+    }
+    return over;
+  }
+
+  private static void refuse(Waiter waiter, Response refusal, CounterDataPoint cause) {
+    cause.inc(waiter.ask.over.isDone() ? 0 : 1);
+    waiter.completeExceptionally(new Refused(refusal));
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tern.input.admission;
+
+import dev.tern.config.command.Budget;
+import dev.tern.config.command.Cost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Times each change on the apply thread, and leaves all reckoning to {@link Admission}'s. */
+public final class Meter implements Consumer<@Nullable Cost> {
+  private final Admission admission;
+  private final BooleanSupplier caughtUp;
+  private List<Admission.Applied> changes = List.of();
+  private long lastNanos;
+
+  public Meter(Admission admission, BooleanSupplier caughtUp) {
+    this.admission = admission;
+    this.caughtUp = caughtUp;
+  }
+
+  public Meter start() {
+    changes = new ArrayList<>();
+    lastNanos = System.nanoTime();
+    return this;
+  }
+
+  @Override
+  public void accept(@Nullable Cost cost) {
+    long now = System.nanoTime();
+    if (cost != null) {
+      changes.add(new Admission.Applied(cost, now - lastNanos));
+    }
+    lastNanos = now;
+  }
+
+  /** What is replayed at a start is long out of date. */
+  public void finish(List<byte[]> commands) {
+    if (caughtUp.getAsBoolean()) {
+      for (byte[] command : commands) {
+        Budget budget = Budget.in(command);
+        if (budget != null) {
+          admission.heard(budget);
+        }
+      }
+      admission.applied(changes);
+    }
+    changes = List.of();
+  }
+}

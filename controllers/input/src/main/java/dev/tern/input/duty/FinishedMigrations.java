@@ -1,0 +1,228 @@
+package dev.tern.input.duty;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Group;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.store.Catalog;
+import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.input.health.Deputy;
+import dev.tern.input.history.Reach;
+import dev.tern.input.replica.Configuration;
+import dev.tern.input.replica.OwnChanges;
+import dev.tern.input.waits.InstallWaits;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.Tenant;
+import dev.tern.node.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Clears each port's {@code migrated_from} once every switch knows where the port is, so that the
+ * switch that it left may drop the tenant. The member on duty does so by an ordinary change.
+ */
+public final class FinishedMigrations implements Consumer<Group> {
+  public static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * After this, late switches are not waited for if the one that the port left is out of reach. It
+   * may well be switched off. While it runs, it relays for as long as any sender needs that.
+   */
+  private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final int MOST_AT_ONCE = 100;
+
+  /** A port as it was after a group. */
+  private record Moved(Port port, long group, long since) {
+    boolean overdue() {
+      return System.nanoTime() - since >= PATIENCE_NANOS;
+    }
+  }
+
+  private final NavigableMap<Integer, Moved> byKey = new ConcurrentSkipListMap<>();
+
+  /**
+   * Those that the last review found due, with the sources that go on relaying. Packets were then
+   * still on their way.
+   */
+  private final Map<Moved, List<Port.Binding>> due = new ConcurrentHashMap<>();
+
+  private volatile boolean complete;
+  private long lastGroup = -1;
+
+  /** Reviews go round, so that ports which wait for a dead switch keep no others waiting. */
+  private int lastReviewed = Integer.MIN_VALUE;
+
+  private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
+
+  /** Called on the apply thread. A gap means that a snapshot was loaded. */
+  @Override
+  public void accept(Group group) {
+    long number = group.position().group();
+    if (number != lastGroup + 1) {
+      complete = false;
+    }
+    lastGroup = number;
+    for (ConfigRecord record : group.records()) {
+      if (record instanceof ConfigRecord.Put(Port port) && port.migratedFrom() != null) {
+        byKey.put(port.key(), new Moved(port, number, System.nanoTime()));
+      } else if (record.kind() == Kind.PORT && !byKey.isEmpty()) {
+        byKey.remove(record.key());
+      }
+    }
+  }
+
+  public void review(
+      Configuration configuration,
+      InstallWaits waits,
+      Deputy deputy,
+      OwnChanges changes,
+      Executor worker) {
+    if (!underWay.isDone()) {
+      return;
+    }
+    if (!complete) {
+      complete = true;
+      underWay = CompletableFuture.runAsync(() -> findAll(configuration.current()), worker);
+      return;
+    }
+    due.keySet().removeIf(moved -> !moved.equals(byKey.get(moved.port.key())));
+    List<Moved> some = nextInTurn();
+    if (!some.isEmpty()) {
+      underWay =
+          deputy.ifOnDuty(
+              () ->
+                  lostSwitches(some, waits)
+                      .thenCompose(
+                          lost ->
+                              CompletableFuture.allOf(
+                                  some.stream()
+                                      .map(
+                                          moved ->
+                                              review(
+                                                  moved,
+                                                  lost,
+                                                  configuration,
+                                                  waits,
+                                                  changes,
+                                                  worker))
+                                      .toArray(CompletableFuture[]::new))));
+    }
+  }
+
+  private static CompletableFuture<IntPredicate> lostSwitches(
+      List<Moved> some, InstallWaits waits) {
+    if (some.stream().noneMatch(Moved::overdue)) {
+      return CompletableFuture.completedFuture(_ -> false);
+    }
+    var status = new CompletableFuture<InstallStatus>();
+    waits.installs().status(status::complete);
+    return status.thenApply(now -> now.sound().negate());
+  }
+
+  private List<Moved> nextInTurn() {
+    List<Moved> some =
+        Stream.concat(
+                byKey.tailMap(lastReviewed, false).values().stream(),
+                byKey.headMap(lastReviewed, true).values().stream())
+            .limit(MOST_AT_ONCE)
+            .toList();
+    lastReviewed = some.isEmpty() ? lastReviewed : some.getLast().port.key();
+    return some;
+  }
+
+  private CompletableFuture<?> review(
+      Moved moved,
+      IntPredicate lost,
+      Configuration configuration,
+      InstallWaits waits,
+      OwnChanges changes,
+      Executor worker) {
+    List<Port.Binding> staying = due.get(moved);
+    if (staying == null) {
+      List<Port.Binding> sources = moved.port.sources();
+      List<Port.Binding> running =
+          sources.stream().filter(at -> !(moved.overdue() && lost.test(at.switchKey()))).toList();
+      return waits
+          .installed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()), worker)
+          .thenAccept(
+              everywhere -> {
+                if (everywhere || !running.equals(sources)) {
+                  due.put(moved, everywhere ? List.of() : running);
+                }
+              });
+    }
+    String task =
+        "the end of the migration of port " + moved.port.name() + " (" + moved.port.key() + ")";
+    if (changes.resting(task)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return configuration
+        .peek(machine -> clearing(machine, moved, staying))
+        .thenCompose(
+            command ->
+                command
+                    .map(found -> changes.submit(task, found))
+                    .orElse(CompletableFuture.completedFuture(null)));
+  }
+
+  private Optional<Command> clearing(
+      ConfigMachine machine, Moved moved, List<Port.Binding> staying) {
+    Port port = moved.port;
+    if (!(machine.find(Kind.PORT, port.key()) instanceof Port now
+        && now.migratedFrom() != null
+        && machine.find(Kind.TENANT, port.tenant()) instanceof Tenant tenant)) {
+      byKey.remove(port.key(), moved);
+      return Optional.empty();
+    }
+    if (!now.equals(port)) {
+      byKey.put(now.key(), new Moved(now, machine.position().group(), System.nanoTime()));
+      return Optional.empty();
+    }
+    ObjectNode body =
+        Json.MAPPER.createObjectNode().put("if_revision", port.revision()).putNull("migrated_from");
+    if (!staying.isEmpty()) {
+      List<String> names =
+          staying.stream()
+              .map(at -> requireNonNull(machine.find(Kind.SWITCH, at.switchKey())).name())
+              .toList();
+      body.put("migrated_from", names.getFirst());
+      names.stream().skip(1).forEach(body.putArray("earlier_sources")::add);
+    }
+    Operation op =
+        OperationParser.single(Operation.Verb.PATCH, Kind.PORT, tenant.name(), port.name(), body);
+    return Optional.of(
+        new Command.Resubmit(
+            Command.Resubmit.AT_ONCE,
+            new Command.Submit(Caller.OPERATOR, new Change(List.of(op), null))));
+  }
+
+  private void findAll(Catalog catalog) {
+    catalog
+        .all(Resource.SYSTEM_TENANT, Kind.SWITCH)
+        .flatMap(node -> catalog.portsThatLeft(node.key()))
+        .forEach(
+            port ->
+                byKey.putIfAbsent(
+                    port.key(), new Moved(port, catalog.position().group(), System.nanoTime())));
+  }
+}

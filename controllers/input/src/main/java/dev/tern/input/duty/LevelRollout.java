@@ -1,0 +1,95 @@
+package dev.tern.input.duty;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.config.command.Command;
+import dev.tern.input.health.Monitor;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.Member;
+import dev.tern.node.http.AdminRoutes;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Raises the {@link FeatureLevel} of an upgraded cluster, by a command in the log. An older input
+ * controller would stop at that command, and an older lower layer would compile the new records its
+ * own way. So the leader waits until every other member, and every logical and chassis controller
+ * in its cluster file, says in {@code /status} that it knows the level. One thread calls {@link
+ * #advance}.
+ */
+public final class LevelRollout {
+  private static final Logger LOG = LoggerFactory.getLogger(LevelRollout.class);
+
+  private final Supplier<List<Member>> inputs;
+  private final List<Member> lower;
+  private final Function<Member, CompletableFuture<Optional<JsonNode>>> probe;
+  private final Function<Command, CompletableFuture<?>> submit;
+  private CompletableFuture<?> underWay = completedFuture(true);
+  private volatile List<String> awaited = List.of();
+
+  public LevelRollout(
+      Supplier<List<Member>> inputs,
+      List<Member> lower,
+      Function<Member, CompletableFuture<Optional<JsonNode>>> probe,
+      Function<Command, CompletableFuture<?>> submit) {
+    this.inputs = inputs;
+    this.lower = lower;
+    this.probe = probe;
+    this.submit = submit;
+  }
+
+  /** Makes an attempt, if one is needed and none is under way. */
+  public void advance(Monitor.Own own, List<String> members) {
+    if (own.featureLevel() < FeatureLevel.TOP
+        && own.ready()
+        && !members.isEmpty()
+        && own.state().equals("leader")
+        && underWay.isDone()) {
+      List<String> others =
+          Stream.concat(members.stream(), lower.stream().map(Member::name))
+              .filter(name -> !name.equals(own.leader()))
+              .toList();
+      var able = others.stream().map(this::knowsTop).toList();
+      underWay =
+          CompletableFuture.allOf(able.toArray(CompletableFuture[]::new))
+              .thenApply(
+                  _ ->
+                      others.stream()
+                          .filter(name -> !able.get(others.indexOf(name)).join())
+                          .toList())
+              .thenCompose(this::raiseUnless);
+    }
+  }
+
+  private CompletableFuture<Boolean> knowsTop(String name) {
+    return Stream.concat(inputs.get().stream(), lower.stream())
+        .filter(member -> member.name().equals(name))
+        .findFirst()
+        .map(probe)
+        .orElse(completedFuture(Optional.empty()))
+        .thenApply(
+            status ->
+                status.isPresent()
+                    && status.get().path(AdminRoutes.TOP_LEVEL).asInt(0) >= FeatureLevel.TOP);
+  }
+
+  private CompletableFuture<?> raiseUnless(List<String> unable) {
+    if (unable.isEmpty()) {
+      LOG.info("raising the feature level to {}", FeatureLevel.TOP);
+      return submit.apply(new Command.RaiseLevel(FeatureLevel.TOP));
+    }
+    if (!unable.equals(awaited)) {
+      LOG.info(
+          "feature level {} waits for {}: not heard, or not upgraded", FeatureLevel.TOP, unable);
+      awaited = unable;
+    }
+    return completedFuture(false);
+  }
+}

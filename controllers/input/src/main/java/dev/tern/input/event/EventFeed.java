@@ -1,0 +1,182 @@
+package dev.tern.input.event;
+
+import dev.tern.input.event.EventCursor.Awaited;
+import dev.tern.input.event.EventCursor.Debt;
+import dev.tern.input.history.GroupHistory;
+import dev.tern.input.history.GroupHistory.Entry;
+import dev.tern.input.history.Place;
+import dev.tern.input.history.Reach;
+import dev.tern.input.history.SavedChange;
+import dev.tern.node.FeatureLevel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request's looks at the event feed. Each change that altered something gets an event when it
+ * is installed. One that a dead switch holds up is carried in the cursor, and those after it go by.
+ * After a short while it gets an event that says so, and later one of the {@link SecondEvents}.
+ */
+final class EventFeed {
+  static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A switch may be dead for days, so what waits for one is looked at less often. */
+  private static final long SECOND_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final int SCANNED_BYTES = 1 << 20;
+
+  /** A page ends with the event that brings its changes, as they are saved, to this size. */
+  private static final int PAGE_BYTES = 256 << 10;
+
+  /**
+   * What the feed is made from.
+   *
+   * @param wanted which changes this follower may see
+   * @param installed says whether a change is installed just now
+   * @param installedThrough the group through which every change is, whoever follows
+   * @param worker where the history may be searched at length
+   */
+  record Source(
+      GroupHistory history,
+      Predicate<SavedChange> wanted,
+      Function<Reach, CompletableFuture<Boolean>> installed,
+      LongSupplier installedThrough,
+      Executor worker) {
+    boolean wants(SavedChange change) {
+      return !change.idle() && wanted.test(change);
+    }
+  }
+
+  /** The change is null in a second event that stands for all groups through its own. */
+  record Event(long group, @Nullable SavedChange change, boolean installed) {}
+
+  record Page(List<Event> events, EventCursor cursor) {}
+
+  private record Candidate(
+      SavedChange change, long appliedNanos, CompletableFuture<Boolean> installed) {}
+
+  private final Source source;
+  private final int level;
+  private final int listBits;
+  private volatile @Nullable Long secondLookAt;
+
+  /**
+   * @param level the feature level, which tells what cursors every input controller can read
+   */
+  EventFeed(Source source, int level) {
+    this(source, level, level < FeatureLevel.MENDED ? 0 : PackedPlaces.MOST_BITS);
+  }
+
+  /** With another room for the list of {@link SecondEvents}. */
+  EventFeed(Source source, int level, int listBits) {
+    this.source = source;
+    this.level = level;
+    this.listBits = listBits;
+  }
+
+  /** Looks once at the awaited changes and some further ones, for up to {@code limit} events. */
+  CompletableFuture<Page> look(EventCursor cursor, int limit, long nowNanos) {
+    List<Candidate> candidates = new ArrayList<>();
+    for (Place place : cursor.owed(Debt.UNTOLD)) {
+      for (Entry entry : source.history.from(place.group(), 1, SCANNED_BYTES)) {
+        entry.changes().stream()
+            .filter(change -> change.index() == place.index())
+            .forEach(change -> consider(entry, change, candidates));
+      }
+    }
+    Place next = scan(cursor.next(), candidates.size() + limit, candidates);
+    var second = new SecondEvents(cursor, source, listBits, level < FeatureLevel.MENDED);
+    List<CompletableFuture<?>> asked = new ArrayList<>();
+    Long last = secondLookAt;
+    if (last == null || second.isHalfway() || nowNanos - last >= SECOND_LOOK_NANOS) {
+      secondLookAt = nowNanos;
+      asked.add(second.ask());
+    }
+    candidates.forEach(candidate -> asked.add(candidate.installed));
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
+        .thenApplyAsync(
+            _ -> decide(cursor, candidates, second, next, new Filling(limit), nowNanos),
+            source.worker);
+  }
+
+  /** Adds candidates until there are enough, and returns the place after the last one seen. */
+  private Place scan(Place from, int enough, List<Candidate> candidates) {
+    Place next = from;
+    for (Entry entry : source.history.from(from.group(), Long.MAX_VALUE, SCANNED_BYTES)) {
+      for (SavedChange change : entry.changes()) {
+        if (change.index() >= next.index()) {
+          if (candidates.size() == enough) {
+            return new Place(entry.group(), change.index());
+          }
+          consider(entry, change, candidates);
+        }
+      }
+      next = new Place(entry.group() + 1, 0);
+    }
+    return next;
+  }
+
+  private void consider(Entry entry, SavedChange change, List<Candidate> candidates) {
+    if (source.wants(change)) {
+      candidates.add(
+          new Candidate(change, entry.appliedNanos(), source.installed.apply(change.reach())));
+    }
+  }
+
+  private Page decide(
+      EventCursor last,
+      List<Candidate> candidates,
+      SecondEvents second,
+      Place end,
+      Filling page,
+      long nowNanos) {
+    second.tell(page::take);
+    List<Awaited> untold = new ArrayList<>();
+    Place next = end;
+    for (Candidate candidate : candidates) {
+      Place place = Place.of(candidate.change);
+      boolean installed = candidate.installed.join();
+      boolean due = installed || nowNanos - candidate.appliedNanos >= PATIENCE_NANOS;
+      if (due && page.take(new Event(place.group(), candidate.change, installed))) {
+        if (!installed && level >= FeatureLevel.GUESTS) {
+          second.add(place);
+        }
+      } else if (place.compareTo(last.next()) >= 0
+          && (due || untold.size() == EventCursor.MOST_AWAITED)) {
+        next = place;
+        break;
+      } else {
+        untold.add(new Awaited(place, Debt.UNTOLD));
+      }
+    }
+    return new Page(
+        page.events,
+        new EventCursor(
+            last.cluster(), next, Stream.concat(second.owed(), untold.stream()).toList()));
+  }
+
+  private static final class Filling {
+    final List<Event> events = new ArrayList<>();
+    private final int limit;
+    private long bytes;
+
+    Filling(int limit) {
+      this.limit = limit;
+    }
+
+    boolean take(Event event) {
+      if (events.size() == limit || bytes >= PAGE_BYTES) {
+        return false;
+      }
+      bytes += event.change == null ? 0 : event.change.encoded().readableBytes();
+      return events.add(event);
+    }
+  }
+}

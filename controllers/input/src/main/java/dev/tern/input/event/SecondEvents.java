@@ -1,0 +1,253 @@
+package dev.tern.input.event;
+
+import dev.tern.input.event.EventCursor.Awaited;
+import dev.tern.input.event.EventCursor.Debt;
+import dev.tern.input.event.EventFeed.Event;
+import dev.tern.input.event.OwedRuns.Run;
+import dev.tern.input.history.GroupHistory;
+import dev.tern.input.history.GroupHistory.Entry;
+import dev.tern.input.history.Place;
+import dev.tern.input.history.SavedChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes whose events said "not installed", during one look at a follower's feed. The latest
+ * are listed, and are looked at a few hundred at a time. Older ones are in {@link OwedRuns}. A run
+ * is told in order, so a change that still waits is set aside to let the others pass.
+ */
+final class SecondEvents {
+  private static final int SCANNED_BYTES = 4 << 20;
+  private static final int LEAST_ASKED = 10;
+
+  /** A change, or null for all through its group, and whether it is installed. */
+  private record Asked(
+      Place place, @Nullable SavedChange change, CompletableFuture<Boolean> installed) {}
+
+  /**
+   * A run's first and last change. Like changes wait for the same switches, so while both wait, the
+   * run is not worth a search of the history.
+   */
+  private record Ends(Run run, @Nullable Asked first, @Nullable Asked last) {
+    boolean waiting() {
+      return first != null && !first.installed.join() && !lastInstalled();
+    }
+
+    boolean lastInstalled() {
+      return last != null && last.installed.join();
+    }
+  }
+
+  /** A run's next changes, and the place after the last one that was looked at. */
+  private record Stretch(Ends ends, List<Asked> asked, Place scanned) {}
+
+  private final EventFeed.Source source;
+  private final int listBits;
+  private final TreeSet<Place> listed;
+  private final OwedRuns runs;
+  private final List<Asked> askedOfList = new ArrayList<>();
+  private final List<Stretch> stretches = new ArrayList<>();
+  private @Nullable Asked askedOfSum;
+
+  /** The listed change that the next look begins with, or null for the first. */
+  private @Nullable Place resume;
+
+  private @Nullable Entry lastRead;
+  private List<SavedChange> lastChanges = List.of();
+
+  /**
+   * @param listBits the room for {@link PackedPlaces}
+   * @param oneRun see {@link OwedRuns}
+   */
+  SecondEvents(EventCursor cursor, EventFeed.Source source, int listBits, boolean oneRun) {
+    this.source = source;
+    this.listBits = listBits;
+    resume = cursor.owed(Debt.RESUME).stream().findAny().orElse(null);
+    listed = new TreeSet<>(cursor.owed(Debt.TOLD));
+    runs = new OwedRuns(cursor, source, oneRun);
+  }
+
+  /** Asks how they stand. Call {@link #tell} once that is done. */
+  CompletableFuture<?> ask() {
+    askOfList();
+    askedOfSum = runs.summed == 0 ? null : ask(new Place(runs.summed, Place.LAST_INDEX), null);
+    List<Ends> ends =
+        runs.each().stream()
+            .map(run -> new Ends(run, askOfEnd(run, run.from), askOfEnd(run, run.until)))
+            .toList();
+    var first =
+        answered(
+            Stream.concat(
+                Stream.concat(askedOfList.stream(), Stream.ofNullable(askedOfSum)),
+                ends.stream()
+                    .flatMap(
+                        it ->
+                            Stream.concat(
+                                Stream.ofNullable(it.first), Stream.ofNullable(it.last)))));
+    return ends.isEmpty() ? first : first.thenComposeAsync(_ -> askOfRuns(ends), source.worker());
+  }
+
+  private void askOfList() {
+    List<Place> some =
+        (resume == null ? listed : listed.tailSet(resume))
+            .stream().limit(EventCursor.MOST_AWAITED).toList();
+    resume = some.isEmpty() ? null : listed.higher(some.getLast());
+    for (Place place : some) {
+      SavedChange change = changeAt(place);
+      if (change == null && isLong()) {
+        listed.remove(place);
+        runs.summed = Math.max(runs.summed, place.group());
+      } else if (change == null || source.wants(change)) {
+        askedOfList.add(ask(place, change));
+      } else {
+        listed.remove(place);
+      }
+    }
+  }
+
+  private boolean isLong() {
+    return listed.size() > EventCursor.MOST_AWAITED;
+  }
+
+  /** Whether the last look left some of the listed changes for this one. */
+  boolean isHalfway() {
+    return resume != null;
+  }
+
+  private static CompletableFuture<Void> answered(Stream<Asked> asked) {
+    return CompletableFuture.allOf(asked.map(Asked::installed).toArray(CompletableFuture[]::new));
+  }
+
+  private @Nullable SavedChange changeAt(Place place) {
+    Entry entry = source.history().find(place.group());
+    if (entry != null && (lastRead == null || lastRead.group() != entry.group())) {
+      lastRead = entry;
+      lastChanges = entry.changes();
+    }
+    return entry == null || place.index() >= lastChanges.size()
+        ? null
+        : lastChanges.get(place.index());
+  }
+
+  private Asked ask(Place place, @Nullable SavedChange change) {
+    return new Asked(
+        place,
+        change,
+        change == null
+            ? CompletableFuture.completedFuture(
+                place.group() <= source.installedThrough().getAsLong())
+            : source.installed().apply(change.reach()));
+  }
+
+  private @Nullable Asked askOfEnd(Run run, Place place) {
+    SavedChange change = run.takesAll() ? null : changeAt(place);
+    return change != null && runs.holds(run, change) ? ask(place, change) : null;
+  }
+
+  /** The runs share the work of one look. */
+  private CompletableFuture<Void> askOfRuns(List<Ends> all) {
+    List<Ends> moving = all.stream().filter(ends -> !ends.waiting()).toList();
+    moving.forEach(ends -> stretches.add(askOfRun(ends, moving.size())));
+    return answered(stretches.stream().flatMap(stretch -> stretch.asked.stream()));
+  }
+
+  private Stretch askOfRun(Ends ends, int shares) {
+    Run run = ends.run;
+    int most = Math.max(LEAST_ASKED, EventCursor.MOST_AWAITED / shares);
+    List<Asked> asked = new ArrayList<>();
+    GroupHistory.Run kept = source.history().run(run.from.group(), SCANNED_BYTES / shares);
+    if (kept.first() > run.from.group()) {
+      asked.add(
+          ask(new Place(Math.min(kept.first() - 1, run.until.group()), Place.LAST_INDEX), null));
+    }
+    Place scanned = run.from;
+    for (Entry entry : kept.entries()) {
+      for (SavedChange change : entry.changes()) {
+        Place place = Place.of(change);
+        if (place.compareTo(run.until) > 0 || asked.size() == most) {
+          return new Stretch(ends, asked, scanned);
+        }
+        if (place.compareTo(run.from) >= 0) {
+          scanned = after(place);
+          if (runs.holds(run, change)) {
+            asked.add(ask(place, change));
+          }
+        }
+      }
+    }
+    return new Stretch(ends, asked, scanned);
+  }
+
+  /** Offers the events of those that are installed. */
+  void tell(Predicate<Event> take) {
+    Predicate<Asked> told =
+        asked ->
+            asked.installed.join() && take.test(new Event(asked.place.group(), asked.change, true));
+    if (askedOfSum != null && told.test(askedOfSum)) {
+      runs.summed = 0;
+    }
+    // Changes that are set aside out of order would need a run each.
+    boolean oldest = true;
+    for (Stretch stretch : stretches) {
+      Run run = stretch.ends.run;
+      advance(stretch, told, run.takesAll() ? oldest : stretch.ends.lastInstalled());
+      oldest &= !run.takesAll() || run.isEmpty();
+    }
+    runs.dropEmpty();
+    for (Asked asked : askedOfList) {
+      if (told.test(asked)) {
+        listed.remove(asked.place);
+      } else if (asked.installed.join()) {
+        resume = asked.place; // The page is full.
+        return;
+      }
+    }
+  }
+
+  private void advance(Stretch stretch, Predicate<Asked> told, boolean setsAside) {
+    Run run = stretch.ends.run;
+    for (Asked asked : stretch.asked) {
+      boolean passed =
+          asked.installed.join()
+              ? told.test(asked)
+              : (setsAside || asked.change == null)
+                  && runs.setAside(asked.place, asked.change, true);
+      if (!passed) {
+        run.from = asked.change == null ? run.from : asked.place;
+        return;
+      }
+      run.from = after(asked.place);
+    }
+    run.from = OwedRuns.later(run.from, stretch.scanned);
+  }
+
+  private static Place after(Place place) {
+    return place.index() == Place.LAST_INDEX
+        ? new Place(place.group() + 1, 0)
+        : new Place(place.group(), place.index() + 1);
+  }
+
+  void add(Place place) {
+    listed.add(place);
+  }
+
+  /** Ends the look. What the list has no room for goes into runs. */
+  Stream<Awaited> owed() {
+    int room = isLong() ? PackedPlaces.fitting(listed, listBits) : 0;
+    while (isLong() && listed.size() > room) {
+      Place oldest = listed.removeFirst();
+      runs.add(oldest, changeAt(oldest));
+    }
+    return Stream.of(
+            runs.owed(),
+            listed.stream().map(place -> new Awaited(place, Debt.TOLD)),
+            Stream.ofNullable(isLong() ? resume : null)
+                .map(place -> new Awaited(place, Debt.RESUME)))
+        .flatMap(some -> some);
+  }
+}

@@ -1,0 +1,2 @@
+/** The event feed and the order of groups, as long polls. */
+package dev.tern.input.event;

@@ -1,0 +1,261 @@
+package dev.tern.input.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.command.Result;
+import dev.tern.confirm.Installs;
+import dev.tern.confirm.seats.Hearing;
+import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.consensus.LogStatus;
+import dev.tern.consensus.ReplicatedLog;
+import dev.tern.input.admission.Admission;
+import dev.tern.input.admission.ChassisProgress;
+import dev.tern.input.history.InstalledMark;
+import dev.tern.input.http.Deadlines;
+import dev.tern.input.http.InputMetrics;
+import dev.tern.input.replica.AppliedState;
+import dev.tern.input.replica.Configuration;
+import dev.tern.input.replica.ForeignSwitches;
+import dev.tern.node.Loop;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An input controller's periodic work, on the installs loop: the backlog, the gauges, settling, and
+ * the pulse behind readiness. The pulse passes through this loop and the apply thread, so a node on
+ * which either is stuck is not ready.
+ */
+public final class Monitor {
+  private static final long STUCK_NANOS = SECONDS.toNanos(5);
+  private static final long DUE_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * What {@code /status} shows of this node. It is public, so it names no resource.
+   *
+   * @param deaf for some chassis shard, it hears no replica that keeps up with the log
+   * @param hearsPorts see {@link UnheardSwitches#hearsAll}
+   * @param due the last group that it had a second ago. It is null unless the node has served for
+   *     that long, since the groups with which it catches up may be of any age
+   */
+  public record Own(
+      boolean ready,
+      long group,
+      long installed,
+      String state,
+      @Nullable String leader,
+      long term,
+      @Nullable String detail,
+      int featureLevel,
+      @Nullable Long rulesPerChange,
+      boolean deaf,
+      boolean hearsPorts,
+      @Nullable Long due) {}
+
+  /** An unbroken time of being ready and awake, and the group at its start. */
+  private record Spell(long fromNanos, long group, long toNanos) {
+    boolean lastsTo(long nanos) {
+      return nanos - toNanos < DUE_NANOS;
+    }
+  }
+
+  private final ReplicatedLog<Result> log;
+  private final Configuration configuration;
+  private final AppliedState state;
+  private final Admission admission;
+  private final Settler settler;
+  private final Deputy deputy;
+  private final Lapses lapses;
+  private final BooleanSupplier hearsPorts;
+  private volatile SwitchHealth health = SwitchHealth.UNKNOWN;
+  private volatile ForeignSwitches foreign = ForeignSwitches.UNKNOWN;
+  private final int chassisShards;
+  private volatile long pulseNanos = System.nanoTime();
+  private volatile boolean pulseUnderWay;
+  private volatile LongSupplier installed = () -> 0;
+  private volatile LongSupplier recalled = () -> 0;
+  private volatile boolean deaf = true;
+  private volatile boolean orphans;
+  private volatile @Nullable Spell spell;
+  private long ticks;
+
+  /** A node that has just started is not ready while it may yet learn that the log went back. */
+  private volatile BooleanSupplier awaitsVerdict = () -> false;
+
+  public Monitor(
+      ReplicatedLog<Result> log,
+      Configuration configuration,
+      AppliedState state,
+      Admission admission,
+      Settler settler,
+      Deputy deputy,
+      Lapses lapses,
+      BooleanSupplier hearsPorts,
+      int chassisShards) {
+    this.log = log;
+    this.configuration = configuration;
+    this.state = state;
+    this.admission = admission;
+    this.settler = settler;
+    this.deputy = deputy;
+    this.lapses = lapses;
+    this.hearsPorts = hearsPorts;
+    this.chassisShards = chassisShards;
+  }
+
+  /** Call on the loop. */
+  public void start(Loop loop, Installs installs, InstalledMark mark, Executor worker) {
+    InputMetrics.ready = this::ready;
+    awaitsVerdict = installs::awaitsFirstVerdict;
+    installed = installs::installedOnAll;
+    recalled = () -> mark.recalled(state.cluster());
+    loop.every(
+        Deadlines.TICK,
+        () -> {
+          extendSpell();
+          if (++ticks % 5 == 0 || admission.waitsForProgress()) {
+            installs.progress(this::measure);
+          } else {
+            admission.serve();
+          }
+        });
+    loop.every(MILLISECONDS.toNanos(250), () -> pulse(loop));
+    loop.every(
+        MILLISECONDS.toNanos(250),
+        () -> installs.lackingAnything(keys -> narrowLacks(keys, installs)));
+    loop.every(
+        SECONDS.toNanos(1),
+        () ->
+            installs.hearing(
+                hearing ->
+                    installs.status(status -> worker.execute(() -> weigh(status, hearing)))));
+  }
+
+  private void weigh(InstallStatus status, Hearing hearing) {
+    foreign = foreign.after(status, hearing, state.group());
+    deaf = !status.knowsAll();
+    orphans = status.anyOrphaned();
+    health = new SwitchHealth(status.lagging(), configuration::switches);
+    InputMetrics.LAGGING.set((double) health.lagging());
+    InputMetrics.TROUBLED_AGENTS.set((double) health.troubled());
+  }
+
+  /** As it was at most a second ago. */
+  public SwitchHealth health() {
+    return health;
+  }
+
+  /** As they were at most a second ago. A switch confirms nothing while it holds foreign rules. */
+  public ForeignSwitches foreign() {
+    long confirmed = Math.max(installed.getAsLong(), recalled.getAsLong());
+    return confirmed > configuration.historyBegan() ? foreign.confirmedThrough(confirmed) : foreign;
+  }
+
+  /** Whether it is known that no switch holds another cluster's rules. */
+  public boolean seesAllGuests() {
+    return foreign().noneThrough(state.switchesChanged());
+  }
+
+  private void narrowLacks(List<Integer> keys, Installs installs) {
+    if (!keys.isEmpty()) {
+      configuration.peek(machine -> machine.departures(keys)).thenAccept(installs::departed);
+    }
+  }
+
+  public boolean ready() {
+    return log.ready()
+        && !awaitsVerdict.getAsBoolean()
+        && System.nanoTime() - pulseNanos < STUCK_NANOS;
+  }
+
+  /** The names of the input controllers that vote. */
+  public List<String> members() {
+    return log.status().members();
+  }
+
+  public Own own() {
+    LogStatus raft = log.status();
+    boolean ready = ready();
+    String detail =
+        ready || raft.waitingFor() != null ? raft.waitingFor() : "it has stopped making progress";
+    return new Own(
+        ready,
+        state.group(),
+        installed.getAsLong(),
+        raft.role(),
+        raft.leader(),
+        raft.term(),
+        detail,
+        configuration.levels().current(),
+        configuration.rulesPerChange(),
+        deaf,
+        hearsPorts.getAsBoolean(),
+        due());
+  }
+
+  private void extendSpell() {
+    long now = state.history().nanoTime();
+    Spell last = spell;
+    if (!ready()) {
+      spell = null;
+    } else if (last == null || !last.lastsTo(now)) {
+      spell = new Spell(now, state.group(), now);
+    } else {
+      spell = new Spell(last.fromNanos, last.group, now);
+    }
+  }
+
+  private @Nullable Long due() {
+    long now = state.history().nanoTime();
+    Spell last = spell;
+    return last == null || !last.lastsTo(now) || now - last.fromNanos < DUE_NANOS
+        ? null
+        : Math.max(last.group, state.history().appliedBy(now - DUE_NANOS));
+  }
+
+  private void measure(long installedThrough, List<InstallStatus.Reporter> reporters) {
+    var progress = new ChassisProgress(reporters);
+    int unserved = progress.unservedShards(chassisShards);
+    ChassisProgress atWork = progress.atWork();
+    // A shard that only this controller misses may be at work.
+    boolean allServed = atWork.unservedShards(chassisShards) == 0;
+    admission.unserved(allServed || lapses.underWay() ? _ -> false : atWork.unserved());
+    long now = System.nanoTime();
+    admission.largePartsTrail(
+        Math.max(
+            atWork.heldNanos(state.history(), now),
+            atWork.newerRelease().heldNanos(state.history(), now)));
+    InputMetrics.BACKLOG.set(
+        (double) admission.lowerLayers(atWork.drained(), installedThrough, atWork.outOfDate()));
+    long age = progress.ageNanos(state.history(), now);
+    InputMetrics.BACKLOG_AGE.set(
+        Math.max(age, progress.newerRelease().ageNanos(state.history(), now)) / 1e9);
+    InputMetrics.UNSERVED.set(Math.max(unserved, orphans ? 1 : 0));
+    InputMetrics.COMMITTED.set((double) state.group());
+    InputMetrics.INSTALLED.set((double) installed.getAsLong());
+    InputMetrics.SWITCHES.set(state.switches());
+  }
+
+  private void pulse(Loop loop) {
+    if (!pulseUnderWay) {
+      pulseUnderWay = true;
+      configuration
+          .peek(ConfigMachine::awaitsSettling)
+          .thenAccept(
+              unsettled -> {
+                pulseNanos = System.nanoTime();
+                pulseUnderWay = false;
+                if (unsettled && (log.leads() || !deaf)) {
+                  loop.execute(
+                      () -> {
+                        var _ = deputy.ifOnDuty(settler::settle);
+                      });
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.tern.input.health;
+
+import dev.tern.model.Resource;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Expiries;
+import dev.tern.node.Identity;
+import dev.tern.node.Json;
+import dev.tern.node.Member;
+import dev.tern.node.Tls;
+import dev.tern.node.http.AdminRoutes;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Asks controllers for their {@code /status}, when an operator or a duty needs it. Callers share a
+ * probe that is under way. Thread-safe.
+ */
+public final class NodeProbes implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofMillis(500);
+
+  /** A process's first TLS handshakes run on cold code, and one that is cut short starts over. */
+  private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
+
+  private final ClusterFile cluster;
+  private final Supplier<Stream<Resource>> switches;
+  private final Instant authorityExpires;
+  private final CompletableFuture<HttpClient> http;
+  private final Map<String, CompletableFuture<Optional<JsonNode>>> latest = new HashMap<>();
+
+  public NodeProbes(ClusterFile cluster, @Nullable Tls tls, Supplier<Stream<Resource>> switches) {
+    this.switches = switches;
+    this.cluster = cluster;
+    this.authorityExpires = tls == null ? Instant.MAX : tls.authorityExpires();
+    this.http = CompletableFuture.supplyAsync(() -> client(tls));
+  }
+
+  private static HttpClient client(@Nullable Tls tls) {
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    if (tls != null) {
+      builder.sslContext(tls.jdkClient());
+    }
+    return builder.build();
+  }
+
+  /** Gives the node's status, or nothing if it does not answer soon. */
+  public synchronized CompletableFuture<Optional<JsonNode>> ask(Member member) {
+    return latest.compute(
+        member.name(),
+        (_, last) ->
+            last == null
+                ? probe(member, FIRST_PATIENCE)
+                : last.isDone() ? probe(member, PATIENCE) : last);
+  }
+
+  private CompletableFuture<Optional<JsonNode>> probe(Member member, Duration patience) {
+    HttpRequest request = HttpRequest.newBuilder(address(member)).timeout(patience).build();
+    return http.thenCompose(
+            client ->
+                client
+                    .sendAsync(request, BodyHandlers.ofByteArray())
+                    .orTimeout(patience.toMillis() * 2, TimeUnit.MILLISECONDS))
+        .thenApply(
+            response ->
+                Optional.of(withWarning(member, response))
+                    .filter(_ -> response.statusCode() == 200))
+        .exceptionally(failure -> Tls.outOfDate(failure).map(NodeProbes::unreachable));
+  }
+
+  /** Stands in for the status of a node that gave none, for a known reason. */
+  public static JsonNode unreachable(String why) {
+    return Json.MAPPER.createObjectNode().put("state", "unreachable").put("detail", why);
+  }
+
+  private JsonNode withWarning(Member member, HttpResponse<byte[]> response) {
+    return withWarning(
+        Json.MAPPER.readTree(response.body()),
+        response
+            .sslSession()
+            .flatMap(session -> Expiries.warning(member.name(), Identity.of(session).expires())));
+  }
+
+  /** The same for this node, which is not probed. */
+  public JsonNode withOwnWarning(String name, JsonNode status) {
+    return withWarning(status, Expiries.warning(name));
+  }
+
+  /** A node that has nothing else to say is shown with the certificates that end soon. */
+  private JsonNode withWarning(JsonNode status, Optional<String> own) {
+    if (status instanceof ObjectNode fields && !status.hasNonNull("detail")) {
+      Stream.of(
+              own.or(() -> Expiries.warning("the authority", authorityExpires)),
+              status.optional(AdminRoutes.EXPIRING_SWITCH).flatMap(this::warnOfSwitch))
+          .flatMap(Optional::stream)
+          .reduce((one, other) -> one + "; " + other)
+          .ifPresent(warnings -> fields.put("detail", warnings));
+    }
+    return status;
+  }
+
+  private Optional<String> warnOfSwitch(JsonNode reported) {
+    var first = Json.MAPPER.treeToValue(reported, Expiries.OfSwitch.class);
+    return switches
+        .get()
+        .filter(node -> node.key() == first.key())
+        .findAny()
+        .flatMap(node -> Expiries.warning("switch " + node.name(), Instant.parse(first.ends())));
+  }
+
+  public URI address(Member member) {
+    Endpoint at = cluster.endpoint(member, Member.Service.HTTP);
+    try {
+      return new URI(
+          at.tls() ? "https" : "http", null, at.host(), at.port(), "/status", null, null);
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(member.name() + " has a bad host: " + at.host(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    http.thenAccept(HttpClient::shutdownNow);
+  }
+}

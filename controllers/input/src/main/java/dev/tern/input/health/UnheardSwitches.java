@@ -1,0 +1,80 @@
+package dev.tern.input.health;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.confirm.Installs;
+import dev.tern.confirm.seats.Hearing;
+import dev.tern.input.replica.Configuration;
+import dev.tern.node.FeatureLevel;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The switches whose ports the log would go on showing as up, whatever became of them. One member
+ * that hears keeps the log right for all, so one that does not asks the others. Thread-safe.
+ */
+public final class UnheardSwitches {
+  public static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Configuration configuration;
+  private final OtherMembers others;
+  private final AtomicBoolean reviewing = new AtomicBoolean();
+
+  /** What this member hears, or null if it or another hears of every port that is up. */
+  private volatile @Nullable Hearing partial = Hearing.NOTHING;
+
+  private volatile boolean any;
+  private volatile boolean hearsAll;
+
+  public UnheardSwitches(Configuration configuration, OtherMembers others) {
+    this.configuration = configuration;
+    this.others = others;
+  }
+
+  public boolean includes(int switchKey) {
+    Hearing heard = partial;
+    return heard != null && mayTell() && !heard.includes(switchKey);
+  }
+
+  /** Whether one of them has a port that is up. */
+  public boolean any() {
+    return any && mayTell();
+  }
+
+  /** An older member neither says what it hears, nor takes {@code up_stale} back in a write. */
+  private boolean mayTell() {
+    return configuration.levels().current() >= FeatureLevel.MENDED;
+  }
+
+  /** Whether this member itself hears of every port that is up. */
+  public boolean hearsAll() {
+    return hearsAll;
+  }
+
+  public void review(Installs installs, Executor worker) {
+    if (!reviewing.getAndSet(true)) {
+      var heard = new CompletableFuture<Hearing>();
+      installs.hearing(heard::complete);
+      var _ =
+          heard.thenComposeAsync(this::weigh, worker).whenComplete((_, _) -> reviewing.set(false));
+    }
+  }
+
+  private CompletableFuture<Void> weigh(Hearing heard) {
+    boolean ready = configuration.ready();
+    boolean lacksSome =
+        !heard.whole() && !configuration.upPorts().switches().stream().allMatch(heard::includes);
+    hearsAll = ready && !lacksSome;
+    return (hearsAll
+            ? completedFuture(true)
+            : others.anyReady(own -> own.path("hears_ports").asBoolean(false)))
+        .thenAccept(
+            kept -> {
+              partial = kept ? null : heard;
+              any = !kept && lacksSome;
+            });
+  }
+}

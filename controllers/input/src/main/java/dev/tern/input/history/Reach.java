@@ -1,0 +1,30 @@
+package dev.tern.input.history;
+
+import dev.tern.config.command.Result;
+import dev.tern.confirm.log.AwaitedChange;
+import java.util.Arrays;
+import java.util.List;
+
+/** The keys of the tenants and switches that a change, or a whole group, wrote. */
+public record Reach(long group, List<Integer> tenants, List<Integer> switches) {
+  public static Reach of(Result.Accepted answer) {
+    return new Reach(answer.group(), answer.tenants(), answer.switches());
+  }
+
+  public static Reach union(long group, List<Reach> parts) {
+    return new Reach(
+        group,
+        parts.stream().flatMap(part -> part.tenants.stream()).distinct().toList(),
+        parts.stream().flatMap(part -> part.switches.stream()).distinct().toList());
+  }
+
+  public AwaitedChange awaited() {
+    return new AwaitedChange(group, array(tenants), array(switches));
+  }
+
+  private static int[] array(List<Integer> keys) {
+    int[] array = new int[keys.size()];
+    Arrays.setAll(array, keys::get);
+    return array;
+  }
+}

@@ -1,0 +1,174 @@
+package dev.tern.input.history;
+
+import dev.tern.config.command.UpPorts;
+import dev.tern.config.field.ResourceName;
+import dev.tern.input.history.GroupHistory.Entry;
+import dev.tern.model.Kind;
+import dev.tern.node.Digests;
+import dev.tern.node.Wire;
+import dev.tern.stream.Position;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the groups and port events that a snapshot takes out of the log, for as long as an event
+ * cursor may still wait for them. Each snapshot adds a file with those since the last. The files
+ * are only a cache: one that is missing, damaged or of another format shortens the {@link
+ * GroupHistory}.
+ */
+public final class RecentGroups {
+  private static final Logger LOG = LoggerFactory.getLogger(RecentGroups.class);
+  private static final int FORMAT = 5;
+  private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(70);
+
+  private record Saved(Path file, long last, long nanos) {}
+
+  /** Port events up to a number, and the newest group just then. */
+  private record PortEvents(long group, long next, List<UpPorts.Event> events) {}
+
+  private final Path folder;
+  private final GroupHistory history;
+  private final Supplier<UpPorts> ports;
+  private final ArrayDeque<Saved> files = new ArrayDeque<>();
+  private volatile long savedThrough;
+  private volatile long savedPortEvents;
+
+  public RecentGroups(Path folder, GroupHistory history, Supplier<UpPorts> ports) {
+    this.ports = ports;
+    this.folder = folder;
+    this.history = history;
+  }
+
+  /** Starts the history over at the position, with the saved groups that lead up to it. */
+  public synchronized void restart(Position position) {
+    Map<Long, byte[]> found = new HashMap<>();
+    List<PortEvents> portEvents = new ArrayList<>();
+    files.clear();
+    if (Files.isDirectory(folder)) {
+      try (var listing = Files.list(folder)) {
+        for (Path file : listing.sorted().toList()) {
+          read(file, position.cluster(), found, portEvents);
+        }
+      } catch (IOException e) {
+        LOG.warn("cannot read the recent groups: {}", e.toString());
+      }
+    }
+    long before = position.group();
+    while (found.containsKey(before)) {
+      before--;
+    }
+    history.restart(before);
+    for (long group = before + 1; group <= position.group(); group++) {
+      history.add(group, Objects.requireNonNull(found.get(group)));
+    }
+    savedThrough = position.group();
+    recall(portEvents, before);
+  }
+
+  /** Older files may be of a lost history, which gave the same numbers to other events. */
+  private void recall(List<PortEvents> saved, long fromGroup) {
+    Map<Long, UpPorts.Event> byNumber = new HashMap<>();
+    for (PortEvents some : saved) {
+      for (int i = 0; some.group >= fromGroup && i < some.events.size(); i++) {
+        byNumber.put(some.next - some.events.size() + i, some.events.get(i));
+      }
+    }
+    ports.get().recall(byNumber);
+    savedPortEvents = ports.get().next();
+  }
+
+  private void read(Path file, long cluster, Map<Long, byte[]> found, List<PortEvents> portEvents)
+      throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int end = bytes.length - Long.BYTES;
+    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    if (end <= 0
+        || in.getLong(end) != Digests.HASH.hashBytesToLong(bytes, 0, end)
+        || in.readInt() != FORMAT
+        || in.readLong() != cluster) {
+      Files.delete(file);
+      return;
+    }
+    long group = in.readLong();
+    for (byte[] encoded : Wire.readList(in, Wire::readBytes)) {
+      found.put(group++, encoded);
+    }
+    if (in.readerIndex() < end) {
+      portEvents.add(
+          new PortEvents(group - 1, in.readLong(), Wire.readList(in, RecentGroups::readEvent)));
+    }
+    files.add(new Saved(file, group - 1, history.nanoTime()));
+  }
+
+  /** Call on the apply thread. Gives the task that saves what there is so far, on any thread. */
+  public Runnable capture(long cluster) {
+    List<Entry> entries = history.after(savedThrough);
+    var portEvents =
+        new PortEvents(history.newest(), ports.get().next(), ports.get().since(savedPortEvents));
+    long nowNanos = history.nanoTime();
+    return () -> save(cluster, entries, portEvents, nowNanos);
+  }
+
+  private synchronized void save(
+      long cluster, List<Entry> entries, PortEvents portEvents, long capturedNanos) {
+    if (entries.isEmpty() && portEvents.events.isEmpty()) {
+      return;
+    }
+    long last = portEvents.group;
+    ByteBuf out = Unpooled.buffer().writeInt(FORMAT).writeLong(cluster);
+    out.writeLong(last + 1 - entries.size());
+    Wire.writeList(out, entries, (to, entry) -> Wire.writeBytes(to, entry.encoded()));
+    Wire.writeList(out.writeLong(portEvents.next), portEvents.events, RecentGroups::writeEvent);
+    out.writeLong(Digests.HASH.hashBytesToLong(out.array(), 0, out.writerIndex()));
+    String name = "%020d-%d".formatted(last, entries.size());
+    Path file = folder.resolve(portEvents.events.isEmpty() ? name : name + "-" + portEvents.next);
+    try {
+      while (!files.isEmpty() && expired(files.getFirst())) {
+        Files.deleteIfExists(files.removeFirst().file);
+      }
+      Files.createDirectories(folder);
+      files.add(new Saved(file, last, capturedNanos));
+      try (var stream =
+          Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.SYNC)) {
+        stream.write(out.array(), 0, out.writerIndex());
+      }
+      savedThrough = last;
+      savedPortEvents = portEvents.next;
+    } catch (IOException e) {
+      LOG.warn("cannot save the recent groups: {}", e.toString());
+    }
+  }
+
+  private static void writeEvent(ByteBuf out, UpPorts.Event event) {
+    Wire.writeString(
+        out.writeInt(event.switchKey()).writeInt(event.tenantKey()), event.port().tenant());
+    Wire.writeString(out, event.port().name());
+    out.writeBoolean(event.up());
+  }
+
+  private static UpPorts.Event readEvent(ByteBuf in) {
+    return new UpPorts.Event(
+        in.readInt(),
+        in.readInt(),
+        new ResourceName(Kind.PORT, Wire.readString(in), Wire.readString(in)),
+        in.readBoolean());
+  }
+
+  private boolean expired(Saved saved) {
+    return saved.last + 1 < history.oldest() || history.nanoTime() - saved.nanos > KEPT_NANOS;
+  }
+}

@@ -1,0 +1,2 @@
+/** The latest groups and their changes, in memory and across a restart. */
+package dev.tern.input.history;

@@ -1,0 +1,2 @@
+/** Serves groups and snapshots to the logical layer. */
+package dev.tern.input.publish;

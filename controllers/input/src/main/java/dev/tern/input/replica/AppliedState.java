@@ -1,0 +1,205 @@
+package dev.tern.input.replica;
+
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Group;
+import dev.tern.config.command.Result;
+import dev.tern.config.state.HistoryOpening;
+import dev.tern.consensus.StateMachine;
+import dev.tern.consensus.StateMachine.Part;
+import dev.tern.input.admission.Meter;
+import dev.tern.input.history.GroupHistory;
+import dev.tern.input.history.RecentGroups;
+import dev.tern.input.http.InputMetrics;
+import dev.tern.input.publish.GroupPublisher;
+import dev.tern.input.trail.AuditTrail;
+import dev.tern.model.Kind;
+import dev.tern.node.FeatureLevel;
+import dev.tern.stream.Position;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the log to the configuration. Each group is sent downstream first, since that is what
+ * install time waits for, and then recorded. The accessors may be called from any thread.
+ */
+public final class AppliedState implements StateMachine<Result> {
+  private static final Logger LOG = LoggerFactory.getLogger(AppliedState.class);
+
+  private final ConfigMachine machine;
+  private final GroupPublisher publisher;
+  private final BooleanSupplier leading;
+  private final GroupHistory history;
+  private final RecentGroups recent;
+  private final AuditTrail trail;
+  private final Consumer<Group> observer;
+  private final Runnable onSkip;
+  private final Meter meter;
+  private final LongSupplier witnessed;
+  private volatile long cluster;
+  private volatile int switches;
+  private volatile long switchesChanged;
+
+  public AppliedState(
+      ConfigMachine machine,
+      GroupPublisher publisher,
+      BooleanSupplier leading,
+      GroupHistory history,
+      RecentGroups recent,
+      AuditTrail trail,
+      Consumer<Group> observer,
+      Runnable onSkip,
+      Meter meter,
+      LongSupplier witnessed) {
+    this.machine = machine;
+    this.publisher = publisher;
+    this.leading = leading;
+    this.history = history;
+    this.recent = recent;
+    this.trail = trail;
+    this.observer = observer;
+    this.onSkip = onSkip;
+    this.meter = meter;
+    this.witnessed = witnessed;
+  }
+
+  @Override
+  public void found(long clusterId) {
+    machine.takeId(clusterId);
+    restart();
+  }
+
+  @Override
+  public void begin(int level) {
+    pass(machine.begin(level), 0);
+  }
+
+  @Override
+  public Opening openHistory(boolean restored) {
+    HistoryOpening opening =
+        machine.openHistory(
+            restored, System.currentTimeMillis(), witnessed.getAsLong(), new Random());
+    List<byte[]> commands = opening.commands().stream().map(Command::encode).toList();
+    return new Opening(opening.timeMillis(), opening.level(), commands, opening.skips());
+  }
+
+  @Override
+  public boolean startHistory(long timeMillis, boolean begun) {
+    long kept = machine.position().group();
+    boolean started = machine.startHistory(timeMillis, begun);
+    if (started) {
+      LOG.warn(
+          "a new history starts at group {}; any change after group {} is lost, and tokens must"
+              + " be issued again",
+          machine.position().group(),
+          kept);
+      restart();
+    }
+    return started;
+  }
+
+  @Override
+  public void restore(InputStream image) throws IOException {
+    machine.load(image);
+    restart();
+  }
+
+  private void restart() {
+    Position position = machine.position();
+    cluster = position.cluster();
+    recent.restart(position);
+    onSkip.run();
+    countSwitches();
+    if (position.cluster() != 0) {
+      publisher.restart();
+    }
+  }
+
+  @Override
+  public boolean takesEarlierTimes() {
+    return machine.levels().current() >= FeatureLevel.GUESTS;
+  }
+
+  @Override
+  public void leaderBegins(long timeMillis) {
+    machine.leaderBegins(timeMillis);
+  }
+
+  @Override
+  public List<Result> apply(long timeMillis, List<byte[]> commands) {
+    long start = System.nanoTime();
+    ConfigMachine.Applied applied = machine.apply(timeMillis, commands, meter.start());
+    pass(applied.group(), timeMillis);
+    meter.finish(commands);
+    InputMetrics.observe(InputMetrics.APPLY, System.nanoTime() - start);
+    return applied.results();
+  }
+
+  private void pass(@Nullable Group group, long timeMillis) {
+    if (group != null) {
+      publisher.publish(group, leading.getAsBoolean());
+      history.add(group, timeMillis);
+      for (Result.Accepted answer : group.answers()) {
+        if (!answer.switches().isEmpty()) {
+          countSwitches();
+        }
+      }
+      observer.accept(group);
+    }
+  }
+
+  private void countSwitches() {
+    switches = machine.count(Kind.SWITCH);
+    switchesChanged = machine.position().group();
+  }
+
+  @Override
+  public Image capture() {
+    var captured = machine.capture();
+    Runnable saveRecent = recent.capture(cluster);
+    return new Image() {
+      @Override
+      public void writeTo(OutputStream out) throws IOException {
+        saveRecent.run();
+        trail.sync();
+        captured.writeHead(out);
+      }
+
+      @Override
+      public List<Part> parts() {
+        return captured.parts().stream().map(part -> new Part(part.id(), part::writeTo)).toList();
+      }
+    };
+  }
+
+  /** The cluster's id, or 0 before it is known. */
+  public long cluster() {
+    return cluster;
+  }
+
+  public GroupHistory history() {
+    return history;
+  }
+
+  public long group() {
+    return history.newest();
+  }
+
+  public int switches() {
+    return switches;
+  }
+
+  /** No switch has been written or deleted after this group. */
+  public long switchesChanged() {
+    return switchesChanged;
+  }
+}

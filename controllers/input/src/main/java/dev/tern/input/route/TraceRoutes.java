@@ -1,0 +1,185 @@
+package dev.tern.input.route;
+
+import dev.tern.config.field.Literals;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.store.Catalog;
+import dev.tern.input.health.SwitchHealth;
+import dev.tern.input.history.Reach;
+import dev.tern.input.http.Call;
+import dev.tern.input.http.Responses;
+import dev.tern.input.http.Routes;
+import dev.tern.input.http.Workers;
+import dev.tern.input.replica.Configuration;
+import dev.tern.input.waits.InstallWaits;
+import dev.tern.input.waits.InstallWaits.Standing;
+import dev.tern.model.Addresses;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.SecurityGroup;
+import dev.tern.node.http.Response;
+import dev.tern.pipeline.trace.Probe;
+import dev.tern.pipeline.trace.Trace;
+import dev.tern.pipeline.trace.Tracer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Traces a packet through the rules of the latest saved configuration, and says whether the
+ * tenant's switches have confirmed those rules.
+ */
+public record TraceRoutes(
+    Configuration configuration,
+    InstallWaits waits,
+    Supplier<SwitchHealth> health,
+    Workers workers) {
+  private static final Duration INSTALL_WAIT = Duration.ofMillis(500);
+  private static final int LAST_PORT = SecurityGroup.Rule.LAST_PORT;
+  private static final int DEFAULT_SOURCE_PORT = 49_152;
+  private static final int DEFAULT_TTL = 64;
+  private static final Pattern ADDRESS_LIKE = Pattern.compile("[0-9]+(\\.[0-9]+){3}|.*[:/].*");
+
+  /** A trace through one group's rules, printed but for how those stand. */
+  private record Traced(Reach reach, Response printed) {}
+
+  public void addTo(Routes routes) {
+    routes.forTenants(
+        "GET /v1/tenants/{tenant}/ports/{name}/trace"
+            + "?to&protocol&dst_port&src_port&src_ip&src_mac&dst_mac&ttl",
+        this::trace);
+  }
+
+  private CompletableFuture<Response> trace(Call call) {
+    return configuration
+        .read(call, workers.compiler(call), catalog -> trace(call, catalog))
+        .thenCompose(
+            traced ->
+                waits
+                    .untilAndStill(
+                        traced.reach,
+                        System.nanoTime() + INSTALL_WAIT.toNanos(),
+                        workers.bulk(call))
+                    .thenApplyAsync(
+                        standing -> answer(call, traced, standing), call.request().thread()));
+  }
+
+  private Traced trace(Call call, Catalog catalog) {
+    Probe probe = probe(call, catalog);
+    int tenant = probe.from().tenant();
+    Trace trace =
+        Tracer.trace(
+            catalog.resourcesOf(tenant), key -> catalog.get(Kind.SWITCH, key).name(), probe);
+    trace = unlessNamesake(call, catalog, trace);
+    List<String> down =
+        Stream.of(probe.from().name(), trace.port())
+            .filter(Objects::nonNull)
+            .distinct()
+            .filter(
+                name ->
+                    !configuration
+                        .upPorts()
+                        .isUp(new ResourceName(Kind.PORT, call.variable("tenant"), name)))
+            .toList();
+    if (!down.isEmpty()) {
+      String but =
+          ", but only by the rules: "
+              + String.join(" and ", down)
+              + (down.size() == 1 ? " is" : " are")
+              + " not up";
+      trace = trace.withReason(reason -> reason + but);
+    }
+    List<String> hosts =
+        trace.steps().stream().map(Trace.Step::host).filter(Objects::nonNull).distinct().toList();
+    if (IntStream.range(1, hosts.size())
+        .anyMatch(hop -> health.get().blocked(hosts.get(hop - 1), hosts.get(hop)))) {
+      String but = down.isEmpty() ? ", but only by the rules: " : ", and ";
+      trace =
+          trace.withReason(reason -> reason + but + "the physical network is blocked on the way");
+    }
+    return new Traced(
+        new Reach(catalog.position().group(), List.of(tenant), List.of()),
+        Response.json(
+            Map.of(
+                "not_up",
+                down,
+                "trace",
+                call.access().isOperator() ? trace : trace.withoutPlacement())));
+  }
+
+  /** Two networks may use one address, and a packet for it reaches the port in the sender's. */
+  private static Trace unlessNamesake(Call call, Catalog catalog, Trace trace) {
+    String to = call.parameter("to", Literals::composed, "");
+    String reached = trace.port();
+    if (reached == null || reached.equals(to) || ADDRESS_LIKE.matcher(to).matches()) {
+      return trace;
+    }
+    int ip = port(call, catalog, to).ip();
+    String reason =
+        "nothing reaches %s: from here, its address %s is that of %s"
+            .formatted(to, Addresses.ip(ip), reached);
+    return port(call, catalog, reached).ip() == ip
+        ? new Trace(Trace.DROPPED, null, reason, trace.steps(), null)
+        : trace;
+  }
+
+  private static Response answer(Call call, Traced traced, Standing standing) {
+    return Responses.merge(
+        Responses.object(
+            json ->
+                standing.writeTo(
+                    json.writeNumberProperty("group", traced.reach.group()), call.access())),
+        traced.printed);
+  }
+
+  private static Probe probe(Call call, Catalog catalog) {
+    Port from = port(call, catalog, call.variable("name"));
+    String to = call.parameter("to", Literals::composed, "");
+    if (to.isEmpty()) {
+      throw Call.invalid("to", "a port's name or an IPv4 address", to);
+    }
+    boolean hasPort = call.request().parameter("dst_port") != null;
+    Probe.Protocol protocol = protocol(call, hasPort);
+    boolean needsPort = protocol == Probe.Protocol.TCP || protocol == Probe.Protocol.UDP;
+    if (needsPort != hasPort) {
+      throw Call.invalid(
+          "dst_port",
+          needsPort ? "a port number for tcp and udp" : "none for arp and icmp",
+          call.parameter("dst_port", Function.identity(), ""));
+    }
+    return new Probe(
+        from,
+        protocol,
+        call.parameter("src_mac", Literals::mac, from.mac()),
+        call.parameter("src_ip", Literals::ip, from.ip()),
+        (int) call.number("src_port", DEFAULT_SOURCE_PORT, 1, LAST_PORT),
+        call.parameter("dst_mac", mac -> OptionalLong.of(Literals.mac(mac)), OptionalLong.empty()),
+        ADDRESS_LIKE.matcher(to).matches()
+            ? call.parameter("to", Literals::ip, 0)
+            : port(call, catalog, to).ip(),
+        (int) call.number("dst_port", 0, 1, LAST_PORT),
+        (int) call.number("ttl", DEFAULT_TTL, 0, 255));
+  }
+
+  private static Probe.Protocol protocol(Call call, boolean hasPort) {
+    String text = call.parameter("protocol", Function.identity(), hasPort ? "tcp" : "icmp");
+    try {
+      return Probe.Protocol.valueOf(text.toUpperCase(Locale.ROOT));
+    } catch (IllegalArgumentException _) {
+      throw Call.invalid("protocol", "arp, or an IP protocol's name or number", text);
+    }
+  }
+
+  private static Port port(Call call, Catalog catalog, String name) {
+    return (Port)
+        catalog.resource(call.access(), new ResourceName(Kind.PORT, call.variable("tenant"), name));
+  }
+}

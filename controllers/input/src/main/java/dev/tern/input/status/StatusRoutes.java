@@ -1,0 +1,380 @@
+package dev.tern.input.status;
+
+import dev.tern.confirm.Installs;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.input.admission.ChassisProgress;
+import dev.tern.input.health.Monitor;
+import dev.tern.input.health.NodeProbes;
+import dev.tern.input.health.OverdueSwitches;
+import dev.tern.input.health.SwitchHealth;
+import dev.tern.input.health.Timeline;
+import dev.tern.input.history.GroupHistory;
+import dev.tern.input.http.Deadlines;
+import dev.tern.input.http.Routes;
+import dev.tern.input.http.Workers;
+import dev.tern.input.replica.AppliedState;
+import dev.tern.input.replica.Configuration;
+import dev.tern.model.Resource;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Json;
+import dev.tern.node.Member;
+import dev.tern.node.http.Response;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The whole cluster as this node sees it. It needs no majority, so it answers in an outage. */
+public record StatusRoutes(
+    ClusterFile cluster,
+    String name,
+    AppliedState state,
+    Configuration configuration,
+    Monitor monitor,
+    Installs installs,
+    NodeProbes probes,
+    Timeline timeline,
+    Supplier<List<Member>> knownInputs,
+    Supplier<CompletableFuture<Integer>> unheardLogicalShards,
+    Workers workers) {
+
+  /**
+   * The groups are null where nothing but this node's own disk speaks for them.
+   *
+   * @param atLeast no input controller that serves is heard, so groups and lags may be too low
+   * @param installing some replica of every logical and chassis shard is at work, in some tier
+   */
+  record Status(
+      String node,
+      String cluster,
+      @Nullable String leader,
+      @Nullable Long committed,
+      @Nullable Long installed,
+      boolean atLeast,
+      boolean installing,
+      int switches,
+      long switchesChanged,
+      List<Node> nodes,
+      List<Lagging> laggingSwitches,
+      List<String> goneSwitches,
+      List<String> advice) {}
+
+  /** One controller. Its group and its lag, in groups, are null unless they are known. */
+  record Node(
+      String name,
+      String role,
+      String state,
+      boolean healthy,
+      @Nullable Long group,
+      @Nullable Long lag,
+      @Nullable String detail,
+      @Nullable String page) {}
+
+  /**
+   * A switch that is not known to be right. If it is {@code unknown}, its lag is a bound.
+   *
+   * @param since when the oldest change that it lacks was saved, if the history still has that
+   */
+  record Lagging(
+      String name,
+      @Nullable Long lag,
+      String reason,
+      boolean unknown,
+      @Nullable String foreignCluster,
+      @Nullable String since) {}
+
+  public void addTo(Routes routes) {
+    routes.forOperators("GET /v1/status", _ -> status());
+    routes.forOperators(
+        "GET /v1/status/switches",
+        _ ->
+            CompletableFuture.supplyAsync(
+                () ->
+                    Response.json(
+                        Map.of("names", configuration.switches().map(Resource::name).toList())),
+                workers.bulk()));
+    routes.forOperators(
+        "GET /v1/status/timing",
+        _ ->
+            CompletableFuture.supplyAsync(
+                () -> Response.json(Map.of("seconds", timeline.seconds())), workers.bulk()));
+  }
+
+  private CompletableFuture<Response> status() {
+    long askedAt = state.group();
+    List<Member> inputs = knownInputs.get();
+    Map<String, CompletableFuture<Optional<JsonNode>>> reports = new HashMap<>();
+    return CompletableFuture.supplyAsync(
+            () -> {
+              for (Member member :
+                  Stream.of(inputs, cluster.logical(), cluster.chassis())
+                      .flatMap(List::stream)
+                      .toList()) {
+                if (!member.name().equals(name)) {
+                  reports.put(member.name(), probes.ask(member));
+                }
+              }
+              return reports.values().toArray(CompletableFuture[]::new);
+            },
+            workers.bulk())
+        .thenCompose(CompletableFuture::allOf)
+        .thenComposeAsync(
+            _ -> {
+              Map<String, JsonNode> answers = new HashMap<>();
+              reports.forEach(
+                  (node, report) -> report.join().ifPresent(it -> answers.put(node, it)));
+              return status(inputs, answers, askedAt);
+            },
+            workers.bulk());
+  }
+
+  private CompletableFuture<Response> status(
+      List<Member> inputs, Map<String, JsonNode> answers, long askedAt) {
+    Monitor.Own own = monitor.own();
+    answers.put(name, probes.withOwnWarning(name, Json.MAPPER.valueToTree(own)));
+    long due = due(reportsOf(inputs, answers));
+    var asked = new CompletableFuture<InstallStatus>();
+    installs.status(due, asked::complete);
+    return asked.thenComposeAsync(
+        heard ->
+            OverdueSwitches.find(heard, configuration, state.group() < due, workers.bulk())
+                .thenCombineAsync(
+                    anotherTierWorks(heard),
+                    (overdue, another) ->
+                        Response.json(
+                            assemble(own, inputs, answers, heard, overdue, another, askedAt)),
+                    workers.bulk()),
+        workers.bulk());
+  }
+
+  private static List<JsonNode> reportsOf(List<Member> members, Map<String, JsonNode> reports) {
+    return members.stream().flatMap(it -> Stream.ofNullable(reports.get(it.name()))).toList();
+  }
+
+  /**
+   * The last group that may have been saved over a second ago. A node that has just started, was
+   * paused or applies late takes old groups for new ones, so the member that had it first decides.
+   * If none can tell, all groups count as old.
+   */
+  private static long due(List<JsonNode> inputs) {
+    List<JsonNode> serving = serving(inputs);
+    boolean dated = serving.stream().anyMatch(it -> it.hasNonNull("due"));
+    return highest(serving.isEmpty() ? inputs : serving, dated ? "due" : "group");
+  }
+
+  private static List<JsonNode> serving(List<JsonNode> inputs) {
+    return inputs.stream().filter(it -> it.path("ready").asBoolean()).toList();
+  }
+
+  /** One that neither votes nor answers was removed, or has yet to be added. */
+  private List<Node> inputNodes(
+      List<Member> inputs, Map<String, JsonNode> reports, @Nullable Long from) {
+    List<String> members = monitor.members();
+    List<Node> nodes = new ArrayList<>();
+    for (Member input : inputs) {
+      if (members.isEmpty()
+          || members.contains(input.name())
+          || reports.containsKey(input.name())) {
+        nodes.add(node(input, "input", reports.get(input.name()), from));
+      }
+    }
+    for (String voter : members) {
+      if (inputs.stream().noneMatch(input -> input.name().equals(voter))) {
+        nodes.add(new Node(voter, "input", "unreachable", false, null, null, null, null));
+      }
+    }
+    return nodes;
+  }
+
+  /** Whether some shard of the logical or the chassis layer has no replica at work. */
+  static boolean lacksShard(ClusterFile cluster, Map<String, JsonNode> reports) {
+    return Stream.of(cluster.logical(), cluster.chassis())
+        .anyMatch(
+            layer ->
+                cluster
+                    .placement(layer)
+                    .lacksShard(node -> works(reports.get(layer.get(node).name()))));
+  }
+
+  /** A node whose certificate has ended has a report that only says so. */
+  private static boolean works(@Nullable JsonNode report) {
+    return report != null && !Set.of("unreachable", "stalled", "loading").contains(stateIn(report));
+  }
+
+  private static String stateIn(JsonNode report) {
+    boolean ready = report.path("ready").asBoolean(false);
+    return report
+        .path("state")
+        .stringValue(ready ? "ready" : report.path("group").asLong(0) > 0 ? "stalled" : "loading");
+  }
+
+  /** In an upgrade the old tier still answers, but takes no switch back. */
+  private boolean newerTierHasFailed(InstallStatus heard) {
+    var progress = new ChassisProgress(heard.reporters());
+    return heard.anyOrphaned()
+        || progress.newerRelease().ageNanos(state.history(), System.nanoTime()) > Deadlines.PROMISE;
+  }
+
+  /** Late in a resize or an upgrade, the tier that works is not yet in this node's cluster file. */
+  private CompletableFuture<Boolean> anotherTierWorks(InstallStatus heard) {
+    Set<String> named = cluster.chassis().stream().map(Member::name).collect(Collectors.toSet());
+    return heard.knowsAll()
+            && heard.reporters().stream().anyMatch(each -> !named.contains(each.node()))
+        ? unheardLogicalShards.get().thenApply(count -> count == 0)
+        : CompletableFuture.completedFuture(false);
+  }
+
+  /**
+   * A node that does not serve may be far behind, so it goes by the others. One that serves
+   * measures lag from the group at which the nodes were asked, not from a later one.
+   */
+  private Status assemble(
+      Monitor.Own own,
+      List<Member> members,
+      Map<String, JsonNode> reports,
+      InstallStatus heard,
+      Int2LongMap overdue,
+      boolean anotherTierWorks,
+      long askedAt) {
+    List<JsonNode> inputs = reportsOf(members, reports);
+    List<JsonNode> serving = serving(inputs);
+    boolean outage = serving.isEmpty();
+    long installed = Math.max(own.installed(), highest(outage ? inputs : serving, "installed"));
+    long newest = Math.max(installed, highest(outage ? inputs : serving, "group"));
+    boolean known = inputs.stream().anyMatch(it -> !it.path("state").asString().equals("waiting"));
+    for (InstallStatus.Reporter chassis : heard.reporters()) {
+      known |= chassis.loaded();
+      newest = Math.max(newest, chassis.loaded() ? chassis.written() : 0);
+    }
+    Long committed = known ? newest : null;
+    Long from = outage ? null : Long.valueOf(own.ready() ? askedAt : newest);
+    List<Node> nodes = inputNodes(members, reports, from);
+    cluster.logical().forEach(it -> nodes.add(node(it, "logical", reports.get(it.name()), from)));
+    cluster.chassis().forEach(it -> nodes.add(node(it, "chassis", reports.get(it.name()), from)));
+    boolean stranded = newerTierHasFailed(heard);
+    boolean lacksShard = stranded || lacksShard(cluster, reports);
+    boolean replaced = lacksShard && anotherTierWorks && !stranded;
+    return new Status(
+        name,
+        HexFormat.of().toHexDigits(state.cluster()),
+        own.leader(),
+        committed,
+        outage && installed == 0 ? null : installed,
+        outage,
+        !lacksShard || replaced,
+        state.switches(),
+        state.switchesChanged(),
+        nodes,
+        lagging(heard, overdue, committed, Math.max(installed, heard.installed())),
+        heard.lagging().stream().filter(LaggingSwitch::gone).map(LaggingSwitch::name).toList(),
+        Advice.on(nodes, outage, lacksShard, replaced));
+  }
+
+  private static long highest(List<JsonNode> reports, String field) {
+    return reports.stream().mapToLong(it -> it.path(field).asLong(0)).max().orElse(0);
+  }
+
+  /**
+   * No news of a switch is good news only while its chassis shard is heard, and is not in arrears.
+   */
+  private List<Lagging> lagging(
+      InstallStatus heard, Int2LongMap overdue, @Nullable Long committed, long installed) {
+    var byKey = new TreeMap<Integer, Lagging>();
+    var unknown = "unknown: no chassis controller speaks for it";
+    configuration
+        .switches()
+        .filter(node -> !heard.knows(node.key()))
+        .forEach(
+            node ->
+                byKey.put(
+                    node.key(),
+                    new Lagging(
+                        node.name(), lag(committed, installed), unknown, true, null, null)));
+    var waiting = "waiting: it may lack a change that is still on its way";
+    if (!overdue.isEmpty()) {
+      for (Resource node : configuration.switches().toList()) {
+        if (overdue.containsKey(node.key())) {
+          Long lag = lag(committed, Math.max(installed, overdue.get(node.key()) - 1));
+          byKey.put(node.key(), new Lagging(node.name(), lag, waiting, true, null, null));
+        }
+      }
+    }
+    long written =
+        heard.reporters().stream()
+            .mapToLong(chassis -> chassis.loaded() ? chassis.written() : 0)
+            .reduce(installed, Math::max);
+    var health = new SwitchHealth(heard.lagging(), configuration::switches);
+    for (LaggingSwitch entry : heard.lagging()) {
+      String reason = health.reason(entry);
+      if (reason != null) {
+        byKey.put(entry.key(), lagging(entry, reason, committed, installed, written));
+      }
+    }
+    return List.copyOf(byKey.values());
+  }
+
+  private Node node(Member member, String role, @Nullable JsonNode report, @Nullable Long newest) {
+    String page = role.equals("input") ? probes.address(member).resolve("/").toString() : null;
+    if (report == null) {
+      return new Node(member.name(), role, "unreachable", false, null, null, null, page);
+    }
+    boolean ready = report.path("ready").asBoolean(false);
+    long group = report.path("group").asLong(0);
+    boolean loaded = ready || group > 0;
+    return new Node(
+        member.name(),
+        role,
+        stateIn(report),
+        ready,
+        loaded ? group : null,
+        loaded ? lag(newest, group) : null,
+        report.path("detail").stringValue(null),
+        page);
+  }
+
+  /**
+   * A replica that has started since a switch went away cannot tell what that switch holds. One
+   * that finds nothing lacking speaks only for the groups that have reached the chassis layer.
+   */
+  private Lagging lagging(
+      LaggingSwitch entry, String reason, @Nullable Long committed, long installed, long written) {
+    boolean unknown = entry.firstLacking() == 0;
+    long reached = entry.lacks().isEmpty() ? written : entry.firstLacking() - 1;
+    return new Lagging(
+        entry.name(),
+        lag(committed, unknown ? installed : reached),
+        reason,
+        unknown,
+        entry.foreignCluster() == 0 ? null : HexFormat.of().toHexDigits(entry.foreignCluster()),
+        savedAt(entry.firstLacking()));
+  }
+
+  private @Nullable String savedAt(long group) {
+    GroupHistory.Entry entry = state.history().find(group);
+    return Stream.ofNullable(entry)
+        .flatMap(found -> found.changes().stream())
+        .findFirst()
+        .map(change -> Instant.ofEpochMilli(change.origin().timeMillis()).toString())
+        .orElse(null);
+  }
+
+  /** Numbers of two histories say nothing of how many groups lie between. */
+  private @Nullable Long lag(@Nullable Long newest, long reached) {
+    return newest == null || reached < configuration.historyBegan()
+        ? null
+        : Math.max(0, newest - reached);
+  }
+}

@@ -1,0 +1,159 @@
+package dev.tern.input.trail;
+
+import dev.tern.config.command.TokenAct;
+import dev.tern.config.field.ResourceName;
+import dev.tern.input.history.Place;
+import dev.tern.input.history.SavedChange;
+import dev.tern.model.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One page of the {@link AuditTrail}, oldest first. It ends when it is full or has read enough. */
+public final class AuditSearch {
+  private static final long READ_BYTES = 64 << 20;
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** What a block costs besides its bytes. */
+  private static final int SEEK_BYTES = 1024;
+
+  /**
+   * What is sought. An empty text matches everything.
+   *
+   * @param tenant the resources' owner
+   * @param caller as {@link Access#who} gives it, or its part before the colon or the slash
+   */
+  public record Query(
+      String tenant,
+      @Nullable Kind kind,
+      String name,
+      String caller,
+      long since,
+      long until,
+      Place after,
+      int limit) {
+    public boolean takes(ResourceName target) {
+      return (tenant.isEmpty() || tenant.equals(target.owner()))
+          && (kind == null || kind == target.kind())
+          && (name.isEmpty() || name.equals(target.name()));
+    }
+
+    private boolean takes(SavedChange change) {
+      SavedChange.Origin origin = change.origin();
+      String who = origin.who();
+      return origin.timeMillis() >= since
+          && origin.timeMillis() <= until
+          && Place.of(change).compareTo(after) > 0
+          && (caller.isEmpty()
+              || who.equals(caller)
+              || who.startsWith(caller + ":")
+              || who.startsWith(caller + "/"))
+          && (takes(change.tokenAct())
+              || change.altered().steps(change.change().ops()).stream()
+                  .anyMatch(step -> takes(step.target())));
+    }
+
+    private boolean takes(@Nullable TokenAct act) {
+      return act != null
+          && kind == null
+          && name.isEmpty()
+          && (tenant.isEmpty() || tenant.equals(act.holder().tenant()));
+    }
+
+    /** What a block's filter must hold, if anything. */
+    private String key() {
+      return kind == null || name.isEmpty() || (kind.inTenant() && tenant.isEmpty())
+          ? tenant
+          : new ResourceName(kind, kind.inTenant() ? tenant : "", name).toString();
+    }
+  }
+
+  /** Changes between these times may be missing. */
+  public record Gap(long from, long until) {}
+
+  public final List<SavedChange> found = new ArrayList<>();
+  public final List<Gap> gaps = new ArrayList<>();
+
+  /** Where to go on, or null at the end. */
+  public @Nullable Place next;
+
+  private final Query query;
+  private long read;
+  private long foundBytes;
+
+  public AuditSearch(Query query, List<AuditFile> files) throws IOException {
+    this.query = query;
+    if (!files.isEmpty() && files.getFirst().firstGroup() > 1) {
+      gap(0, files.getFirst().firstMillis());
+    }
+    for (int i = 0; i < files.size() && next == null; i++) {
+      AuditFile following = i + 1 < files.size() ? files.get(i + 1) : null;
+      if (following == null
+          || (following.firstGroup() > query.after.group()
+              && following.firstMillis() >= query.since)) {
+        search(files.get(i), following);
+      }
+    }
+  }
+
+  private void search(AuditFile file, @Nullable AuditFile following) throws IOException {
+    long reached = file.firstMillis();
+    try (var reader = new AuditFile.Reader(file)) {
+      long size = Files.size(file.path());
+      for (AuditBlock block = reader.next(); block != null && next == null; block = reader.next()) {
+        // The last block of the last file may be half written.
+        if (block.last() >= query.after.group() && (following != null || reader.end() <= size)) {
+          search(block, reader);
+        }
+        reached = block.latest();
+      }
+      if (next == null && following != null && reader.end() != size) {
+        gap(reached, following.firstMillis());
+      }
+    } catch (NoSuchFileException _) {
+      gap(0, following == null ? reached : following.firstMillis());
+    }
+  }
+
+  private void search(AuditBlock block, AuditFile.Reader reader) throws IOException {
+    if (block.gapFrom() != AuditBlock.NO_GAP) {
+      gap(block.gapFrom(), block.earliest());
+    }
+    read += SEEK_BYTES;
+    if (block.latest() >= query.since && block.earliest() <= query.until) {
+      read += block.filterBytes() / 8;
+      if (query.key().isEmpty() || AuditBlock.mayHold(reader.filter(block), query.key())) {
+        read += 4L * block.bodyBytes();
+        take(block, reader.changes(block));
+      }
+    }
+    if (next == null && read >= READ_BYTES && block.last() > query.after.group()) {
+      next = new Place(block.last(), Place.LAST_INDEX);
+    }
+  }
+
+  private void take(AuditBlock block, @Nullable List<SavedChange> changes) {
+    if (changes == null) {
+      gap(block.earliest(), block.latest());
+      return;
+    }
+    for (SavedChange change : changes) {
+      if (next == null && query.takes(change)) {
+        found.add(change);
+        foundBytes += change.encoded().readableBytes();
+        next = found.size() == query.limit || foundBytes >= PAGE_BYTES ? Place.of(change) : null;
+      }
+    }
+  }
+
+  /** The two ends are in either order, since a leader's clock may have gone back between them. */
+  private void gap(long one, long other) {
+    var gap = new Gap(Math.min(one, other), Math.max(one, other));
+    if (gap.until >= query.since && gap.from <= query.until && !gaps.contains(gap)) {
+      gaps.add(gap);
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package dev.tern.input.trail;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.tern.input.history.GroupHistory;
+import dev.tern.input.history.SavedChange;
+import dev.tern.node.Fatal;
+import dev.tern.node.Tunable;
+import dev.tern.node.Tuning;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Who changed what, and when. Each input controller copies its {@link GroupHistory} to files of its
+ * own, on a thread that no change waits for. They are synced before each snapshot, and the log
+ * brings the rest back after a crash. Groups that this controller never applied leave a gap, which
+ * is recorded. Thread-safe.
+ */
+public final class AuditTrail implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditTrail.class);
+  private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
+  private static final int FILE_BYTES = 16 << 20;
+  private static final int BLOCK_BYTES = 1 << 20;
+
+  private final Path folder;
+  private final GroupHistory history;
+  private final long mostBytes;
+  private final long keptMillis;
+  private final LongSupplier clock;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("audit").daemon().factory());
+
+  private boolean loaded;
+  private boolean failing;
+  private @Nullable AuditFile open;
+  private long openBytes;
+  private long openLatest;
+  private long lastGroup;
+  private long lastMillis;
+
+  public AuditTrail(Path folder, GroupHistory history, Tuning tuning, LongSupplier clock) {
+    this.folder = folder;
+    this.history = history;
+    this.mostBytes = tuning.get(Tunable.AUDIT_BYTES);
+    this.keptMillis = tuning.get(Tunable.AUDIT_DAYS) * DAY_MILLIS;
+    this.clock = clock;
+  }
+
+  public void start() {
+    var _ =
+        thread.scheduleWithFixedDelay(
+            () -> Fatal.guard(() -> attempt(false)), 1, 1, TimeUnit.SECONDS);
+    var _ = thread.scheduleWithFixedDelay(() -> Fatal.guard(this::expire), 1, 10, TimeUnit.MINUTES);
+  }
+
+  /** Puts all that is applied on the disk, if the disk takes it. */
+  public void sync() {
+    attempt(true);
+  }
+
+  /** The files, with all that is applied. */
+  public synchronized List<AuditFile> files() throws IOException {
+    append();
+    return AuditFile.in(folder);
+  }
+
+  private synchronized void attempt(boolean sync) {
+    try {
+      append();
+      if (sync && open != null) {
+        force(open.path());
+        force(folder);
+      }
+      failing = false;
+    } catch (IOException e) {
+      if (!failing && !thread.isShutdown()) {
+        LOG.warn("cannot write the audit trail: {}", e.toString());
+      }
+      failing = true;
+      loaded = false;
+    }
+  }
+
+  private static void force(Path path) throws IOException {
+    try (var channel = FileChannel.open(path)) {
+      channel.force(false);
+    }
+  }
+
+  private void append() throws IOException {
+    if (!loaded) {
+      load();
+    }
+    for (long newest = history.newest(); lastGroup < Math.min(newest, history.newest()); ) {
+      GroupHistory.Run run = history.run(lastGroup + 1, BLOCK_BYTES);
+      List<SavedChange> changes =
+          run.entries().stream().flatMap(entry -> entry.withTokenActs().stream()).toList();
+      write(
+          AuditBlock.encode(
+              run.first(),
+              run.first() + run.entries().size() - 1,
+              run.first() > lastGroup + 1,
+              changes,
+              lastMillis,
+              clock.getAsLong()));
+    }
+  }
+
+  private void write(ByteBuf bytes) throws IOException {
+    AuditBlock block =
+        Objects.requireNonNull(
+            AuditBlock.of(ByteBufUtil.getBytes(bytes, 0, AuditBlock.HEAD_BYTES)));
+    if (open == null
+        || openBytes >= Math.min(FILE_BYTES, mostBytes / 4)
+        || block.latest() - open.firstMillis() > DAY_MILLIS) {
+      if (open != null) {
+        force(open.path());
+      }
+      Files.createDirectories(folder);
+      expire();
+      open = AuditFile.startingWith(block, openLatest, folder);
+      openLatest = 0;
+      openBytes = 0;
+    }
+    try (var channel = FileChannel.open(open.path(), CREATE, WRITE)) {
+      Channels.newOutputStream(channel.position(openBytes))
+          .write(bytes.array(), 0, bytes.writerIndex());
+    }
+    openBytes += block.bytes();
+    openLatest = Math.max(openLatest, block.latest());
+    lastGroup = block.last();
+    lastMillis = block.latest();
+  }
+
+  /** Finds the last whole block, and cuts off what a crash left after it. */
+  private void load() throws IOException {
+    open = null;
+    lastGroup = 0;
+    lastMillis = 0;
+    List<AuditFile> files = AuditFile.in(folder);
+    for (int i = files.size() - 1; i >= 0 && open == null; i--) {
+      AuditFile file = files.get(i);
+      openBytes = 0;
+      openLatest = 0;
+      try (var reader = new AuditFile.Reader(file)) {
+        for (AuditBlock block = reader.next(); block != null; block = reader.next()) {
+          openLatest = Math.max(openLatest, block.latest());
+          if (reader.changes(block) != null) {
+            open = file;
+            openBytes = reader.end();
+            lastGroup = block.last();
+            lastMillis = block.latest();
+          }
+        }
+      }
+      if (open == null) {
+        Files.delete(file.path());
+      }
+    }
+    if (open != null) {
+      try (var channel = FileChannel.open(open.path(), WRITE)) {
+        channel.truncate(openBytes);
+      }
+    }
+    loaded = true;
+  }
+
+  /** The log needs the same disk, so the trail also takes at most a quarter of what that leaves. */
+  private synchronized void expire() {
+    try {
+      List<AuditFile> files = AuditFile.in(folder);
+      long bytes = 0;
+      for (AuditFile file : files) {
+        bytes += Files.size(file.path());
+      }
+      long room =
+          files.isEmpty()
+              ? 0
+              : Math.min(mostBytes, (bytes + Files.getFileStore(folder).getUsableSpace()) / 4);
+      for (int i = 0;
+          i < files.size() - 1
+              && (bytes > room || clock.getAsLong() - files.get(i + 1).firstMillis() > keptMillis);
+          i++) {
+        bytes -= Files.size(files.get(i).path());
+        Files.delete(files.get(i).path());
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot delete the oldest part of the audit trail: {}", e.toString());
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+}

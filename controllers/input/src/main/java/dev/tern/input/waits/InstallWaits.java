@@ -1,0 +1,240 @@
+package dev.tern.input.waits;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.schema.Access;
+import dev.tern.config.store.Catalog;
+import dev.tern.confirm.Installs;
+import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.confirm.tier.Pending;
+import dev.tern.input.health.Lapses;
+import dev.tern.input.history.Reach;
+import dev.tern.input.http.ApiException;
+import dev.tern.input.http.Call;
+import dev.tern.input.replica.Configuration;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Waits for changes to be installed, and names the switches that hold them up. */
+public record InstallWaits(Installs installs, Configuration configuration, Lapses lapses) {
+  public static final String UNHEARD =
+      "this input controller has been out of touch, and cannot tell whether it is installed";
+
+  /** How long the reports may take to arrive, once this controller is back in touch. */
+  private static final long HEARING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * How a change stands.
+   *
+   * @param pending the names of switches that have not confirmed it, or null if not asked for
+   * @param up whether every port that it wrote is up, or null if not asked for
+   */
+  public record Standing(
+      boolean installed, @Nullable Collection<String> pending, @Nullable Boolean up) {
+    static final Standing INSTALLED = new Standing(true, null);
+
+    public Standing(boolean installed, @Nullable Collection<String> pending) {
+      this(installed, pending, null);
+    }
+
+    /** Writes the members of an answer. A tenant learns only how many switches are pending. */
+    public void writeTo(JsonGenerator json, Access reader) {
+      json.writeBooleanProperty("installed", installed);
+      if (up != null) {
+        json.writeBooleanProperty("up", up);
+      }
+      if (pending != null && reader.isOperator()) {
+        json.writeArrayPropertyStart("pending_switches");
+        pending.forEach(json::writeString);
+        json.writeEndArray();
+      } else if (pending != null) {
+        json.writeNumberProperty("pending_switches", pending.size());
+      }
+    }
+  }
+
+  /** Says whether the change is installed just now, also while a shard is away. */
+  public CompletableFuture<Boolean> installed(Reach reach, Executor worker) {
+    if (reach.group() <= installs.installedThrough()) {
+      return completedFuture(true);
+    }
+    var left = new CompletableFuture<@Nullable Pending>();
+    installs.askButForAbsent(reach.awaited(), left::complete);
+    return left.thenCompose(
+        held -> held == null ? completedFuture(false) : concernsNone(reach, held, worker));
+  }
+
+  /** Whether the change concerns no switch of the shards that have not finished with it. */
+  private CompletableFuture<Boolean> concernsNone(Reach reach, Pending held, Executor worker) {
+    if (held.installed()) {
+      return completedFuture(true);
+    }
+    return completedFuture(held)
+        .thenComposeAsync(
+            _ ->
+                carriers(configuration.current(), reach, held::undecided).isEmpty()
+                    ? standing(reach, held, worker).thenApply(Standing::installed)
+                    : completedFuture(false),
+            worker);
+  }
+
+  /**
+   * Completes when the change is installed, at the deadline on {@link System#nanoTime}, or when its
+   * client has left.
+   *
+   * @param worker where the pending switches are named
+   */
+  public CompletableFuture<Standing> until(
+      Reach reach, long deadline, BooleanSupplier left, Executor worker) {
+    return await(reach, deadline, left, worker).thenCompose(held -> named(reach, held, worker));
+  }
+
+  /**
+   * The same for a client's wait. If this controller was {@linkplain Lapses out of touch} during
+   * it, what it has not heard may have been confirmed long ago. So it first listens for a moment.
+   *
+   * @param unheard what to fail with if it still cannot tell, or null to answer by what it knows
+   */
+  public CompletableFuture<Standing> until(
+      Call call,
+      Reach reach,
+      long deadline,
+      Executor worker,
+      @Nullable Supplier<ApiException> unheard) {
+    BooleanSupplier left = call.request().over()::isDone;
+    return await(reach, deadline, left, worker)
+        .thenCompose(
+            held -> {
+              long lapsed = lapses.lastNanos(System.nanoTime());
+              if (held.installed() || lapsed - call.request().arrivedNanos() < 0) {
+                return named(reach, held, worker);
+              }
+              return await(reach, lapsed + HEARING_NANOS, left, worker)
+                  .thenCompose(later -> namedIfKnown(reach, later, worker, unheard));
+            });
+  }
+
+  private CompletableFuture<Standing> namedIfKnown(
+      Reach reach, Pending held, Executor worker, @Nullable Supplier<ApiException> unheard) {
+    var knowsAll = new CompletableFuture<Boolean>();
+    installs.knowsAll(knowsAll::complete);
+    return named(reach, held, worker)
+        .thenCombine(
+            knowsAll,
+            (standing, hears) -> {
+              if (unheard == null || standing.installed || (hears && held.undecided().isEmpty())) {
+                return standing;
+              }
+              throw unheard.get();
+            });
+  }
+
+  private CompletableFuture<Pending> await(
+      Reach reach, long deadline, BooleanSupplier left, Executor worker) {
+    var pending = new CompletableFuture<Pending>();
+    installs.await(
+        reach.awaited(),
+        Math.max(0, deadline - System.nanoTime()),
+        () -> pending.isDone() || left.getAsBoolean(),
+        pending::complete,
+        held ->
+            concernsNone(reach, held, worker)
+                .thenAccept(
+                    none -> {
+                      if (none) {
+                        pending.complete(Pending.NONE);
+                      }
+                    }));
+    return pending;
+  }
+
+  private CompletableFuture<Standing> named(Reach reach, Pending held, Executor worker) {
+    return held.installed()
+        ? completedFuture(Standing.INSTALLED)
+        : completedFuture(held).thenComposeAsync(_ -> standing(reach, held, worker), worker);
+  }
+
+  /**
+   * Waits until the deadline, and the tenants' switches must be known to hold their rules just now.
+   */
+  public CompletableFuture<Standing> untilAndStill(Reach reach, long deadline, Executor worker) {
+    return until(reach, deadline, () -> false, worker)
+        .thenCompose(
+            confirmed -> {
+              var status = new CompletableFuture<InstallStatus>();
+              installs.status(status::complete);
+              return status.thenApplyAsync(now -> doubted(confirmed, reach, now.sound()), worker);
+            });
+  }
+
+  private Standing doubted(Standing confirmed, Reach reach, IntPredicate sound) {
+    var names = new TreeSet<>(Objects.requireNonNullElse(confirmed.pending, List.of()));
+    names.addAll(carriers(configuration.current(), reach, sound.negate()));
+    return names.isEmpty() ? confirmed : new Standing(false, names);
+  }
+
+  /**
+   * Where a shard has not spoken, each of its switches that the change may concern is pending. If
+   * there is none, nothing is left to install.
+   */
+  private CompletableFuture<Standing> standing(Reach reach, Pending pending, Executor worker) {
+    var names = new TreeSet<String>();
+    pending.switches().forEach(lagging -> names.add(lagging.name()));
+    if (pending.undecided().isEmpty()) {
+      return completedFuture(new Standing(false, names));
+    }
+    // In this order, a switch that a tenant leaves meanwhile is in one of the two.
+    Catalog catalog = configuration.current();
+    return configuration
+        .peek(ConfigMachine::leavers)
+        .thenApplyAsync(
+            leavers -> {
+              names.addAll(carriers(catalog, reach, pending::undecided));
+              if (installs.meetsLostRules(reach.awaited())) {
+                configuration
+                    .switches()
+                    .filter(node -> pending.undecided(node.key()))
+                    .forEach(node -> names.add(node.name()));
+              }
+              var heirs = new Reach(reach.group(), List.of(), installs.heirs(reach.awaited()));
+              names.addAll(carriers(catalog, heirs, pending::undecided));
+              long since = installs.mayRepeat(reach.awaited()) ? 0 : reach.group();
+              leavers
+                  .of(catalog, since, reach.tenants(), reach.switches())
+                  .filter(node -> pending.undecided(node.key()))
+                  .forEach(node -> names.add(node.name()));
+              return names.isEmpty() ? Standing.INSTALLED : new Standing(false, names);
+            },
+            worker);
+  }
+
+  /** The switches that the change wrote, or that carry one of its tenants now. */
+  private static List<String> carriers(Catalog catalog, Reach reach, IntPredicate which) {
+    IntSet keys = new IntOpenHashSet(reach.switches());
+    for (int tenant : reach.tenants()) {
+      catalog.forEachSwitchOf(tenant, keys::add);
+    }
+    return keys.intStream()
+        .filter(which)
+        .boxed()
+        .flatMap(key -> Stream.ofNullable(catalog.find(Kind.SWITCH, key)))
+        .map(Resource::name)
+        .toList();
+  }
+}

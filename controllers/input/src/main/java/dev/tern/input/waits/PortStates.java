@@ -1,0 +1,210 @@
+package dev.tern.input.waits;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.View;
+import dev.tern.config.store.Catalog;
+import dev.tern.input.health.UnheardSwitches;
+import dev.tern.input.http.Call;
+import dev.tern.input.replica.Configuration;
+import dev.tern.input.waits.InstallWaits.Standing;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.node.FeatureLevel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
+
+/**
+ * Shows whether ports are up, as far as this node has applied the log, and waits. What the log says
+ * of an {@link UnheardSwitches unheard switch} is marked as stale, and ends no wait. Thread-safe.
+ */
+public final class PortStates {
+  /** Only a port has these members, and a quote in a user's text is escaped. */
+  private static final Pattern UP = Pattern.compile("\"up\":(?:true(?:,\"up_stale\":true)?|false)");
+
+  private enum State {
+    DOWN("\"up\":false"),
+    UP("\"up\":true"),
+    STALE("\"up\":true,\"up_stale\":true");
+
+    private final String printed;
+
+    State(String printed) {
+      this.printed = printed;
+    }
+  }
+
+  private final Configuration configuration;
+  private final UnheardSwitches unheard;
+  private final Executor reviewer;
+  private final Queue<Wait> waits = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean reviewing = new AtomicBoolean();
+
+  /**
+   * @param reviewer runs one job at a time
+   */
+  public PortStates(Configuration configuration, UnheardSwitches unheard, Executor reviewer) {
+    this.unheard = unheard;
+    this.configuration = configuration;
+    this.reviewer = reviewer;
+  }
+
+  private State stateOf(ResourceName port, boolean foundUp) {
+    if (foundUp) {
+      return State.UP;
+    }
+    int switchKey = configuration.upPorts().upOn(port);
+    return switchKey == Resource.NO_KEY
+        ? State.DOWN
+        : unheard.includes(switchKey) ? State.STALE : State.UP;
+  }
+
+  /** Whether some port would be shown as stale. */
+  public boolean anyStale() {
+    return unheard.any();
+  }
+
+  /**
+   * Shows ports as the log has them.
+   *
+   * @param allUp whether a wait has just found every port up, which its answer must not contradict
+   */
+  public List<View> show(List<View> written, boolean allUp) {
+    List<View> shown = new ArrayList<>(written);
+    shown.replaceAll(view -> show(view, allUp));
+    return shown;
+  }
+
+  public View show(View view, boolean foundUp) {
+    if (!hasUp(view)) {
+      return view;
+    }
+    State state = stateOf(view.id(), foundUp);
+    return state == State.STALE ? view.withStaleUp() : view.withUp(state == State.UP);
+  }
+
+  /** For a follower's copy, where no event would take a mark away again. */
+  public View showUnmarked(View view) {
+    return hasUp(view) ? view.withUp(configuration.upPorts().isUp(view.id())) : view;
+  }
+
+  /** An older member would not take {@code up} back in a write. */
+  private boolean hasUp(View view) {
+    return isPort(view) && configuration.levels().current() >= FeatureLevel.IDENTITY;
+  }
+
+  /** Brings resources up to date that were {@link #show shown} and printed, with these ports. */
+  public byte[] refresh(byte[] printed, List<ResourceName> ports, boolean allUp) {
+    var each = ports.iterator();
+    return ports.isEmpty()
+        ? printed
+        : UP.matcher(new String(printed, ISO_8859_1))
+            .replaceAll(_ -> stateOf(each.next(), allUp).printed)
+            .getBytes(ISO_8859_1);
+  }
+
+  private static boolean isPort(View view) {
+    return view.id().kind() == Kind.PORT;
+  }
+
+  public static List<ResourceName> among(List<View> written) {
+    return written.stream().filter(PortStates::isPort).map(View::id).toList();
+  }
+
+  /** How a change stands once it is installed, and then once the ports that it wrote are up. */
+  public CompletableFuture<Standing> after(
+      CompletableFuture<Standing> installing, Call call, List<View> written, Executor worker) {
+    var wanted = new AtomicReference<>(written);
+    call.request().over().thenRun(() -> wanted.set(List.of()));
+    return CompletableFuture.supplyAsync(() -> among(wanted.getAndSet(List.of())), worker)
+        .thenCompose(
+            ports ->
+                installing.thenComposeAsync(
+                    stands ->
+                        until(call, ports)
+                            .thenApply(
+                                up -> new Standing(stands.installed(), stands.pending(), up)),
+                    worker));
+  }
+
+  /**
+   * Gives true once the ports are all up, and false once one is deleted, the client has left, or
+   * its timeout has run out.
+   */
+  public CompletableFuture<Boolean> until(Call call, List<ResourceName> ports) {
+    var wait = new Wait(call.request().over(), ports, call.installDeadline());
+    waits.add(wait);
+    configuration.upPorts().atNextUp(this::wake);
+    wait.endIfUp();
+    return wait.result;
+  }
+
+  private void wake() {
+    reviewer.execute(
+        () -> {
+          configuration.upPorts().atNextUp(this::wake);
+          waits.removeIf(Wait::endIfUp);
+        });
+  }
+
+  /** Ends the waits that have failed. Call often. */
+  public void review() {
+    if (!waits.isEmpty() && !reviewing.getAndSet(true)) {
+      reviewer.execute(this::endFailed);
+    }
+  }
+
+  private void endFailed() {
+    reviewing.set(false);
+    // A wait that joins meanwhile may be for a change that this catalog lacks.
+    List<Wait> due = List.copyOf(waits);
+    Catalog catalog = configuration.current();
+    due.forEach(wait -> wait.endIfFailed(catalog));
+    waits.removeIf(wait -> wait.result.isDone());
+  }
+
+  private final class Wait {
+    final CompletableFuture<Boolean> result = new CompletableFuture<>();
+    private final CompletableFuture<?> over;
+    private final List<ResourceName> ports;
+    private final long deadline;
+
+    /** The port that was down last time. Starting there makes most looks short. */
+    private volatile int first;
+
+    Wait(CompletableFuture<?> over, List<ResourceName> ports, long deadline) {
+      this.over = over;
+      this.ports = ports;
+      this.deadline = deadline;
+    }
+
+    boolean endIfUp() {
+      for (int seen = 0, start = first; seen < ports.size(); seen++) {
+        int place = (start + seen) % ports.size();
+        if (stateOf(ports.get(place), false) != State.UP) {
+          first = place;
+          return false;
+        }
+      }
+      result.complete(true);
+      return true;
+    }
+
+    void endIfFailed(Catalog catalog) {
+      if (!endIfUp()
+          && (catalog.find(ports.get(first)) == null
+              || over.isDone()
+              || System.nanoTime() - deadline >= 0)) {
+        result.complete(false);
+      }
+    }
+  }
+}

@@ -1,0 +1,261 @@
+package dev.tern.input.write;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.config.change.Cutoff;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Cost;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.Problem;
+import dev.tern.config.parse.NullsInRules;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.Operation.Verb;
+import dev.tern.input.admission.Admission;
+import dev.tern.input.health.Monitor;
+import dev.tern.input.health.Settler;
+import dev.tern.input.health.Timeline;
+import dev.tern.input.history.Reach;
+import dev.tern.input.http.ApiException;
+import dev.tern.input.http.Call;
+import dev.tern.input.http.Deadlines;
+import dev.tern.input.http.InputMetrics;
+import dev.tern.input.http.Responses;
+import dev.tern.input.http.Routes;
+import dev.tern.input.http.Workers;
+import dev.tern.input.replica.Configuration;
+import dev.tern.input.waits.InstallWaits;
+import dev.tern.input.waits.InstallWaits.Standing;
+import dev.tern.input.waits.PortStates;
+import dev.tern.model.Kind;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.Json;
+import dev.tern.node.http.Response;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Every call that writes resources. A small change is parsed and printed on its connection's
+ * thread, so its only hops are to the log and back, by way of the installs loop if it waits.
+ */
+public record ChangeRoutes(
+    Configuration configuration,
+    InstallWaits waits,
+    PortStates ports,
+    Monitor monitor,
+    Admission admission,
+    Settler settler,
+    Timeline timeline,
+    Workers workers) {
+  private static final String OPTIONS = "?wait&timeout&dry_run&spare_running&spare_enabled";
+  private static final int SHORT_BODY_BYTES = 8 << 10;
+
+  /** A member that has just started takes this long to hear of the switches. */
+  private static final int LISTENING_SECONDS = 3;
+
+  public void addTo(Routes routes) {
+    routes.forTenants("POST /v1/changes" + OPTIONS, call -> change(call, OperationParser::change));
+    for (Kind kind : Kind.values()) {
+      for (Verb verb : Verb.values()) {
+        String cascade = verb == Verb.DELETE && kind.cascades() ? "&cascade" : "";
+        routes.add(
+            verb.name() + " " + Routes.item(kind) + OPTIONS + "&if_revision" + cascade,
+            !kind.forOperators(),
+            call -> change(call, body -> List.of(single(call, verb, kind, body))));
+      }
+    }
+  }
+
+  private static Operation single(Call call, Verb verb, Kind kind, byte[] bytes) {
+    JsonNode given = OperationParser.read(bytes);
+    JsonNode body = given.isMissingNode() ? Json.MAPPER.createObjectNode() : given;
+    if (body instanceof ObjectNode fields) {
+      long revision = call.number("if_revision", Operation.ANY_REVISION, 0, Long.MAX_VALUE);
+      if (revision != Operation.ANY_REVISION) {
+        fromUrl(fields, "if_revision", fields.numberNode(revision));
+      }
+      if (call.request().parameter("cascade") != null) {
+        fromUrl(fields, "cascade", fields.booleanNode(call.flag("cascade")));
+      }
+    }
+    return OperationParser.single(verb, kind, call.variable("tenant"), call.variable("name"), body);
+  }
+
+  private static void fromUrl(ObjectNode body, String field, JsonNode value) {
+    if (body.hasNonNull(field) && !body.get(field).toString().equals(value.toString())) {
+      throw Call.invalid(field, value + " in the body as in the URL", body.get(field).toString());
+    }
+    body.set(field, value);
+  }
+
+  private @Nullable Response screen(Call call) {
+    long unreadNanos = call.request().unreadNanos();
+    if (configuration.ready()) {
+      return admission.screen(
+          call.access().isOperator(), unreadNanos, call.request().arrivedNanos());
+    }
+    // The log would refuse it now, but may be ready by the time that it is proposed.
+    return unreadNanos > Deadlines.UNREAD ? ApiException.waitedTooLong().response() : null;
+  }
+
+  private CompletableFuture<Response> change(Call call, Function<byte[], List<Operation>> parser) {
+    boolean dryRun = call.flag("dry_run");
+    Response refusal = dryRun ? null : screen(call);
+    if (refusal != null) {
+      return completedFuture(refusal);
+    }
+    byte[] body = call.request().takeBody();
+    Function<byte[], CompletableFuture<Response>> rest =
+        bytes -> {
+          List<Operation> asked = parser.apply(bytes);
+          call.access().checkWrites(asked);
+          // A member that has yet to see the level rise must not drop a guard on that account.
+          return configuration.levels().fit(asked).equals(asked)
+              ? carryOut(call, asked, dryRun)
+              : configuration
+                  .caughtUp()
+                  .thenComposeAsync(
+                      _ -> carryOut(call, configuration.levels().fit(asked), dryRun),
+                      workers.bulk(call));
+        };
+    return body.length <= SHORT_BODY_BYTES
+        ? rest.apply(body)
+        : completedFuture(body).thenComposeAsync(rest, workers.bulk(call));
+  }
+
+  private CompletableFuture<Response> carryOut(Call call, List<Operation> ops, boolean dryRun) {
+    if (dryRun) {
+      return NullsInRules.widening(ops)
+          .map(problem -> completedFuture(Responses.problem(problem)))
+          .orElseGet(() -> trials().answer(call, ops));
+    }
+    return save(call, ops);
+  }
+
+  private CompletableFuture<Result> submit(Call call, Change change) {
+    String tenant = Cost.tenantOf(call.access(), change.ops());
+    return new Submitter(configuration, settler, workers, gate(call, tenant))
+        .submit(call, change, admission.isWide(tenant));
+  }
+
+  private boolean logKnowsWhatRuns() {
+    return Submitter.logSpares(configuration) && monitor.seesAllGuests();
+  }
+
+  /**
+   * @param patience the seconds for which to listen for a switch that is not heard of yet
+   */
+  private CompletableFuture<Result> submitIfSparing(Call call, Change change, int patience) {
+    return trials()
+        .cutoffs(call, change.ops())
+        .thenCompose(
+            cut -> {
+              if (cut.isEmpty()) {
+                return submit(call, change);
+              } else if (patience == 0 || !cut.stream().allMatch(Cutoff::unheard)) {
+                return refuse(call, change, Cutoff.problem(cut));
+              }
+              return completedFuture(change)
+                  .thenComposeAsync(
+                      _ -> submitIfSparing(call, change, patience - 1),
+                      CompletableFuture.delayedExecutor(
+                          1, TimeUnit.SECONDS, call.request().thread()));
+            });
+  }
+
+  /** A retry gets its first answer, though a port has come up since, or Tern has grown stricter. */
+  private CompletableFuture<Result> refuse(Call call, Change change, Problem problem) {
+    var earlier = new EarlierAnswers(configuration, workers);
+    return gate(call, Cost.tenantOf(call.access(), change.ops()))
+        .pass(
+            _ ->
+                completedFuture(change)
+                    .thenComposeAsync(asked -> earlier.to(call, asked), workers.bulk(call))
+                    .thenApply(first -> first.orElse(new Result.Refused(problem))));
+  }
+
+  /** Every parameter is read before the change is submitted: a 400 must mean "not applied". */
+  private CompletableFuture<Response> save(Call call, List<Operation> ops) {
+    boolean up = call.waitsForUp("installed");
+    boolean wait = up || call.waitsForInstall();
+    if (up) {
+      configuration.levels().require(FeatureLevel.IDENTITY);
+    }
+    long deadline = call.installDeadline();
+    var change = new Change(ops, call.idempotencyKey());
+    long arrived = call.request().arrivedNanos();
+    long parsed = System.nanoTime();
+    long appliedBefore = configuration.group();
+    Optional<Problem> refusal = NullsInRules.widening(ops);
+    CompletableFuture<Result> result =
+        refusal.isPresent()
+            ? refuse(call, change, refusal.get())
+            : call.flag("spare_running") && !logKnowsWhatRuns()
+                ? submitIfSparing(call, change, LISTENING_SECONDS)
+                : submit(call, change);
+    InputMetrics.observe(InputMetrics.PARSE, parsed - arrived);
+    return result.thenCompose(
+        outcome -> {
+          long saved = System.nanoTime();
+          var accepted = (Result.Accepted) Responses.unlessRefused(outcome);
+          Reach reach = Reach.of(accepted);
+          CompletableFuture<Standing> standing =
+              wait
+                  ? waits.until(call, reach, deadline, workers.bulk(call), ifUnheard(call))
+                  : standingNow(call, reach, appliedBefore);
+          if (up) {
+            standing = ports.after(standing, call, accepted.resources(), workers.bulk(call));
+          }
+          return new ChangeAnswers(configuration.cluster(), ports, workers)
+              .when(standing, call, accepted)
+              .whenComplete(
+                  (_, _) -> {
+                    InputMetrics.observe(InputMetrics.COMMIT, saved - parsed);
+                    timeline.saved(saved - arrived);
+                  });
+        });
+  }
+
+  /**
+   * A client that has no key cannot ask again, and must at least learn that its change is saved.
+   */
+  private static @Nullable Supplier<ApiException> ifUnheard(Call call) {
+    return call.idempotencyKey() == null
+        ? null
+        : () ->
+            new ApiException(
+                504,
+                "the change is saved, but "
+                    + InstallWaits.UNHEARD
+                    + "; retry at another with the same Idempotency-Key");
+  }
+
+  /**
+   * Unless it repeats an earlier one, a change was applied a moment ago: it is not worth asking.
+   */
+  private CompletableFuture<Standing> standingNow(Call call, Reach reach, long appliedBefore) {
+    return reach.group() > appliedBefore
+        ? completedFuture(new Standing(false, null))
+        : waits.installed(reach, workers.bulk(call)).thenApply(yes -> new Standing(yes, null));
+  }
+
+  /** A node that is not ready lets the log say so: a 503 sends the client to another. */
+  private Submitter.Gate gate(Call call, String tenant) {
+    long since = System.nanoTime() - call.request().unreadNanos();
+    var ask = new Admission.Ask(tenant, call.access().isOperator(), since, call.request().over());
+    return configuration.ready()
+        ? save -> admission.admit(ask, save)
+        : save -> admission.pass(ask, save);
+  }
+
+  private DryRunAnswers trials() {
+    return new DryRunAnswers(configuration, waits.installs(), ports, monitor.foreign(), workers);
+  }
+}

@@ -1,0 +1,152 @@
+package dev.tern.input.write;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.config.change.Cutoff;
+import dev.tern.config.change.DryRun;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.View;
+import dev.tern.config.store.Catalog;
+import dev.tern.confirm.Installs;
+import dev.tern.confirm.report.Adoption;
+import dev.tern.input.http.Call;
+import dev.tern.input.http.Responses;
+import dev.tern.input.http.Workers;
+import dev.tern.input.replica.Configuration;
+import dev.tern.input.replica.ForeignSwitches;
+import dev.tern.input.waits.PortStates;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
+import dev.tern.model.Switch;
+import dev.tern.node.http.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * Answers dry runs. What a change does to rules is compiled here, except for an adoption: only the
+ * switch can tell what it holds of another cluster. The counts follow from where ports are placed,
+ * so a tenant gets none.
+ */
+record DryRunAnswers(
+    Configuration configuration,
+    Installs installs,
+    PortStates ports,
+    ForeignSwitches foreign,
+    Workers workers) {
+  CompletableFuture<Response> answer(Call call, List<Operation> ops) {
+    return configuration
+        .caughtUp()
+        .thenCompose(_ -> Workers.ifWanted(call, workers.compiler(call), () -> tryOut(call, ops)))
+        .thenCompose(answer -> answer);
+  }
+
+  /** The running guests that a change would cut off: none if the log is to refuse it anyway. */
+  CompletableFuture<List<Cutoff>> cutoffs(Call call, List<Operation> ops) {
+    return configuration
+        .caughtUp()
+        .thenCompose(
+            _ ->
+                Workers.ifWanted(
+                    call,
+                    workers.bulk(call),
+                    () -> {
+                      try {
+                        return configuration.dryRun(call, ops, foreign, true).cutsOff();
+                      } catch (Refusal refusal) {
+                        if (refusal.problem().temporary()) {
+                          throw refusal;
+                        }
+                        return List.of();
+                      }
+                    }));
+  }
+
+  private CompletableFuture<Response> tryOut(Call call, List<Operation> ops) {
+    DryRun run = configuration.dryRun(call, ops, foreign, false);
+    return call.access().isOperator() ? counted(run) : completedFuture(print(run, _ -> {}));
+  }
+
+  private CompletableFuture<Response> counted(DryRun run) {
+    Catalog catalog = run.before();
+    RuleImpact impact = RuleImpact.of(run);
+    List<Switch> adopted = adopted(run, catalog);
+    if (adopted.isEmpty()) {
+      return completedFuture(print(run, json -> write(json, impact, List.of())));
+    }
+    var effects = new CompletableFuture<Map<Integer, Adoption.Effect>>();
+    installs.preview(
+        adopted.stream()
+            .filter(node -> node.deleted() || catalog.find(Kind.SWITCH, node.key()) != null)
+            .map(node -> new Adoption(node.key(), node.adoptFrom(), catalog.position().group()))
+            .toList(),
+        effects::complete);
+    return effects.thenApplyAsync(
+        found -> {
+          List<String> uncounted = new ArrayList<>();
+          for (Switch node : adopted) {
+            Adoption.Effect effect = found.get(node.key());
+            if (effect == null) {
+              uncounted.add(node.name());
+            } else {
+              impact.count(node.key(), effect.added(), effect.removed());
+            }
+          }
+          return print(run, json -> write(json, impact, uncounted));
+        },
+        workers.bulk());
+  }
+
+  private static List<Switch> adopted(DryRun run, Catalog catalog) {
+    List<Switch> adopted = new ArrayList<>();
+    for (ConfigRecord record : run.records()) {
+      if (record instanceof ConfigRecord.Put(Switch node)
+          && node.adoptFrom() != 0
+          && !(catalog.find(Kind.SWITCH, node.key()) instanceof Switch old
+              && old.adoptFrom() == node.adoptFrom())) {
+        adopted.add(node);
+      }
+    }
+    return adopted;
+  }
+
+  private static void write(JsonGenerator json, RuleImpact impact, List<String> uncounted) {
+    json.writeNumberProperty("rules_added", impact.added())
+        .writeNumberProperty("rules_removed", impact.removed())
+        .writeNumberProperty("switches", impact.switches());
+    if (!uncounted.isEmpty()) {
+      json.writeArrayPropertyStart("uncounted_switches");
+      uncounted.forEach(json::writeString);
+      json.writeEndArray();
+    }
+  }
+
+  private Response print(DryRun run, Consumer<JsonGenerator> counts) {
+    return Responses.object(
+        json -> {
+          counts.accept(json.writeObjectPropertyStart("dry_run"));
+          List<Cutoff> cut = run.cutsOff();
+          if (!cut.isEmpty()) {
+            json.writePOJOProperty("cuts_off", cut);
+          }
+          Responses.writeList(
+              json.writeEndObject(), "resources", ports.show(run.answer().resources(), false));
+          if (!run.alsoChanged().isEmpty()) {
+            Responses.writeList(json, "also_changed", ports.show(run.alsoChanged(), false));
+          }
+          if (!run.alsoDeleted().isEmpty()) {
+            json.writeArrayPropertyStart("also_deleted");
+            for (ResourceName name : run.alsoDeleted()) {
+              View.writeName(json.writeStartObject(), name);
+              json.writeEndObject();
+            }
+            json.writeEndArray();
+          }
+        });
+  }
+}

@@ -1,0 +1,105 @@
+package dev.tern.input.write;
+
+import dev.tern.config.change.DryRun;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.Switch;
+import dev.tern.pipeline.CompiledTenant;
+import dev.tern.pipeline.Pipeline;
+import dev.tern.pipeline.PlainCompiler;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What a change would do to the switches' tables, found by compiling its tenants before and after.
+ * A rule counts once on each switch, and a rule whose actions change counts as removed and added.
+ */
+final class RuleImpact {
+  private record Identity(Kind kind, int key) {}
+
+  private final Set<Integer> switches = new HashSet<>();
+  private long added;
+  private long removed;
+
+  private RuleImpact() {}
+
+  static RuleImpact of(DryRun run) {
+    Map<Integer, List<ConfigRecord>> changes =
+        run.records().stream().collect(Collectors.groupingBy(ConfigRecord::tenant));
+    var impact = new RuleImpact();
+    changes.forEach(
+        (tenant, records) -> {
+          if (tenant == Resource.SYSTEM_TENANT) {
+            records.stream()
+                .filter(record -> record.kind() == Kind.SWITCH)
+                .forEach(record -> impact.countSwitch(record, run));
+          } else {
+            impact.countTenant(run.before().resourcesOf(tenant), records);
+          }
+        });
+    return impact;
+  }
+
+  long added() {
+    return added;
+  }
+
+  long removed() {
+    return removed;
+  }
+
+  int switches() {
+    return switches.size();
+  }
+
+  private void countSwitch(ConfigRecord record, DryRun run) {
+    long group = run.answer().group();
+    if (record instanceof ConfigRecord.Put(Switch node) && !node.deleted()) {
+      count(record.key(), node.createdGroup() == group ? Pipeline.BASE.size() : 0, 0);
+    } else if (run.before().find(Kind.SWITCH, record.key()) != null) {
+      count(record.key(), 0, Pipeline.BASE.size());
+    }
+  }
+
+  private void countTenant(List<Resource> saved, List<ConfigRecord> records) {
+    Map<Identity, Resource> resources = new HashMap<>();
+    saved.forEach(each -> resources.put(new Identity(each.kind(), each.key()), each));
+    CompiledTenant before = PlainCompiler.compile(resources.values());
+    for (ConfigRecord record : records) {
+      var identity = new Identity(record.kind(), record.key());
+      switch (record) {
+        case ConfigRecord.Put(Resource resource) -> resources.put(identity, resource);
+        case ConfigRecord.Delete _ -> resources.remove(identity);
+      }
+    }
+    CompiledTenant after = PlainCompiler.compile(resources.values());
+    var change = new RuleTally().add(before, -1).add(after, 1);
+    var held = new RuleTally().add(before, 1);
+    var wanted = new RuleTally().add(after, 1);
+    for (int key : before.span()) {
+      if (after.span().contains(key)) {
+        count(key, change.total(key, 1), change.total(key, -1));
+      } else {
+        count(key, 0, held.total(key, 1));
+      }
+    }
+    for (int key : after.span()) {
+      if (!before.span().contains(key)) {
+        count(key, wanted.total(key, 1), 0);
+      }
+    }
+  }
+
+  void count(int switchKey, long adds, long removals) {
+    added += adds;
+    removed += removals;
+    if (adds + removals > 0) {
+      switches.add(switchKey);
+    }
+  }
+}

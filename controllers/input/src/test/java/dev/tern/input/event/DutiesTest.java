@@ -1,0 +1,446 @@
+package dev.tern.input.event;
+
+import static dev.tern.input.api.CheckedApi.put;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.ResourceName;
+import dev.tern.confirm.report.Adoption;
+import dev.tern.confirm.report.Lack;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.Progress;
+import dev.tern.confirm.report.SwitchRules;
+import dev.tern.confirm.uplink.InputLinks;
+import dev.tern.input.Inputs;
+import dev.tern.input.api.CheckedApi;
+import dev.tern.input.history.Place;
+import dev.tern.input.replica.Configuration;
+import dev.tern.input.replica.OwnChanges;
+import dev.tern.launcher.Waiting;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Framing;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Loop;
+import dev.tern.node.Member;
+import dev.tern.node.NettyHost;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What input controllers do and say by themselves, on the word of a stand-in chassis controller.
+ */
+@Timeout(180)
+class DutiesTest {
+  private Inputs inputs;
+  private CheckedApi api;
+  private Chassis chassis;
+
+  @BeforeEach
+  void start(@TempDir Path dir) {
+    inputs = new Inputs(dir, 3, Map.of("election_timeout_ms", 1000L));
+    api = inputs.api(0);
+    for (int i = 0; i < 3; i++) {
+      String fields =
+          "'address': 'tcp:127.0.0.1:1', 'datapath_id': '%016x', 'tunnel_ip': '172.16.0.%1$d'"
+              .formatted(i + 1);
+      api.change("", put("switch", "hv-" + i, fields)).ok();
+    }
+    api.addTenant("acme");
+    chassis = new Chassis();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    chassis.host.close();
+    inputs.close();
+  }
+
+  private static void eventually(BooleanSupplier condition) {
+    assertThat(Waiting.until(Duration.ofSeconds(20), condition)).isTrue();
+  }
+
+  private List<Member> followers() {
+    String leader = api.get("/v1/status").ok().get("leader").asString();
+    return inputs.cluster().inputs().stream().filter(it -> !it.name().equals(leader)).toList();
+  }
+
+  @Test
+  void followersReplaceADeadGatewayWhileTheLeaderHearsNoChassisController() {
+    String path = "/v1/external-networks/out";
+    api.send("PUT", path, "{'cidr': '192.0.2.0/24', 'switches': ['hv-0', 'hv-1']}").ok();
+    chassis.reportTo(followers());
+    chassis.lost("hv-0");
+    eventually(() -> api.get(path).ok().path("down_switches").toString().equals("[\"hv-0\"]"));
+  }
+
+  @Test
+  void migrationsThatWaitForADeadSwitchKeepNoOtherFromEnding() {
+    api.addTenant("bolt");
+    chassis.reportTo(followers());
+    chassis.lost("hv-2", new Lack(key(ResourceName.ofTenant("acme")), 1, Lack.OPEN));
+    migrate("acme", 150);
+    migrate("bolt", 1);
+    eventually(() -> !api.get("/v1/tenants/bolt/ports/p0").ok().hasNonNull("migrated_from"));
+    assertThat(api.get("/v1/tenants/acme/ports/p0").ok().hasNonNull("migrated_from")).isTrue();
+  }
+
+  private void migrate(String tenant, int ports) {
+    for (String place :
+        List.of("'hv-0'", "'hv-0', 'migrating_to': 'hv-1'", "'hv-1', 'migrating_to': null")) {
+      String fields = "'subnet': 'web', 'switch': " + place;
+      api.change(
+              "",
+              IntStream.range(0, ports)
+                  .mapToObj(i -> put("port", tenant + "/p" + i, fields))
+                  .toArray(String[]::new))
+          .ok();
+    }
+  }
+
+  @Test
+  void aSwitchsStatusNamesJustWhatWaitsForItAfterTheChassisControllersHaveRestarted() {
+    api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-0'")).ok();
+    long confirmed = inputs.controller(0).configuration().group();
+    chassis.stuckAt = confirmed;
+    chassis.reportTo(inputs.cluster().inputs());
+    eventually(() -> api.get("/v1/status").ok().path("installed").asLong(0) == confirmed);
+    api.send("DELETE", "/v1/tenants/acme/ports/a", "").ok();
+    api.addTenant("bolt");
+    chassis.lost(
+        "hv-0", new Lack(Lack.ANY_TENANT, 0, inputs.controller(0).configuration().group()));
+    eventually(() -> api.get("/v1/status/switches/hv-0").ok().get("count").asInt() == 1);
+    JsonNode waiting = api.get("/v1/status/switches/hv-0").ok();
+    assertThat(waiting.get("tenants").toString()).isEqualTo("[\"acme\"]");
+    assertThat(waiting.get("changes").get(0).get("group").asLong()).isEqualTo(confirmed + 1);
+  }
+
+  @Test
+  void aRepeatedWriteOfASwitchWaitsForTheSwitchesThatTheFirstOneDid() {
+    api.change(
+            "",
+            put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-0'"),
+            put("port", "acme/b", "'subnet': 'web', 'switch': 'hv-1'"))
+        .ok();
+    long next = inputs.controller(0).configuration().group() + 1;
+    chassis.lost("hv-1", new Lack(key(ResourceName.ofTenant("acme")), next, Lack.OPEN));
+    chassis.reportTo(inputs.cluster().inputs());
+    String move = "{'op': 'patch', 'kind': 'switch', 'name': 'hv-0', 'tunnel_ip': '172.16.9.9'}";
+    Supplier<Boolean> installed =
+        () -> api.change("?wait=installed&timeout=2s", move).ok().get("installed").asBoolean();
+    assertThat(installed.get()).isFalse();
+    assertThat(installed.get()).as("again").isFalse();
+  }
+
+  @Test
+  void theStatusPassesNoGroupThatWaitsForADeletedSwitchUntilThatIsGone() {
+    long next = inputs.controller(0).configuration().group() + 1;
+    int key = key(ResourceName.ofSwitch("hv-1"));
+    chassis.lost(key, "hv-1", true, LaggingSwitch.Condition.DOUBTFUL, new Lack(0, next, Lack.OPEN));
+    chassis.reportTo(inputs.cluster().inputs());
+    api.change("", "{'op': 'delete', 'kind': 'switch', 'name': 'hv-1'}").ok();
+    JsonNode later = api.change("?wait=installed&timeout=60s", put("network", "acme/b", "")).ok();
+    assertThat(later.get("installed").asBoolean()).isTrue();
+    assertThat(api.get("/v1/groups/" + next).ok().get("installed").asBoolean()).isFalse();
+    LongSupplier installed = () -> api.get("/v1/status").ok().get("installed").asLong();
+    assertThat(installed.getAsLong()).isLessThan(next);
+
+    chassis.lost(key, "hv-1", true, LaggingSwitch.Condition.GONE, new Lack(0, next, Lack.OPEN));
+    eventually(() -> installed.getAsLong() > next);
+  }
+
+  @Test
+  void aRepeatWaitsForTheSwitchThatItsTenantLeftThoughNoChassisControllerIsHeard() {
+    api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-1'")).ok();
+    String unbind = put("port", "acme/a", "'subnet': 'web', 'switch': null");
+    for (int i = 0; i < 2; i++) {
+      var answer = api.change("?wait=installed&timeout=1s", unbind).ok();
+      assertThat(answer.get("installed").asBoolean()).as("write %d", i).isFalse();
+    }
+  }
+
+  @Test
+  void aSwitchOfWhichNothingIsHeardLacksTheDeletionOfItsTenantsLastPort() {
+    api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-0'")).ok();
+    api.send("DELETE", "/v1/tenants/acme/ports/a", "").ok();
+    JsonNode waiting = api.get("/v1/status/switches/hv-0").ok();
+    assertThat(waiting.get("tenants").toString()).isEqualTo("[\"acme\"]");
+    assertThat(waiting.toString()).contains("delete port acme/a");
+  }
+
+  @Test
+  void aDeletionWaitsForTheSwitchsHeirThoughNoChassisControllerIsHeard() {
+    api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-1'")).ok();
+    api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': null")).ok();
+    var was = api.get("/v1/switches/hv-1").ok();
+    String delete = "{'op': 'delete', 'kind': 'switch', 'name': 'hv-1'}";
+    long group = api.change("", delete).ok().get("group").asLong();
+    String fields =
+        "'address': %s, 'datapath_id': %s, 'tunnel_ip': %s"
+            .formatted(was.get("address"), was.get("datapath_id"), was.get("tunnel_ip"));
+    api.change("", put("switch", "hv-1", fields)).ok();
+    assertThat(api.get("/v1/groups/" + group).ok().get("installed").asBoolean()).isFalse();
+  }
+
+  @Test
+  void aRepeatedWriteOfADatapathIdWaitsForAFormerMachineWithNoPort() {
+    long next = inputs.controller(0).configuration().group() + 1;
+    int key = key(ResourceName.ofSwitch("hv-1"));
+    chassis.lost(key, "hv-1", true, LaggingSwitch.Condition.DOUBTFUL, new Lack(0, next, next));
+    chassis.reportTo(inputs.cluster().inputs());
+    api.change(
+            "",
+            "{'op': 'patch', 'kind': 'switch', 'name': 'hv-1', 'datapath_id': '00000000000000aa'}")
+        .ok();
+    JsonNode again =
+        api.change(
+                "?wait=installed&timeout=2s",
+                "{'op': 'patch', 'kind': 'switch', 'name': 'hv-1', 'datapath_id': '00000000000000aa'}")
+            .ok();
+    assertThat(api.get("/v1/groups/" + next).ok().get("installed").asBoolean()).isFalse();
+    assertThat(again.get("installed").asBoolean()).isFalse();
+    assertThat(again.get("pending_switches").toString()).isEqualTo("[\"hv-1\"]");
+    JsonNode other =
+        api.send("PATCH", "/v1/switches/hv-1?wait=installed&timeout=60s", "{'description': 'x'}")
+            .ok();
+    assertThat(other.get("installed").asBoolean()).as("no repeat").isTrue();
+  }
+
+  @Test
+  void aTenantsEventWithNoOpsSpeaksForAllGroupsThroughItsOwn() {
+    api.addTenant("bolt");
+    long group =
+        api.change(
+                "",
+                put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-0'"),
+                put("port", "bolt/b", "'subnet': 'web', 'switch': 'hv-1'"))
+            .ok()
+            .get("group")
+            .asLong();
+    int bolt = key(ResourceName.ofTenant("bolt"));
+    CheckedApi tenant = api.as(api.issueToken("bolt"));
+    chassis.lost("hv-0", new Lack(key(ResourceName.ofTenant("acme")), 1, Lack.OPEN));
+    chassis.lost("hv-1", new Lack(bolt, group, group));
+    chassis.reportTo(inputs.cluster().inputs());
+    api.change("?wait=installed&timeout=60s", put("network", "bolt/later", "")).ok();
+    var now = inputs.controller(0).configuration().current().position();
+    var summed = new EventCursor.Awaited(new Place(now.group(), 0), EventCursor.Debt.SUMMED);
+    String feed =
+        "/v1/events?cursor="
+            + new EventCursor(now.cluster(), EventCursor.after(now).next(), List.of(summed));
+    assertThat(tenant.get(feed).ok().get("events")).as("the switch that it left").isEmpty();
+
+    chassis.lost("hv-1");
+    JsonNode own =
+        tenant.change("?wait=installed&timeout=60s", put("network", "bolt/later", "")).ok();
+    assertThat(own.get("installed").asBoolean()).as("its own rules").isTrue();
+    assertThat(tenant.get(feed).ok().get("events")).as("another tenant's switch").isEmpty();
+    assertThat(api.get(feed).ok().get("events")).as("an operator's feed").isEmpty();
+
+    chassis.lost("hv-0");
+    assertThat(tenant.get(feed + "&wait=60s").ok().get("events").toString())
+        .isEqualTo("[{\"group\":%d,\"installed\":true,\"ops\":[]}]".formatted(now.group()));
+  }
+
+  @Test
+  void aMemberThatHasNotHeardOfASwitchCannotTellThatNothingRunsThere() {
+    String port = "/v1/tenants/acme/ports/a?spare_running=true";
+    String bound = "{'subnet': 'web', 'switch': 'hv-0'}";
+    api.send("PUT", port, bound).ok();
+    assertThat(api.send("DELETE", port, "").expect(409).get("cuts_off").toString())
+        .contains("has heard of its switch");
+    assertThat(api.send("DELETE", port + "&dry_run=true", "").ok().get("dry_run").has("cuts_off"))
+        .isTrue();
+
+    chassis.reportTo(inputs.cluster().inputs());
+    api.send("DELETE", port, "").ok();
+  }
+
+  @Test
+  void theGuestsOfAnUnadoptedSwitchStayGuardedWhenItsShardFallsSilent() {
+    api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-0'")).ok();
+    String port = "/v1/tenants/acme/ports/a?spare_running=true";
+    int key = key(ResourceName.ofSwitch("hv-0"));
+    chassis.tell(
+        new LaggingSwitch(
+            key,
+            "hv-0",
+            "foreign",
+            List.of(),
+            7,
+            false,
+            true,
+            List.of(),
+            LaggingSwitch.Condition.DOUBTFUL));
+    chassis.reportTo(inputs.cluster().inputs());
+    eventually(() -> api.send("DELETE", port + "&dry_run=true", "").text().contains("adopted"));
+    eventually(() -> !api.get("/status").ok().get("deaf").asBoolean());
+
+    chassis.host.close();
+    eventually(() -> api.get("/status").ok().get("deaf").asBoolean());
+    api.send("DELETE", port, "").expect(409);
+    api.send("PATCH", "/v1/switches/hv-0", "{'adopt_from': '0000000000000007'}").ok();
+    api.send("DELETE", port, "").expect(409);
+  }
+
+  @Test
+  void aRefusalOfTernsOwnChangeIsLoggedAndNotRepeatedAtOnce() {
+    var now = new AtomicLong();
+    var problem = new Problem(Problem.Code.TOO_LARGE, "it is vast", Problem.NO_OP, null, null);
+    var changes = new OwnChanges(_ -> completedFuture(new Result.Refused(problem)), now::get);
+    PrintStream original = System.err;
+    var log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      changes.submit("the failover", new Command.Settle(1, List.of())).join();
+    } finally {
+      System.setErr(original);
+    }
+    assertThat(log.toString(UTF_8)).contains("the failover was refused: it is vast");
+    assertThat(changes.resting("the failover")).isTrue();
+    now.set(Duration.ofSeconds(2).toNanos());
+    assertThat(changes.resting("the failover")).isFalse();
+  }
+
+  private int key(ResourceName name) {
+    return inputs.controller(0).configuration().current().find(name).key();
+  }
+
+  /** Confirms every group at once, but for the switches that it has lost. */
+  private final class Chassis implements InputLinks.Reporter {
+    final String name = inputs.cluster().chassis().getFirst().name();
+    final NettyHost host = new NettyHost(inputs.cluster(), name);
+    final Loop loop = host.newLoop("chassis");
+    final InputLinks links = new InputLinks(new CutLoop(), name, 1);
+    final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectOpenHashMap<>();
+    volatile long stuckAt = Long.MAX_VALUE;
+
+    private List<Endpoint> reachable = List.of();
+
+    /** Its calls to any other input controller go nowhere. */
+    private final class CutLoop implements Loop {
+      @Override
+      public void connect(Endpoint remote, Framing framing, LinkHandler handler) {
+        if (reachable.contains(remote)) {
+          loop.connect(remote, framing, handler);
+        }
+      }
+
+      @Override
+      public long nanoTime() {
+        return loop.nanoTime();
+      }
+
+      @Override
+      public Handle schedule(long delayNanos, Runnable task) {
+        return loop.schedule(delayNanos, task);
+      }
+
+      @Override
+      public Handle listen(Endpoint local, Framing framing, Supplier<LinkHandler> handlers) {
+        return loop.listen(local, framing, handlers);
+      }
+
+      @Override
+      public void execute(Runnable task) {
+        loop.execute(task);
+      }
+    }
+
+    void reportTo(List<Member> members) {
+      links.add(0, this);
+      reachable =
+          members.stream()
+              .map(input -> inputs.cluster().endpoint(input, Member.Service.CONFIRMATIONS))
+              .toList();
+      loop.execute(
+          () -> {
+            links.start(reachable);
+            loop.every(Duration.ofMillis(20).toNanos(), () -> links.report(true));
+          });
+    }
+
+    void lost(String switchName, Lack... lacks) {
+      int key = key(ResourceName.ofSwitch(switchName));
+      lost(key, switchName, false, LaggingSwitch.Condition.DOUBTFUL, lacks);
+    }
+
+    void lost(
+        int key,
+        String switchName,
+        boolean deleted,
+        LaggingSwitch.Condition condition,
+        Lack... lacks) {
+      tell(
+          new LaggingSwitch(
+              key,
+              switchName,
+              "not connected",
+              List.of(lacks),
+              0,
+              deleted,
+              false,
+              List.of(),
+              condition));
+    }
+
+    void tell(LaggingSwitch entry) {
+      int key = entry.key();
+      loop.execute(
+          () -> {
+            lagging.put(key, entry);
+            links.changed(key);
+            stuckAt = Long.MAX_VALUE;
+          });
+    }
+
+    @Override
+    public Progress progress() {
+      Configuration applied = inputs.controller(0).configuration();
+      long head = Math.min(stuckAt, applied.group());
+      return new Progress(applied.cluster(), head, head, Int2LongMaps.EMPTY_MAP, 0);
+    }
+
+    @Override
+    public int rulesVersion() {
+      return 1;
+    }
+
+    @Override
+    public Int2ObjectMap<LaggingSwitch> lagging() {
+      return lagging;
+    }
+
+    @Override
+    public void rules(int switchKey, Consumer<Optional<SwitchRules>> answer) {
+      answer.accept(Optional.empty());
+    }
+
+    @Override
+    public void consider(Adoption question) {}
+  }
+}

@@ -1,0 +1,388 @@
+package dev.tern.input.event;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.input.Groups;
+import dev.tern.input.history.Place;
+import dev.tern.input.http.ApiException;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each change creates a tenant, and the one named n gets the key n. */
+class EventFeedTest {
+  private final Groups groups = new Groups(8 << 20);
+  private final Set<Integer> held = new HashSet<>();
+  private final Map<Integer, Long> groupOf = new HashMap<>();
+  private final EventFeed.Source source =
+      new EventFeed.Source(
+          groups.history,
+          _ -> true,
+          reach ->
+              completedFuture(
+                  !held.contains(reach.tenants().getFirst()) || reach.group() > this.heldThrough),
+          () ->
+              held.stream()
+                      .mapToLong(n -> groupOf.getOrDefault(n, Long.MAX_VALUE))
+                      .min()
+                      .orElse(Long.MAX_VALUE)
+                  - 1,
+          Runnable::run);
+  private final long start = System.nanoTime();
+  private String cursor = new EventCursor(7, new Place(1, 0), List.of()).toString();
+  private int created;
+  private long heldThrough = Long.MAX_VALUE;
+  private int level = FeatureLevel.TOP;
+
+  /** As after so long a fault that a cursor's list is full, and its runs must hold the rest. */
+  private boolean listIsShort;
+
+  private void addGroup(int changes) {
+    groups.add(IntStream.range(0, changes).mapToObj(_ -> "" + ++created).toArray(String[]::new));
+    IntStream.range(0, changes).forEach(i -> groupOf.put(created - i, groups.history.newest()));
+  }
+
+  private List<String> look(int limit, long nowNanos) {
+    EventFeed feed = listIsShort ? new EventFeed(source, level, 0) : new EventFeed(source, level);
+    EventFeed.Page page = feed.look(EventCursor.parse(cursor), limit, nowNanos).join();
+    cursor = page.cursor().toString();
+    assertThat(cursor.length()).isLessThan(15_000);
+    return page.events().stream()
+        .map(
+            event ->
+                event.change() == null
+                    ? "group " + event.group()
+                    : Groups.tenantOf(event.change()) + (event.installed() ? "" : " late"))
+        .toList();
+  }
+
+  @Test
+  void laterChangesPassAHeldOneWhichIsToldOnceItIsInstalledOrOverdue() {
+    held.addAll(List.of(2, 3));
+    addGroup(3);
+    addGroup(1);
+    assertThat(look(10, start)).containsExactly("1", "4");
+    assertThat(look(10, start)).isEmpty();
+    held.remove(3);
+    assertThat(look(10, start)).containsExactly("3");
+    assertThat(look(10, System.nanoTime() + EventFeed.PATIENCE_NANOS)).containsExactly("2 late");
+    assertThat(look(10, start)).isEmpty();
+    held.clear();
+    assertThat(look(10, start)).containsExactly("2");
+    assertThat(look(10, start)).isEmpty();
+  }
+
+  @Test
+  void changesThatWereHeldCountTowardsAPagesLimit() {
+    held.addAll(List.of(1, 2, 3));
+    addGroup(3);
+    assertThat(look(10, start)).isEmpty();
+    held.clear();
+    addGroup(2);
+    assertThat(look(2, start)).containsExactly("1", "2");
+    assertThat(look(2, start)).containsExactly("3", "4");
+    assertThat(look(2, start)).containsExactly("5");
+  }
+
+  @Test
+  void aFullCursorWaitsUntilItsChangesAreOverdue() {
+    IntStream.rangeClosed(1, EventCursor.MOST_AWAITED + 1).forEach(held::add);
+    addGroup(EventCursor.MOST_AWAITED + 2);
+    assertThat(look(1000, start)).isEmpty();
+    assertThat(look(1000, later())).hasSize(created).startsWith("1 late").endsWith("" + created);
+  }
+
+  @Test
+  void aToldChangeThatLeavesTheHistoryStillGetsItsSecondEvent() {
+    held.add(1);
+    addGroup(1);
+    assertThat(look(10, later())).containsExactly("1 late");
+    groups.history.restart(1);
+    assertThat(look(10, later())).isEmpty();
+    held.clear();
+    assertThat(look(10, later())).containsExactly("group 1");
+    assertThat(look(10, later())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void everyLateChangeIsToldAgainHoweverManyThereAre(int seed, boolean inRuns) {
+    listIsShort = inRuns;
+    var random = new Random(seed);
+    List<String> told = new ArrayList<>();
+    for (int step = 0; step < 200; step++) {
+      int first = created + 1;
+      addGroup(1 + random.nextInt(12));
+      IntStream.rangeClosed(first, created).filter(_ -> random.nextBoolean()).forEach(held::add);
+      held.removeIf(_ -> random.nextInt(300) == 0);
+      List<String> events = look(1 + random.nextInt(30), later());
+      assertThat(events)
+          .doesNotContainAnyElementsOf(
+              Stream.concat(Stream.of("none"), held.stream().map(String::valueOf)).toList());
+      told.addAll(events);
+    }
+    assertThat(
+            EventCursor.parse(cursor).owed(inRuns ? EventCursor.Debt.FROM : EventCursor.Debt.TOLD))
+        .hasSizeGreaterThan(inRuns ? 0 : EventCursor.MOST_AWAITED);
+    held.clear();
+    IntStream.range(0, 100).forEach(_ -> told.addAll(look(50, later())));
+    assertThat(told)
+        .containsAll(IntStream.rangeClosed(1, created).mapToObj(String::valueOf).toList());
+    assertThat(told).filteredOn(event -> event.endsWith("late")).doesNotHaveDuplicates();
+    assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
+  }
+
+  /** Gives what is told when so many changes are late, and every so often one is not. */
+  private List<String> toldAfterAFault(int changes, int everyNth) {
+    IntStream.rangeClosed(1, changes).filter(n -> n % everyNth != 0).forEach(held::add);
+    List<String> told = new ArrayList<>();
+    while (created < changes) {
+      addGroup(10);
+      told.addAll(look(1000, later()));
+    }
+    held.clear();
+    while (!EventCursor.parse(cursor).awaited().isEmpty()) {
+      told.addAll(look(1000, later()));
+    }
+    assertThat(told)
+        .containsAll(IntStream.rangeClosed(1, created).mapToObj(String::valueOf).toList());
+    return told;
+  }
+
+  @Test
+  void aFaultThatHoldsUpThousandsOfChangesGetsNoneToldTwice() {
+    assertThat(toldAfterAFault(3000, 20)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void norDoesOneWhoseChangesAreInRuns() {
+    listIsShort = true;
+    assertThat(toldAfterAFault(3000, 40)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void norDoesOneThatHoldsUpEveryOtherChange() {
+    assertThat(toldAfterAFault(6000, 2)).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void norDoesOneThatHoldsUpChangesAtRandom(int seed) {
+    assertThat(toldAfterAScatteredFault(seed)).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void withNoRoomLeftEachChangeStillGetsItsOwnEventAndNoneMoreThanTwo(int seed) {
+    listIsShort = true;
+    List<String> told = toldAfterAScatteredFault(seed);
+    assertThat(told.stream().collect(groupingBy(event -> event, counting())).values())
+        .containsOnly(1L, 2L);
+  }
+
+  private List<String> toldAfterAScatteredFault(int seed) {
+    var random = new Random(seed);
+    List<String> told = new ArrayList<>();
+    Set<Integer> owed = new HashSet<>();
+    for (int step = 0; created < 3000 || !EventCursor.parse(cursor).awaited().isEmpty(); step++) {
+      assertThat(step).as("the feed comes to an end").isLessThan(2000);
+      if (created < 3000) {
+        addGroup(10);
+        IntStream.rangeClosed(created - 9, created)
+            .filter(_ -> random.nextBoolean())
+            .forEach(held::add);
+      } else {
+        int mended = 30 * (step - 300);
+        held.removeIf(n -> n < mended || random.nextInt(50) == 0);
+      }
+      for (String event : look(10 + random.nextInt(100), later())) {
+        told.add(event);
+        assertThat(event).as("all are still in the history").doesNotStartWith("group ");
+        if (event.endsWith(" late")) {
+          owed.add(Integer.parseInt(event.replace(" late", "")));
+        } else {
+          assertThat(held).doesNotContain(Integer.parseInt(event));
+          owed.remove(Integer.parseInt(event));
+        }
+      }
+    }
+    assertThat(owed).isEmpty();
+    assertThat(told)
+        .containsAll(IntStream.rangeClosed(1, created).mapToObj(String::valueOf).toList());
+    return told;
+  }
+
+  @Test
+  void thousandsOfTenantsThatAreHeldUpDelayNoOthersSecondEvents() {
+    IntStream.rangeClosed(1, 6000).forEach(held::add);
+    while (created < 6000) {
+      addGroup(10);
+    }
+    assertThat(drain()).hasSize(6000);
+    for (int part : List.of(2, 1, 0)) {
+      held.removeIf(n -> n % 3 == part);
+      assertThat(drain())
+          .hasSize(2000)
+          .doesNotHaveDuplicates()
+          .allMatch(event -> Integer.parseInt(event) % 3 == part);
+    }
+    assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("second-events-wait-past-a-full-cursor")
+  void norDoTheyOnceTheListIsFull() {
+    listIsShort = true;
+    IntStream.rangeClosed(1, 900).forEach(held::add);
+    while (created < 900) {
+      addGroup(10);
+    }
+    assertThat(drain()).hasSize(900);
+    held.removeIf(n -> n % 2 == 0);
+    List<String> told = drain();
+    assertThat(told).doesNotHaveDuplicates().allMatch(event -> Integer.parseInt(event) % 2 == 0);
+    KnownBugs.demand(() -> assertThat(told).hasSize(450));
+  }
+
+  @Test
+  void aFullListIsReadBackAndOneThatIsDamagedIsRefused() {
+    var random = new Random(1);
+    var places = new TreeSet<Place>();
+    long next = 1L << 51;
+    while (places.size() < 20_000) {
+      places.add(
+          new Place(
+              (random.nextInt(99) == 0 ? 9999 : next) - random.nextInt(5000), random.nextInt(8)));
+    }
+    for (long lead : List.of(0L, 1L << 52)) {
+      var told =
+          places.stream()
+              .skip(places.size() - PackedPlaces.fitting(places, PackedPlaces.MOST_BITS))
+              .map(place -> new EventCursor.Awaited(place, EventCursor.Debt.TOLD));
+      var full = new EventCursor(7, new Place(next + lead, 8), told.toList());
+      assertThat(full.awaited()).hasSizeBetween(5000, 19_000);
+      assertThat(EventCursor.parse(full.toString())).isEqualTo(full);
+    }
+    for (String packed : List.of("", "A", "AAAAAAAAAAAAAAAB", "__8", "_".repeat(7000), "a!")) {
+      assertThatThrownBy(() -> EventCursor.parse("1.0000000000000007.9-0.p" + packed))
+          .isInstanceOf(ApiException.class);
+    }
+  }
+
+  /** Gives what is told until the feed has been quiet for a while. */
+  private List<String> drain() {
+    List<String> told = new ArrayList<>();
+    for (int quiet = 0; quiet < 50; ) {
+      quiet = told.addAll(look(1000, later())) ? 0 : quiet + 1;
+    }
+    return told;
+  }
+
+  /** Each round changes tenants 1 and 2, and makes another. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void aDeadSwitchHoldsUpNoOtherTenantsSecondEvents(boolean afterAWideFault, boolean inRuns) {
+    listIsShort = inRuns;
+    addGroup(2);
+    assertThat(drain()).hasSize(2);
+    IntStream.rangeClosed(1, afterAWideFault ? 5000 : 2).forEach(held::add);
+    addGroup(afterAWideFault ? 400 : 1);
+    for (int round = 0; round < 1500; round++) {
+      groups.describe("round " + round, "1", "2");
+      addGroup(1);
+    }
+    assertThat(drain()).filteredOn(event -> event.equals("2 late")).hasSize(1500);
+
+    held.removeIf(n -> n != 1);
+    List<String> told = drain();
+    assertThat(told).filteredOn("2"::equals).hasSize(1500);
+    assertThat(told)
+        .filteredOn(event -> !event.equals("2"))
+        .hasSize(afterAWideFault ? 1900 : 0)
+        .doesNotHaveDuplicates();
+    held.clear();
+    assertThat(drain()).hasSize(1500).containsOnly("1");
+    assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoChangesThatWaitForASwitchWhichTheirTenantHasLeft(boolean inRuns) {
+    listIsShort = inRuns;
+    addGroup(1);
+    held.add(1);
+    IntStream.range(0, 600).forEach(round -> groups.describe("round " + round, "1"));
+    assertThat(drain()).hasSize(601).containsOnly("1 late");
+    heldThrough = 301;
+    assertThat(drain()).hasSize(300).containsOnly("1");
+    held.clear();
+    assertThat(drain()).hasSize(301).containsOnly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoChangesThatHaveLeftTheHistory(boolean inRuns) {
+    listIsShort = inRuns;
+    held.add(1);
+    addGroup(1);
+    IntStream.range(0, 300).forEach(round -> groups.describe("old " + round, "1"));
+    drain();
+    groups.history.restart(groups.history.newest());
+    IntStream.range(0, 300).forEach(round -> groups.describe("new " + round, "1"));
+    drain();
+    heldThrough = 301;
+    assertThat(drain()).hasSize(300).containsOnly("1");
+    held.clear();
+    assertThat(drain()).containsExactly("group 301");
+  }
+
+  @Test
+  void inAnUpgradeACursorHasOneRunWhichIsAllThatAnOlderMemberReads() {
+    level = FeatureLevel.GUESTS;
+    IntStream.rangeClosed(1, 500).forEach(n -> held.add(2 * n));
+    addGroup(1000);
+    look(1000, later());
+    assertThat(EventCursor.parse(cursor).owed(EventCursor.Debt.FROM)).hasSize(1);
+  }
+
+  private static long later() {
+    return System.nanoTime() + EventFeed.PATIENCE_NANOS;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void everyChangeIsToldExactlyOnceAndNeverEarly(int seed) {
+    var random = new Random(seed);
+    List<String> told = new ArrayList<>();
+    for (int step = 0; step < 300; step++) {
+      int first = created + 1;
+      addGroup(1 + random.nextInt(12));
+      IntStream.rangeClosed(first, created).filter(_ -> random.nextBoolean()).forEach(held::add);
+      held.removeIf(_ -> random.nextInt(100) == 0);
+      List<String> events = look(1 + random.nextInt(15), start);
+      assertThat(events).noneMatch(name -> held.contains(Integer.parseInt(name)));
+      told.addAll(events);
+    }
+    held.clear();
+    told.addAll(look(10_000, start));
+    assertThat(told).hasSize(created).doesNotHaveDuplicates();
+  }
+}

@@ -1,0 +1,44 @@
+package dev.tern.input.event;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.schema.Access;
+import dev.tern.input.Groups;
+import dev.tern.input.event.Followers.Watch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class FollowersTest {
+  private final Groups groups = new Groups(1 << 20);
+  private final AtomicBoolean ready = new AtomicBoolean(true);
+  private final AtomicBoolean over = new AtomicBoolean();
+  private final Followers followers =
+      new Followers(groups.history, new ConfigMachine()::upPorts, ready::get, Runnable::run);
+
+  private Watch watch(int tenant) {
+    return followers.watch(new Access(tenant, "", Access.Role.TENANT, ""), over::get);
+  }
+
+  @Test
+  void onlyItsOwnNewsWakeAReaderWhichSkipsWhatItSleptThrough() {
+    Watch first = watch(1);
+    Watch second = watch(2);
+    Watch idle = watch(9);
+    groups.add("1");
+    assertThat(first.woken().join().group()).isEqualTo(1);
+    assertThat(second.woken()).isNotDone();
+    groups.add("2");
+    assertThat(second.woken().join().group()).isEqualTo(2);
+    assertThat(idle.woken()).isNotDone();
+    over.set(true);
+    assertThat(idle.woken().join().group()).isEqualTo(3);
+  }
+
+  @Test
+  void aNodeThatMayLackChangesWakesEveryone() {
+    Watch idle = watch(9);
+    ready.set(false);
+    assertThat(idle.woken().join()).isEqualTo(idle.from());
+  }
+}

@@ -1,0 +1,185 @@
+package dev.tern.input.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.input.Groups;
+import dev.tern.input.trail.AuditSearch;
+import dev.tern.input.trail.AuditSearch.Gap;
+import dev.tern.input.trail.AuditTrail;
+import dev.tern.model.Kind;
+import dev.tern.node.Tuning;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each change creates a tenant, named after the time of its group. */
+class AuditTrailTest {
+  private static final long DAY = Duration.ofDays(1).toMillis();
+
+  @TempDir Path dir;
+  private final Groups groups = new Groups(1 << 20);
+
+  private AuditTrail start() {
+    return new AuditTrail(
+        dir, groups.history, new Tuning(Map.of("audit_bytes", 1L << 16)), () -> groups.timeMillis);
+  }
+
+  private void change(long timeMillis) {
+    groups.timeMillis = timeMillis;
+    groups.add("t" + timeMillis);
+  }
+
+  private static AuditSearch search(
+      AuditTrail trail, String name, long since, Place after, int limit) throws IOException {
+    return new AuditSearch(
+        new AuditSearch.Query(
+            "", Kind.TENANT, name, "operator", since, Long.MAX_VALUE, after, limit),
+        trail.files());
+  }
+
+  private static AuditSearch all(AuditTrail trail) throws IOException {
+    return search(trail, "", 0, new Place(0, 0), 100_000);
+  }
+
+  private static List<String> names(AuditSearch page) {
+    return page.found.stream().map(Groups::tenantOf).toList();
+  }
+
+  @Test
+  void aCrashAtAnyByteLosesAndRepeatsNothingThatTheLogStillHas() throws IOException {
+    AuditTrail first = start();
+    for (int time = 1; time <= 2; time++) {
+      change(time);
+      first.sync();
+    }
+    Path file = first.files().getFirst().path();
+    byte[] whole = Files.readAllBytes(file);
+    for (int length = 0; length <= whole.length; length++) {
+      Files.write(file, Arrays.copyOf(Arrays.copyOf(whole, length), length % 2 * 300 + length));
+      AuditSearch found = all(start());
+      assertThat(names(found)).containsExactly("t1", "t2");
+      assertThat(found.gaps).isEmpty();
+    }
+  }
+
+  @Test
+  void groupsThatWereSkippedOrDamagedAreAGap() throws IOException {
+    AuditTrail trail = start();
+    change(10);
+    trail.sync();
+    change(20);
+    groups.history.restart(2);
+    change(30);
+    assertThat(names(all(trail))).containsExactly("t10", "t30");
+    assertThat(all(trail).gaps).containsExactly(new Gap(10, 30));
+    change(2 * DAY);
+    Path file = trail.files().getFirst().path();
+    byte[] whole = Files.readAllBytes(file);
+    for (int place = 0; place < whole.length; place++) {
+      byte[] damaged = whole.clone();
+      damaged[place] ^= 0x10;
+      Files.write(file, damaged);
+      AuditSearch found = search(trail, "t10", 0, new Place(0, 0), 10);
+      assertThat(
+              !found.found.isEmpty()
+                  || found.gaps.stream().anyMatch(gap -> gap.from() <= 10 && gap.until() >= 10))
+          .as("byte " + place)
+          .isTrue();
+    }
+  }
+
+  @Test
+  void theOldestGoesWhenItIsTooOldOrTooMuchAndPagesJoinUp() throws IOException {
+    AuditTrail trail = start();
+    for (int day = 1; day <= 100; day++) {
+      change(day * (DAY + 1));
+      trail.files();
+    }
+    assertThat(names(all(trail))).hasSizeBetween(90, 92);
+    assertThat(all(trail).gaps).map(Gap::from).containsExactly(0L);
+    for (int i = 0; i < 2000; i++) {
+      change(groups.timeMillis + 1);
+      trail.files();
+    }
+    assertThat(trail.files().stream().mapToLong(file -> file.path().toFile().length()).sum())
+        .isBetween(1L << 15, 1L << 17);
+    List<String> paged = new ArrayList<>();
+    for (Place after = new Place(0, 0); after != null; ) {
+      AuditSearch page = search(trail, "", 0, after, 37);
+      paged.addAll(names(page));
+      after = page.next;
+    }
+    assertThat(paged).isEqualTo(names(all(trail))).endsWith("t" + groups.timeMillis);
+    assertThat(names(search(trail, "", groups.timeMillis - 2, new Place(0, 0), 10))).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600000, false", "31536000000, false", "600000, true", "31536000000, true"})
+  void aLeadersClockThatIsBehindHidesAndExpiresNothingEarlier(long behind, boolean restarts)
+      throws IOException {
+    long now = 1000 * DAY;
+    var tuning = new Tuning(Map.of("audit_bytes", 1L << 16));
+    var trail = new AuditTrail(dir, groups.history, tuning, () -> now);
+    change(now);
+    for (int i = 0; i < 300; i++) {
+      trail.files();
+      trail = restarts ? new AuditTrail(dir, groups.history, tuning, () -> now) : trail;
+      change(now - behind + i);
+    }
+    assertThat(trail.files()).hasSizeGreaterThan(2);
+    assertThat(names(search(trail, "", now - 5, new Place(0, 0), 10))).containsExactly("t" + now);
+  }
+
+  @Test
+  void aGapAcrossWhichTheClockWentBackIsListed() throws IOException {
+    AuditTrail trail = start();
+    change(30);
+    trail.sync();
+    change(20);
+    groups.history.restart(2);
+    change(10);
+    assertThat(search(trail, "", 15, new Place(0, 0), 10).gaps).containsExactly(new Gap(10, 30));
+  }
+
+  @Test
+  void theFirstFormatStillOpens() throws IOException {
+    Files.write(
+        dir.resolve("000000000000000001-5"),
+        HexFormat.of()
+            .parseHex(
+                "010000000000000001000000000000000100000000000000050000000000000005ffffffffffffff"
+                    + "ff0000000d0000001fc550e88246c3e0c6922ea80042a47f3e40309b12577801636090626060e066"
+                    + "646064602a310532810c0656100d6400000f5f00da"));
+    assertThat(names(search(start(), "t5", 0, new Place(0, 0), 10))).containsExactly("t5");
+  }
+
+  @Test
+  void aGapStartsAtTheLastTimeOfTheLogThoughThatChangeAlteredNothing() throws IOException {
+    AuditTrail trail = start();
+    change(10);
+    trail.sync();
+    groups.timeMillis = 15;
+    groups.add("t10");
+    groups.timeMillis = 25;
+    trail.sync();
+    change(20);
+    groups.history.restart(3);
+    groups.timeMillis = 28;
+    trail.sync();
+    change(26);
+    groups.history.restart(4);
+    change(30);
+    assertThat(names(all(trail))).containsExactly("t10", "t30");
+    assertThat(all(trail).gaps).containsExactly(new Gap(15, 28), new Gap(15, 30));
+  }
+}

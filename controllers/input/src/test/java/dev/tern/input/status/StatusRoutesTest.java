@@ -1,0 +1,46 @@
+package dev.tern.input.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.input.health.NodeProbes;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Json;
+import dev.tern.node.Member;
+import dev.tern.node.Sha256;
+import dev.tern.node.Tuning;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class StatusRoutesTest {
+  @Test
+  void aNodeThatIsStalledOrWhoseCertificateHasEndedServesNoShard() {
+    var cluster =
+        new ClusterFile(
+            ClusterFile.FORMAT,
+            Sha256.hex("token"),
+            null,
+            false,
+            List.of(new Member("input", "127.0.0.1", 1000)),
+            List.of(new Member("logical", "127.0.0.1", 1010)),
+            List.of(new Member("chassis", "127.0.0.1", 1020)),
+            new Tuning(Map.of()));
+    JsonNode ready = Json.MAPPER.createObjectNode().put("ready", true);
+    JsonNode ended = NodeProbes.unreachable("its certificate has expired");
+    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", ready)))
+        .isFalse();
+    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", ended)))
+        .isTrue();
+
+    JsonNode stalled = Json.MAPPER.createObjectNode().put("ready", false).put("group", 7);
+    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", stalled)))
+        .isTrue();
+    JsonNode loading = Json.MAPPER.createObjectNode().put("ready", false);
+    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", loading)))
+        .isTrue();
+    var node = new StatusRoutes.Node("chassis", "chassis", "stalled", false, 7L, null, null, null);
+    assertThat(String.join(" ", Advice.on(List.of(node), false, true, false)))
+        .contains("saved and not installed", "Check that chassis can reach");
+  }
+}

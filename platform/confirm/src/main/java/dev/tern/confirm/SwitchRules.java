@@ -1,6 +1,0 @@
-package dev.tern.confirm;
-
-import java.util.List;
-
-/** What one switch should hold at a group, in the spelling of {@code ovs-ofctl}. */
-public record SwitchRules(long group, List<String> rules) {}

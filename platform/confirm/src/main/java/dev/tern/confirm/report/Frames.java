@@ -1,0 +1,75 @@
+package dev.tern.confirm.report;
+
+/** The frame types of the link that a chassis node dials to each input controller. */
+public final class Frames {
+  public static final int FORMAT = 3;
+
+  /** Before 0.3.0: a link for each replica, and {@link #PROGRESS} in place of its changes. */
+  public static final int ONE_SHARD_FORMAT = 2;
+
+  /**
+   * Chassis: format, shard index, shard count, node name; after 0.2.0, the last type it reads and
+   * its rules version; in format 3, the indexes of its further shards; after 0.4.0, a hash of the
+   * names of its tier's nodes.
+   */
+  public static final int HELLO = 1;
+
+  /** Chassis: one {@link LaggingSwitch}, which replaces the last word on that switch. */
+  public static final int LAGGING = 2;
+
+  /** Chassis: one {@link Progress}, with the keys of the switches that no longer lag. */
+  static final int PROGRESS = 3;
+
+  /** Chassis: a question's number. */
+  public static final int ASK_COMMIT_POINT = 4;
+
+  /** Input: the question's number, cluster id, group. */
+  public static final int COMMIT_POINT = 5;
+
+  /** Input: a switch's key. One at a time on a link. */
+  public static final int ASK_RULES = 6;
+
+  /** Chassis: a list of rules as text. */
+  public static final int SOME_RULES = 7;
+
+  /** Chassis: whether the switch exists, and the group. */
+  public static final int END_OF_RULES = 8;
+
+  /** Input: the hosts and ports of the input controllers that vote, whenever they change. */
+  public static final int VOTERS = 9;
+
+  /** Chassis: a switch's key, and a {@link SeatReport} unless the last one is taken back. */
+  public static final int SEATS = 10;
+
+  /** Input: an {@link Adoption}. */
+  public static final int ASK_ADOPTION = 11;
+
+  /** Chassis: an {@link Adoption}, with the rules that it would add and remove. */
+  public static final int ADOPTION = 12;
+
+  /** Input: asks for one back. Chassis: every word on seats until the question has been sent. */
+  public static final int ECHO = 13;
+
+  /**
+   * Chassis: a {@link #PROGRESS} that lists only the tenants whose first group in flight has
+   * changed; then those that have none left, and the {@link Progress#frontier}.
+   */
+  static final int PROGRESS_CHANGE = 14;
+
+  /** Chassis: the index of the shard that reports are about from now on. */
+  public static final int SHARD = 15;
+
+  /**
+   * Input: somebody waits for this group or an earlier one. A chassis node that has been told so
+   * reports its progress beyond the group only now and then.
+   */
+  public static final int AWAITED = 16;
+
+  /** Input: its first frame, if it reads the next. */
+  public static final int JUDGES_STAMPS = 17;
+
+  /** Chassis: a {@link Stamp}, again and again. Input: its verdict, and the same stamp. */
+  public static final int STAMP = 18;
+
+  private Frames() {}
+}

@@ -1,0 +1,154 @@
+package dev.tern.confirm.report;
+
+import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.confirm.log.Departures;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A switch that is late or in trouble, as one chassis replica sees it.
+ *
+ * @param lacks empty if the switch is in trouble but has confirmed every update
+ * @param foreignCluster the id of the other cluster whose rules it holds, or 0
+ * @param deleted whether it is a deleted switch that has yet to be emptied
+ * @param driven whether the reporter is the replica that writes to it
+ * @param spoiled the tenants that it carries or has gone back to, if its table is known to be
+ *     wrong. Their changes are not installed, whatever it once confirmed
+ */
+public record LaggingSwitch(
+    int key,
+    String name,
+    String reason,
+    List<Lack> lacks,
+    long foreignCluster,
+    boolean deleted,
+    boolean driven,
+    List<Integer> spoiled,
+    Condition condition) {
+  /** Every release gives this reason, and writes nothing to such a switch. */
+  public static final String NEWER_RULES = "holds the rules of a newer release";
+
+  /** What is known of the table as it is now. */
+  public enum Condition {
+    /** It is right, but for what the switch lacks. */
+    SOUND,
+    /** It is wrong or unchecked, but the switch takes updates. */
+    MENDING,
+    /** It is wrong, or the replica cannot see it, and updates may not get there. */
+    DOUBTFUL,
+    /** The switch is deleted, and another datapath has its address. It holds up no change. */
+    GONE
+  }
+
+  /** What an entry says of the switch's ports. */
+  public enum Sight {
+    /** Nothing against them. */
+    CLEAR,
+    /** The replica cannot see the switch, or cannot write to it. */
+    LOST,
+    /** The replica drives it, and knows its table to be empty or wrong. */
+    WRONG;
+
+    static Sight of(@Nullable LaggingSwitch entry) {
+      if (entry == null) {
+        return CLEAR;
+      }
+      return entry.driven && !entry.spoiled.isEmpty()
+          ? WRONG
+          : entry.condition == Condition.DOUBTFUL ? LOST : CLEAR;
+    }
+  }
+
+  public boolean gone() {
+    return condition == Condition.GONE;
+  }
+
+  /** The first group that the switch may lack, or {@link Long#MAX_VALUE} if it lacks none. */
+  public long firstLacking() {
+    long first = Long.MAX_VALUE;
+    for (Lack lack : lacks) {
+      first = Math.min(first, lack.from());
+    }
+    return first;
+  }
+
+  /** Whether it is working on what it lacks, so that more work would queue behind that. */
+  public boolean busy() {
+    return condition == Condition.SOUND || condition == Condition.MENDING;
+  }
+
+  /** Whether the switch has yet to confirm its part of the change. */
+  public boolean holdsUp(AwaitedChange change, Departures departures) {
+    if (gone()) {
+      return false;
+    }
+    for (int tenant : change.tenants()) {
+      for (Lack lack : lacks) {
+        if (lack.covers(tenant, change)
+            && (lack.tenant() == tenant || mayHaveCarried(tenant, lack.through(), departures))) {
+          return true;
+        }
+      }
+    }
+    return writtenBy(change) && firstLacking() <= change.group();
+  }
+
+  private boolean mayHaveCarried(int tenant, long through, Departures departures) {
+    return tenant == AwaitedChange.SYSTEM_TENANT
+        || departures.mayHaveLeft(tenant, key, through)
+        || lacks.stream().anyMatch(lack -> lack.tenant() == tenant);
+  }
+
+  /** Whether the reporter knows that nothing is wrong with the table, or that none is left. */
+  public boolean clearsTable() {
+    return gone() || (driven && spoiled.isEmpty() && condition == Condition.SOUND);
+  }
+
+  private boolean writtenBy(AwaitedChange change) {
+    return Arrays.stream(change.switches()).anyMatch(written -> written == key);
+  }
+
+  void write(ByteBuf out) {
+    Wire.writeVarLong(out, key);
+    Wire.writeString(out, name);
+    Wire.writeString(out, reason);
+    Wire.writeVarLong(out, lacks.size());
+    for (Lack lack : lacks) {
+      Wire.writeVarLong(out, lack.tenant());
+      Wire.writeVarLong(out, lack.from());
+      Wire.writeVarLong(out, lack.through());
+    }
+    out.writeLong(foreignCluster).writeBoolean(deleted).writeBoolean(driven);
+    Wire.writeList(out, spoiled, (to, tenant) -> Wire.writeVarLong(to, tenant));
+    boolean mending = condition == Condition.MENDING;
+    out.writeBoolean(mending || condition == Condition.DOUBTFUL).writeBoolean(gone());
+    out.writeBoolean(mending);
+  }
+
+  /** Release 0.2.0 neither writes nor reads the last two fields. */
+  static LaggingSwitch read(ByteBuf in) {
+    return new LaggingSwitch(
+        Wire.readVarInt(in),
+        Wire.readString(in),
+        Wire.readString(in),
+        Wire.readList(
+            in, i -> new Lack(Wire.readVarInt(i), Wire.readVarLong(i), Wire.readVarLong(i))),
+        in.readLong(),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.isReadable() ? Wire.readList(in, Wire::readVarInt) : List.of(),
+        in.isReadable() ? readCondition(in) : Condition.DOUBTFUL);
+  }
+
+  private static Condition readCondition(ByteBuf in) {
+    boolean doubtful = in.readBoolean();
+    boolean gone = in.readBoolean();
+    if (in.isReadable() && in.readBoolean()) {
+      return Condition.MENDING;
+    }
+    return gone ? Condition.GONE : doubtful ? Condition.DOUBTFUL : Condition.SOUND;
+  }
+}

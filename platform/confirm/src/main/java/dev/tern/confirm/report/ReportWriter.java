@@ -1,0 +1,58 @@
+package dev.tern.confirm.report;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
+/**
+ * Writes a replica's reports for one link, to be read by a {@link ReplicaView}. A lagging switch or
+ * a tenant in flight is sent when it changes, so one that is stuck costs nothing per report. A link
+ * that skips reports owes at most one entry for each switch.
+ */
+public final class ReportWriter {
+  private final Int2ObjectMap<LaggingSwitch> lagging;
+  private IntSet changed;
+  private Progress sent = Progress.COLD;
+  private long sentFrontier;
+
+  /** The map is the replica's own, read at each {@link #write}. */
+  public ReportWriter(Int2ObjectMap<LaggingSwitch> lagging) {
+    this.lagging = lagging;
+    this.changed = new IntLinkedOpenHashSet(lagging.keySet());
+  }
+
+  /** The map's entry for this switch was put or removed. */
+  public void changed(int switchKey) {
+    changed.add(switchKey);
+  }
+
+  /** Whether the next report can help somebody who waits for a group up to this one. */
+  public boolean matters(long awaited) {
+    return sentFrontier < awaited || !changed.isEmpty();
+  }
+
+  /** Appends one report. The progress must cover every switch that the map does not. */
+  public ByteBuf write(ByteBuf out, Progress progress) {
+    var recovered = new IntArrayList();
+    for (var keys = changed.iterator(); keys.hasNext(); ) {
+      int key = keys.nextInt();
+      LaggingSwitch entry = lagging.get(key);
+      if (entry == null) {
+        recovered.add(key);
+      } else {
+        Wire.frame(out, Frames.LAGGING, entry::write);
+      }
+    }
+    if (!changed.isEmpty()) {
+      changed = new IntLinkedOpenHashSet(); // Clearing would cost by the most that it ever held.
+    }
+    Progress before = sent;
+    sent = progress;
+    sentFrontier = progress.frontier();
+    return Wire.frame(
+        out, Frames.PROGRESS_CHANGE, body -> progress.write(body, before, recovered, sentFrontier));
+  }
+}

@@ -1,0 +1,28 @@
+package dev.tern.confirm.report;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+
+/**
+ * One chassis replica's word on which seats of a switch hold their own interface, and have their
+ * rules. Only a switch with a database gets one, so an input controller that predates databases is
+ * never sent any.
+ *
+ * @param driven whether the reporter is the replica that writes to the switch
+ */
+public record SeatReport(long cluster, boolean driven, IntSet taken) {
+  public void write(ByteBuf out) {
+    out.writeLong(cluster).writeBoolean(driven);
+    Wire.writeList(out, List.copyOf(taken), (to, seat) -> to.writeShort(seat));
+  }
+
+  public static SeatReport read(ByteBuf in) {
+    return new SeatReport(
+        in.readLong(),
+        in.readBoolean(),
+        new IntOpenHashSet(Wire.readList(in, ByteBuf::readUnsignedShort)));
+  }
+}

@@ -1,0 +1,302 @@
+package dev.tern.confirm.tier;
+
+import dev.tern.confirm.log.CommitPoint;
+import dev.tern.confirm.report.Adoption;
+import dev.tern.confirm.report.Frames;
+import dev.tern.confirm.report.Stamp;
+import dev.tern.confirm.report.StampQuestion.Verdict;
+import dev.tern.confirm.report.SwitchRules;
+import dev.tern.confirm.seats.SeatReports;
+import dev.tern.confirm.tier.Tier.Voice;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Loop;
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Shard;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An input controller's end of the link from one chassis node. */
+public final class ChassisLink implements LinkHandler {
+  private static final int MAX_SHARDS = 1 << 15;
+  private static final int MAX_RULES = 4 << 20;
+
+  public interface StampJudge {
+    @Nullable Verdict verdictOn(String node, Stamp stamp);
+  }
+
+  private record Heard(Voice voice, SeatReports.Replica seats) {}
+
+  private final Loop loop;
+  private final Tiers tiers;
+  private final AwaitedGroups demand;
+  private final SeatReports seatReports;
+  private final AdoptionQuestions adoptions;
+  private final CommitPoint.Source commitPoints;
+  private final StampJudge judge;
+  private final Supplier<List<Endpoint>> voters;
+  private final Runnable afterReport;
+  private final Int2ObjectMap<Heard> replicas = new Int2ObjectLinkedOpenHashMap<>();
+  private final Queue<Heard> awaitEcho = new ArrayDeque<>();
+  private List<String> rules = new ArrayList<>();
+  private @Nullable Consumer<Optional<SwitchRules>> rulesWanted;
+  private @Nullable Link link;
+  private int shardCount;
+  private int reportingShard;
+  private String node = "";
+  private int rulesVersion;
+  private int peers;
+  private int lastTypeRead;
+  private List<Endpoint> votersSent = List.of();
+
+  public ChassisLink(
+      Loop loop,
+      Tiers tiers,
+      AwaitedGroups demand,
+      SeatReports seatReports,
+      AdoptionQuestions adoptions,
+      CommitPoint.Source commitPoints,
+      StampJudge judge,
+      Supplier<List<Endpoint>> voters,
+      Runnable afterReport) {
+    this.judge = judge;
+    this.voters = voters;
+    this.loop = loop;
+    this.tiers = tiers;
+    this.demand = demand;
+    this.seatReports = seatReports;
+    this.adoptions = adoptions;
+    this.commitPoints = commitPoints;
+    this.afterReport = afterReport;
+  }
+
+  String node() {
+    return node;
+  }
+
+  int rulesVersion() {
+    return rulesVersion;
+  }
+
+  /** The same for nodes whose cluster files name the same chassis controllers. */
+  int peers() {
+    return peers;
+  }
+
+  boolean idle() {
+    return rulesWanted == null;
+  }
+
+  /** Asks for a switch's rules. If the link closes first there is no answer. */
+  public void askRules(int switchKey, Consumer<Optional<SwitchRules>> answer) {
+    rulesWanted = answer;
+    send(Frames.ASK_RULES, out -> Wire.writeVarLong(out, switchKey));
+  }
+
+  /** Passes on the questions that are about this node's switches. */
+  void askAbout(Collection<Adoption> questions) {
+    if (link != null && link.writable() && lastTypeRead >= Frames.ASK_ADOPTION) {
+      for (Adoption question : questions) {
+        if (replicas.containsKey(Shard.of(question.switchKey(), shardCount))) {
+          send(Frames.ASK_ADOPTION, question::write);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void opened(Link link) {
+    this.link = link;
+  }
+
+  @Override
+  public void frame(ByteBuf frame) {
+    int type = frame.readByte();
+    if ((type == Frames.HELLO) != replicas.isEmpty()) {
+      throw new ProtocolException("a link starts with one hello");
+    }
+    switch (type) {
+      case Frames.HELLO -> hello(frame);
+      case Frames.ASK_COMMIT_POINT -> askLeader(frame.readLong());
+      case Frames.STAMP -> {
+        Stamp stamp = Stamp.read(frame);
+        Verdict verdict = judge.verdictOn(node, stamp);
+        if (verdict != null) {
+          send(
+              Frames.STAMP,
+              out -> {
+                Wire.writeString(out, verdict.name());
+                stamp.write(out);
+              });
+        }
+      }
+      case Frames.SHARD -> reportingShard = Wire.readVarInt(frame);
+      case Frames.SEATS ->
+          replica(Shard.of(Wire.readVarInt(frame.duplicate()), shardCount)).seats.read(frame);
+      case Frames.ECHO -> echoed();
+      case Frames.ADOPTION -> adoptions.read(frame);
+      case Frames.SOME_RULES -> {
+        if (rulesWanted == null || rules.size() > MAX_RULES) {
+          throw new ProtocolException("more rules than were asked for");
+        }
+        rules.addAll(Wire.readList(frame, Wire::readString));
+      }
+      case Frames.END_OF_RULES -> endOfRules(frame.readBoolean(), frame.readLong());
+      default -> {
+        Heard replica = replica(reportingShard);
+        tiers.read(replica.voice, type, frame);
+        afterReport.run();
+        if (lastTypeRead < Frames.ECHO) {
+          echoed(); // An older release's next report has to do.
+        }
+        tellVoters();
+      }
+    }
+  }
+
+  private Heard replica(int shard) {
+    Heard replica = replicas.get(shard);
+    if (replica == null) {
+      throw new ProtocolException("the hello did not name shard " + shard);
+    }
+    return replica;
+  }
+
+  private void hello(ByteBuf frame) {
+    int format = Wire.readVarInt(frame);
+    if (format != Frames.FORMAT && format != Frames.ONE_SHARD_FORMAT) {
+      throw new ProtocolException("reports in format " + format + ", not " + Frames.FORMAT);
+    }
+    var reported = new Shard(Wire.readVarInt(frame), Wire.readVarInt(frame));
+    if (reported.count() > MAX_SHARDS) {
+      throw new ProtocolException("more than " + MAX_SHARDS + " chassis shards");
+    }
+    node = Wire.readString(frame);
+    lastTypeRead = frame.isReadable() ? Wire.readVarInt(frame) : Frames.END_OF_RULES;
+    rulesVersion = frame.isReadable() ? Wire.readVarInt(frame) : 1;
+    shardCount = reported.count();
+    reportingShard = reported.index();
+    List<Shard> further =
+        format == Frames.FORMAT
+            ? Wire.readList(frame, in -> new Shard(Wire.readVarInt(in), shardCount))
+            : List.of();
+    peers = frame.isReadable() ? frame.readInt() : 0;
+    if (lastTypeRead >= Frames.STAMP) {
+      send(Frames.JUDGES_STAMPS, _ -> {});
+    }
+    add(reported);
+    further.forEach(this::add);
+    adoptions.links.add(this);
+    if (lastTypeRead >= Frames.AWAITED) {
+      demand.add(this);
+    }
+  }
+
+  void tellAwaited(long group) {
+    send(Frames.AWAITED, out -> out.writeLong(group));
+  }
+
+  private void add(Shard shard) {
+    if (!replicas.containsKey(shard.index())) {
+      Voice voice = tiers.add(this, shard, key -> replica(shard.index()).seats.sightChanged(key));
+      var seats =
+          seatReports
+          .new Replica(
+              shard,
+              rulesVersion,
+              voice.view()::cluster,
+              voice.view()::sight,
+              standingOf(voice),
+              () -> askForEcho(shard));
+      replicas.put(shard.index(), new Heard(voice, seats));
+    }
+  }
+
+  private SeatReports.Standing standingOf(Voice voice) {
+    return new SeatReports.Standing() {
+      @Override
+      public boolean current() {
+        return tiers.current(voice.view());
+      }
+
+      @Override
+      public boolean outranked(int switchKey) {
+        return tiers.outranked(voice, switchKey);
+      }
+    };
+  }
+
+  private void askForEcho(Shard shard) {
+    awaitEcho.add(replica(shard.index()));
+    if (lastTypeRead >= Frames.ECHO) {
+      send(Frames.ECHO, _ -> {});
+    }
+  }
+
+  /** Echoes come back in the order of the questions. */
+  private void echoed() {
+    if (!awaitEcho.isEmpty()) {
+      awaitEcho.remove().seats.echoed();
+    }
+  }
+
+  private void tellVoters() {
+    List<Endpoint> now = voters.get();
+    if (lastTypeRead >= Frames.VOTERS && !now.equals(votersSent)) {
+      votersSent = now;
+      send(Frames.VOTERS, out -> Wire.writeList(out, now, (to, voter) -> voter.write(to)));
+    }
+  }
+
+  private void askLeader(long question) {
+    commitPoints.fetch(
+        point ->
+            loop.execute(
+                () ->
+                    send(
+                        Frames.COMMIT_POINT,
+                        out ->
+                            out.writeLong(question)
+                                .writeLong(point.cluster())
+                                .writeLong(point.group()))));
+  }
+
+  private void endOfRules(boolean exists, long group) {
+    var answer = rulesWanted;
+    if (answer == null) {
+      throw new ProtocolException("rules that nobody asked for");
+    }
+    var found = new SwitchRules(group, rules);
+    rulesWanted = null;
+    rules = new ArrayList<>();
+    answer.accept(exists ? Optional.of(found) : Optional.empty());
+  }
+
+  private void send(int type, Consumer<ByteBuf> body) {
+    if (link != null) {
+      Wire.send(link, type, body);
+    }
+  }
+
+  @Override
+  public void closed(String reason) {
+    for (Heard replica : replicas.values()) {
+      tiers.remove(replica.voice);
+      replica.seats.closed();
+    }
+    adoptions.links.remove(this);
+    demand.remove(this);
+  }
+}

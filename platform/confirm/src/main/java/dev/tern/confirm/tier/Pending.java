@@ -1,0 +1,25 @@
+package dev.tern.confirm.tier;
+
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.Shards;
+import java.util.List;
+
+/**
+ * Who has not confirmed a change.
+ *
+ * @param switches lagging switches that are known to hold it up
+ * @param undecided shards that have not finished with it, or cannot be heard; any switch of theirs
+ *     that carries one of its tenants may lack it
+ */
+public record Pending(List<LaggingSwitch> switches, Shards undecided) {
+  public static final Pending NONE = new Pending(List.of(), Shards.NONE);
+
+  public boolean installed() {
+    return switches.isEmpty() && undecided.isEmpty();
+  }
+
+  /** Whether the switch belongs to an undecided shard. */
+  public boolean undecided(int switchKey) {
+    return undecided.own(switchKey);
+  }
+}

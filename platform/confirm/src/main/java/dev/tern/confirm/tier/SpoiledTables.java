@@ -1,0 +1,116 @@
+package dev.tern.confirm.tier;
+
+import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.ReplicaView;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The switches whose table is known to be wrong. One stays so until a replica has found it right,
+ * even if the switch falls silent, or the replica that knew is gone.
+ */
+final class SpoiledTables {
+  private final IntFunction<List<ReplicaView>> witnesses;
+  private final IntConsumer changed;
+  private final Int2ObjectMap<LaggingSwitch> known = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<IntSet> byTenant = new Int2ObjectOpenHashMap<>();
+
+  /** Those, and the switches that a replica calls wrong in vain, as long as another has the say. */
+  private final IntSet suspects = new IntOpenHashSet();
+
+  /**
+   * @param witnesses gives the replicas that have a say on a switch
+   * @param changed told of each switch that is no longer known to be wrong
+   */
+  SpoiledTables(IntFunction<List<ReplicaView>> witnesses, IntConsumer changed) {
+    this.witnesses = witnesses;
+    this.changed = changed;
+  }
+
+  boolean isEmpty() {
+    return known.isEmpty();
+  }
+
+  IntSet keys() {
+    return known.keySet();
+  }
+
+  IntSet suspects() {
+    return suspects;
+  }
+
+  /**
+   * Weighs what is said of a switch. A replica that does not drive it may have missed the repair,
+   * so its word yields to one that vouches for the table.
+   *
+   * @param accused whether any replica calls it wrong, with a say or without
+   */
+  void review(int switchKey, boolean accused) {
+    if (!accused && !suspects.contains(switchKey)) {
+      return;
+    }
+    LaggingSwitch wrong = known.get(switchKey);
+    boolean cleared = false;
+    boolean driverAccuses = false;
+    for (ReplicaView view : witnesses.apply(switchKey)) {
+      LaggingSwitch entry = view.lagging(switchKey);
+      if (entry == null || entry.clearsTable()) {
+        cleared = true;
+      } else if (!entry.spoiled().isEmpty() && !driverAccuses) {
+        wrong = entry;
+        driverAccuses = entry.driven();
+      }
+    }
+    set(switchKey, cleared && !driverAccuses ? null : wrong);
+    if (accused || known.containsKey(switchKey)) {
+      suspects.add(switchKey);
+    } else {
+      suspects.remove(switchKey);
+    }
+  }
+
+  private void set(int switchKey, @Nullable LaggingSwitch entry) {
+    LaggingSwitch old = entry == null ? known.remove(switchKey) : known.put(switchKey, entry);
+    List<Integer> before = old == null ? List.of() : old.spoiled();
+    List<Integer> after = entry == null ? List.of() : entry.spoiled();
+    if (!before.equals(after)) {
+      for (int tenant : before) {
+        IntSet keys = byTenant.get(tenant);
+        if (keys.remove(switchKey) && keys.isEmpty()) {
+          byTenant.remove(tenant);
+        }
+      }
+      for (int tenant : after) {
+        byTenant.computeIfAbsent(tenant, _ -> new IntOpenHashSet(1)).add(switchKey);
+      }
+      changed.accept(switchKey);
+    }
+  }
+
+  /** Those that should hold a part of the change, some of them twice. */
+  List<LaggingSwitch> spoiling(AwaitedChange change) {
+    if (known.isEmpty()) {
+      return List.of();
+    }
+    List<LaggingSwitch> found = new ArrayList<>(0);
+    for (int tenant : change.tenants()) {
+      if (tenant != AwaitedChange.SYSTEM_TENANT) {
+        byTenant.getOrDefault(tenant, IntSet.of()).forEach(key -> found.add(known.get(key)));
+      }
+    }
+    for (int key : change.switches()) {
+      if (known.containsKey(key)) {
+        found.add(known.get(key));
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,463 @@
+package dev.tern.confirm.uplink;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tern.confirm.log.CommitPoint;
+import dev.tern.confirm.report.Adoption;
+import dev.tern.confirm.report.Frames;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.Progress;
+import dev.tern.confirm.report.ReportWriter;
+import dev.tern.confirm.report.SeatReport;
+import dev.tern.confirm.report.Stamp;
+import dev.tern.confirm.report.StampQuestion;
+import dev.tern.confirm.report.StampQuestion.Verdict;
+import dev.tern.confirm.report.SwitchRules;
+import dev.tern.confirm.seats.SeatReports;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Links;
+import dev.tern.node.Loop;
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Shard;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A chassis node's links to the input controllers of its cluster file, and to any other that one of
+ * them names. One report speaks for any number of the node's replicas. Everything here runs on the
+ * one loop.
+ */
+public final class InputLinks {
+  private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(250);
+
+  /** How old the word of a replica's progress gets while nobody waits for it. */
+  private static final long UNAWAITED_NANOS = MILLISECONDS.toNanos(20);
+
+  private static final int RULES_PER_FRAME = 16;
+
+  /** What the links need from a replica. */
+  public interface Reporter {
+    int rulesVersion();
+
+    Progress progress();
+
+    /** Whether its reports would only repeat its twin's. */
+    default boolean standby() {
+      return false;
+    }
+
+    /** The live map; {@link #changed} is called for each change to it. */
+    Int2ObjectMap<LaggingSwitch> lagging();
+
+    /** Answers once, on the loop. */
+    void rules(int switchKey, Consumer<Optional<SwitchRules>> answer);
+
+    /** The answer goes to {@link #answer}, unless this replica cannot give one. */
+    void consider(Adoption question);
+  }
+
+  private final Loop loop;
+  private final String node;
+  private final int shardCount;
+  private final List<String> tier;
+  private final SequencedMap<Integer, Reporter> reporters = new LinkedHashMap<>();
+  private final List<ToInput> open = new ArrayList<>();
+  private final Map<Endpoint, Loop.Handle> dialed = new LinkedHashMap<>();
+  private final Map<Integer, SeatReport> seats = new LinkedHashMap<>();
+  private final Map<Stamp, StampQuestion> uncleared = new LinkedHashMap<>();
+  private List<Endpoint> listed = List.of();
+  private volatile boolean everHeard;
+
+  // Questions about the commit point are numbered, and one is open at a time.
+  private long asked;
+  private long askedAt;
+  private long answered;
+  private long wanted;
+  private @Nullable CommitPoint lastAnswer;
+
+  /** For a node that does not name its tier. */
+  public InputLinks(Loop loop, String node, int shardCount) {
+    this(loop, node, shardCount, List.of());
+  }
+
+  /**
+   * @param tier the names of all chassis controllers in the node's cluster file
+   */
+  public InputLinks(Loop loop, String node, int shardCount, List<String> tier) {
+    this.tier = tier;
+    this.loop = loop;
+    this.node = node;
+    this.shardCount = shardCount;
+  }
+
+  /** Adds the node's replica of a shard, before the start. */
+  public void add(int shard, Reporter reporter) {
+    reporters.put(shard, reporter);
+  }
+
+  public void start(List<Endpoint> inputs) {
+    listed = inputs;
+    dialAll();
+    loop.every(ASK_AGAIN_NANOS, () -> open.forEach(ToInput::ask));
+    loop.every(ASK_AGAIN_NANOS, () -> open.forEach(ToInput::showStamps));
+  }
+
+  private void dialAll() {
+    Set<Endpoint> wanted = new LinkedHashSet<>(listed);
+    open.forEach(input -> wanted.addAll(input.voters));
+    wanted.forEach(
+        input -> dialed.computeIfAbsent(input, _ -> Links.dial(loop, input, ToInput::new)));
+    dialed.forEach(
+        (input, dialing) -> {
+          if (!wanted.contains(input)) {
+            dialing.cancel();
+          }
+        });
+    dialed.keySet().retainAll(wanted);
+  }
+
+  /** Whether some input controller has ever answered on these links. Any thread may call this. */
+  public boolean everHeard() {
+    return everHeard;
+  }
+
+  public void changed(int switchKey) {
+    for (ToInput input : open) {
+      input.writer(Shard.of(switchKey, shardCount)).changed(switchKey);
+    }
+  }
+
+  /** Replaces the word on a switch's seats from the next report on. Returns whether it differs. */
+  public boolean seats(int switchKey, @Nullable SeatReport report) {
+    SeatReport before = report == null ? seats.remove(switchKey) : seats.put(switchKey, report);
+    if (Objects.equals(before, report)) {
+      return false;
+    }
+    open.forEach(input -> input.seatsOwed.add(switchKey));
+    return true;
+  }
+
+  /** Tells every input controller that has asked such a question. One that misses it asks again. */
+  public void answer(Adoption question, Adoption.Effect effect) {
+    for (ToInput input : open) {
+      if (input.asksAboutAdoptions && input.link.writable()) {
+        Wire.send(
+            input.link,
+            Frames.ADOPTION,
+            out -> {
+              question.write(out);
+              out.writeInt(effect.added()).writeInt(effect.removed());
+            });
+      }
+    }
+  }
+
+  /**
+   * Sends a report on each link that can take one; the others get theirs when they drain. Returns
+   * false if nobody was spoken for, or no input controller needs a report yet.
+   */
+  public boolean report(boolean withStandbys) {
+    Map<Integer, Progress> progress = null;
+    for (ToInput input : open) {
+      if (withStandbys || input.due()) {
+        progress = progress == null ? progress(withStandbys) : progress;
+        if (!progress.isEmpty()) {
+          input.report(progress);
+        }
+      }
+    }
+    return progress != null && !progress.isEmpty();
+  }
+
+  private Map<Integer, Progress> progress(boolean withStandbys) {
+    Map<Integer, Progress> progress = new LinkedHashMap<>();
+    reporters.forEach(
+        (shard, reporter) -> {
+          if (withStandbys || !reporter.standby()) {
+            progress.put(shard, reporter.progress());
+          }
+        });
+    return progress;
+  }
+
+  private Reporter reporterOf(int switchKey) {
+    Reporter reporter = reporters.get(Shard.of(switchKey, shardCount));
+    if (reporter == null) {
+      throw new ProtocolException("switch " + switchKey + " is in no shard of " + node);
+    }
+    return reporter;
+  }
+
+  /**
+   * Asks for a commit point, and returns the number of a question that is first sent during or
+   * after this call. Callers share questions, which stay open for as long as there is no majority.
+   */
+  public long askCommitPoint() {
+    wanted = asked + 1;
+    askNext();
+    return wanted;
+  }
+
+  /** The answer to that question or to a later one, once there is one. */
+  public @Nullable CommitPoint commitPoint(long question) {
+    return answered >= question ? lastAnswer : null;
+  }
+
+  /** Whether the open question has waited this long, as when no input controller can be reached. */
+  public boolean unansweredFor(long nanos) {
+    return answered < asked && loop.nanoTime() - askedAt >= nanos;
+  }
+
+  private void askNext() {
+    if (answered == asked && wanted > asked) {
+      asked++;
+      askedAt = loop.nanoTime();
+      open.forEach(ToInput::ask);
+    }
+  }
+
+  private void answered(long question, CommitPoint point) {
+    if (question == asked && answered < asked) {
+      answered = question;
+      lastAnswer = point;
+      askNext();
+    }
+  }
+
+  /**
+   * Runs the task once the input controllers' answers {@linkplain StampQuestion clear} the stamp.
+   */
+  public void askToClear(Stamp stamp, Runnable then) {
+    List<Runnable> waiting = uncleared.computeIfAbsent(stamp, _ -> new StampQuestion()).waiting;
+    waiting.add(then);
+    if (waiting.size() == 1) {
+      open.forEach(input -> input.show(stamp));
+    }
+  }
+
+  /** Takes back every such question. */
+  public void forgetStamps() {
+    uncleared.clear();
+  }
+
+  private void judged(ToInput input, Verdict verdict, Stamp stamp) {
+    StampQuestion question = uncleared.get(stamp);
+    if (question != null) {
+      question.answered(input, verdict, loop.nanoTime());
+      if (question.cleared(dialed.size(), loop.nanoTime())) {
+        uncleared.remove(stamp);
+        question.waiting.forEach(Runnable::run);
+      }
+    }
+  }
+
+  private final class ToInput implements LinkHandler {
+    @SuppressWarnings("NullAway.Init") // Set by opened, before any use.
+    private Link link;
+
+    private final Map<Integer, ReportWriter> writers = new HashMap<>();
+    private final SequencedSet<Integer> seatsOwed = new LinkedHashSet<>();
+
+    /** An input controller of release 0.3.0 does not say what it waits for. */
+    private long awaited = Long.MAX_VALUE;
+
+    private long reportedAt;
+    private boolean putOff;
+    private boolean answeringRules;
+    private boolean asksAboutAdoptions;
+    private boolean heard;
+    private boolean judgesStamps;
+    private List<Endpoint> voters = List.of();
+
+    @Override
+    public void opened(Link link) {
+      this.link = link;
+      reporters.forEach((shard, each) -> writers.put(shard, new ReportWriter(each.lagging())));
+      List<Integer> shards = List.copyOf(reporters.keySet());
+      Wire.send(
+          link,
+          Frames.HELLO,
+          out -> {
+            Wire.writeVarLong(out, Frames.FORMAT);
+            Wire.writeVarLong(out, shards.getFirst());
+            Wire.writeVarLong(out, shardCount);
+            Wire.writeString(out, node);
+            Wire.writeVarLong(out, Frames.STAMP);
+            Wire.writeVarLong(out, reporters.firstEntry().getValue().rulesVersion());
+            Wire.writeList(
+                out, shards.subList(1, shards.size()), (to, shard) -> Wire.writeVarLong(to, shard));
+            out.writeInt(String.join(" ", tier).hashCode());
+          });
+      seatsOwed.addAll(seats.keySet());
+      open.add(this);
+      writable();
+      ask();
+    }
+
+    ReportWriter writer(int shard) {
+      return requireNonNull(writers.get(shard));
+    }
+
+    /** Whether a report should go now. If not, one follows later. */
+    boolean due() {
+      long waitNanos = reportedAt + UNAWAITED_NANOS - loop.nanoTime();
+      if (waitNanos <= 0 || !seatsOwed.isEmpty() || matters()) {
+        return true;
+      }
+      if (!putOff) {
+        putOff = true;
+        loop.schedule(
+            waitNanos,
+            () -> {
+              putOff = false;
+              reportIfDue();
+            });
+      }
+      return false;
+    }
+
+    private boolean matters() {
+      for (var each : reporters.entrySet()) {
+        if (writer(each.getKey()).matters(awaited) && !each.getValue().standby()) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private void reportIfDue() {
+      if (due()) {
+        report(progress(false));
+      }
+    }
+
+    void report(Map<Integer, Progress> byShard) {
+      if (link.writable()) {
+        reportedAt = loop.nanoTime();
+        ByteBuf out = owedSeats();
+        byShard.forEach(
+            (shard, progress) -> {
+              Wire.frame(out, Frames.SHARD, body -> Wire.writeVarLong(body, shard));
+              writer(shard).write(out, progress);
+            });
+        link.send(out);
+      }
+    }
+
+    private ByteBuf owedSeats() {
+      ByteBuf out = link.buffer(1024);
+      while (!seatsOwed.isEmpty()) {
+        int switchKey = seatsOwed.removeFirst();
+        SeatReports.write(out, switchKey, seats.get(switchKey));
+      }
+      return out;
+    }
+
+    void ask() {
+      if (answered < asked && link.writable()) {
+        Wire.send(link, Frames.ASK_COMMIT_POINT, out -> out.writeLong(asked));
+      }
+    }
+
+    void showStamps() {
+      List.copyOf(uncleared.keySet()).forEach(this::show);
+    }
+
+    /** Releases up to 0.4.0 know of nothing against any stamp. */
+    void show(Stamp stamp) {
+      if (judgesStamps && link.writable()) {
+        Wire.send(link, Frames.STAMP, stamp::write);
+      } else if (heard && !judgesStamps) {
+        judged(this, Verdict.UNKNOWN, stamp);
+      }
+    }
+
+    @Override
+    public void frame(ByteBuf frame) {
+      everHeard = true;
+      heard = true;
+      int type = frame.readByte();
+      switch (type) {
+        case Frames.JUDGES_STAMPS -> {
+          judgesStamps = true;
+          showStamps();
+        }
+        case Frames.STAMP ->
+            judged(this, Verdict.valueOf(Wire.readString(frame)), Stamp.read(frame));
+        case Frames.COMMIT_POINT ->
+            answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
+        case Frames.ECHO -> link.send(Wire.frame(owedSeats(), Frames.ECHO, _ -> {}));
+        case Frames.AWAITED -> {
+          awaited = frame.readLong();
+          if (putOff) {
+            reportIfDue();
+          }
+        }
+        case Frames.VOTERS -> {
+          voters = Wire.readList(frame, Endpoint::read);
+          if (!voters.isEmpty()) {
+            dialAll();
+          }
+        }
+        case Frames.ASK_ADOPTION -> {
+          asksAboutAdoptions = true;
+          Adoption question = Adoption.read(frame);
+          reporterOf(question.switchKey()).consider(question);
+        }
+        case Frames.ASK_RULES -> {
+          if (answeringRules) {
+            throw new ProtocolException("two questions about rules at once");
+          }
+          answeringRules = true;
+          int switchKey = Wire.readVarInt(frame);
+          reporterOf(switchKey).rules(switchKey, this::sendRules);
+        }
+        default -> throw new ProtocolException("unknown frame type " + type);
+      }
+    }
+
+    private void sendRules(Optional<SwitchRules> found) {
+      answeringRules = false;
+      List<String> rules = found.map(SwitchRules::rules).orElse(List.of());
+      ByteBuf out = link.buffer(rules.size() * 128);
+      for (int from = 0; from < rules.size(); from += RULES_PER_FRAME) {
+        List<String> some = rules.subList(from, Math.min(rules.size(), from + RULES_PER_FRAME));
+        Wire.frame(out, Frames.SOME_RULES, body -> Wire.writeList(body, some, Wire::writeString));
+      }
+      long group = found.map(SwitchRules::group).orElse(0L);
+      link.send(
+          Wire.frame(
+              out,
+              Frames.END_OF_RULES,
+              body -> body.writeBoolean(found.isPresent()).writeLong(group)));
+    }
+
+    @Override
+    public void writable() {
+      report(progress(true));
+    }
+
+    @Override
+    public void closed(String reason) {
+      open.remove(this);
+      uncleared.values().forEach(question -> question.closed(this));
+    }
+  }
+}

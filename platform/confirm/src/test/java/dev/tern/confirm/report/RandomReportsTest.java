@@ -1,0 +1,250 @@
+package dev.tern.confirm.report;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.confirm.Installs;
+import dev.tern.confirm.log.AppliedLog;
+import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.confirm.log.Departures;
+import dev.tern.confirm.tier.Pending;
+import dev.tern.confirm.uplink.InputLinks;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Links;
+import dev.tern.node.Loop;
+import dev.tern.node.Wire;
+import dev.tern.node.sim.SimHost;
+import dev.tern.node.sim.SimWorld;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Nodes of this release and of older ones say things at random. An input controller's answers must
+ * equal a plain reading of everybody's last word, and no wait may outlast the word that ends it.
+ */
+class RandomReportsTest {
+  private static final long CLUSTER = 5;
+  private static final int SHARDS = 3;
+  private static final int SWITCHES = 6;
+  private static final int TENANTS = 4;
+  private static final Endpoint INPUT = new Endpoint("input", 1, false);
+
+  /** It is always in flight, so that no group is remembered as installed everywhere. */
+  private static final int STUCK_TENANT = 99;
+
+  private SimWorld world;
+  private Random random;
+  private long group = 10;
+  private final List<Node> nodes = new ArrayList<>();
+
+  private final class Replica implements InputLinks.Reporter {
+    final int shard;
+    final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectOpenHashMap<>();
+    Progress progress = Progress.COLD;
+
+    Replica(int shard) {
+      this.shard = shard;
+    }
+
+    /** Returns the key of the switch whose entry has changed. */
+    int change() {
+      long head = group - random.nextInt(3);
+      var inFlight = new Int2LongOpenHashMap(progress.inFlight());
+      inFlight.keySet().removeIf(_ -> random.nextBoolean());
+      inFlight.put(STUCK_TENANT, 1);
+      inFlight.put(random.nextInt(TENANTS), head - random.nextInt(4));
+      progress =
+          random.nextInt(20) == 0 ? Progress.COLD : new Progress(CLUSTER, head, head, inFlight, 0);
+      int key = shard + SHARDS * random.nextInt(SWITCHES / SHARDS);
+      lagging.remove(key);
+      if (random.nextBoolean()) {
+        List<Lack> lacks = IntStream.range(0, random.nextInt(3)).mapToObj(_ -> lack()).toList();
+        var sound = LaggingSwitch.Condition.SOUND;
+        lagging.put(key, new LaggingSwitch(key, "", "", lacks, 0, false, true, List.of(), sound));
+      }
+      return key;
+    }
+
+    private Lack lack() {
+      return random.nextInt(4) == 0
+          ? new Lack(Lack.ANY_TENANT, 0, group - random.nextInt(4))
+          : new Lack(random.nextInt(TENANTS), group - random.nextInt(4), Lack.OPEN);
+    }
+
+    boolean vouchesFor(int key, AwaitedChange change) {
+      var tenants = IntStream.of(change.tenants());
+      return progress.head() >= change.group()
+          && IntStream.concat(tenants, IntStream.of(change.switches()).map(_ -> 0))
+              .allMatch(it -> progress.inFlight().getOrDefault(it, Long.MAX_VALUE) > change.group())
+          && !(lagging.containsKey(key) && lagging.get(key).holdsUp(change, Departures.UNKNOWN));
+    }
+
+    @Override
+    public int rulesVersion() {
+      return 1;
+    }
+
+    @Override
+    public Progress progress() {
+      return progress;
+    }
+
+    @Override
+    public Int2ObjectMap<LaggingSwitch> lagging() {
+      return lagging;
+    }
+
+    @Override
+    public void rules(int switchKey, Consumer<Optional<SwitchRules>> answer) {}
+
+    @Override
+    public void consider(Adoption question) {}
+  }
+
+  private abstract class Node {
+    final SimHost host = world.host("chassis-" + random.nextLong());
+    final Loop loop = host.newLoop("shards");
+    final List<Replica> replicas = new ArrayList<>();
+
+    abstract void speak();
+  }
+
+  private final class NewNode extends Node {
+    private final InputLinks links = new InputLinks(loop, "new", SHARDS);
+
+    NewNode(int first) {
+      replicas.add(new Replica(first));
+      replicas.add(new Replica((first + 1) % SHARDS));
+      replicas.forEach(replica -> links.add(replica.shard, replica));
+      loop.execute(() -> links.start(List.of(INPUT)));
+    }
+
+    @Override
+    void speak() {
+      replicas.forEach(replica -> links.changed(replica.change()));
+      links.report(true);
+    }
+  }
+
+  /** Writes what release 0.2.0 wrote. */
+  private final class OldNode extends Node implements LinkHandler {
+    private Link link;
+
+    OldNode(int shard) {
+      replicas.add(new Replica(shard));
+      loop.execute(() -> Links.dial(loop, INPUT, () -> this));
+    }
+
+    @Override
+    public void opened(Link opened) {
+      link = opened;
+      byte[] hello = {2, (byte) replicas.getFirst().shard, SHARDS, 1, 'o'};
+      Wire.send(link, 1, out -> out.writeBytes(hello));
+    }
+
+    @Override
+    void speak() {
+      Replica replica = replicas.getFirst();
+      int key = replica.change();
+      LaggingSwitch entry = replica.lagging.get(key);
+      ByteBuf out = link.buffer(64);
+      if (entry != null) {
+        Wire.frame(out, 2, entry::write);
+      }
+      Progress now = replica.progress;
+      var fields = LongStream.builder().add(now.head()).add(0).add(now.inFlight().size());
+      now.inFlight().forEach((tenant, first) -> fields.add(tenant).add(now.head() - first));
+      (entry == null ? fields.add(1).add(key) : fields.add(0)).accept(now.forgotAt());
+      link.send(
+          Wire.frame(
+              out,
+              3,
+              body -> {
+                body.writeLong(now.cluster());
+                fields.build().forEach(field -> Wire.writeVarLong(body, field));
+              }));
+    }
+
+    @Override
+    public void frame(ByteBuf frame) {
+      throw new AssertionError("an old release was sent a frame that it cannot read");
+    }
+
+    @Override
+    public void closed(String reason) {}
+  }
+
+  private boolean installed(AwaitedChange change) {
+    return IntStream.range(0, SWITCHES)
+        .allMatch(
+            key ->
+                nodes.stream()
+                    .flatMap(node -> node.replicas.stream())
+                    .anyMatch(it -> it.shard == key % SHARDS && it.vouchesFor(key, change)));
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void answersFollowTheLastReports(long seed) {
+    world = new SimWorld(seed);
+    random = new Random(seed);
+    var installs =
+        new Installs(
+            world.host("input").newLoop("installs"),
+            INPUT,
+            () -> new AppliedLog(CLUSTER, group, List.of()),
+            _ -> {});
+    Map<AwaitedChange, CompletableFuture<Pending>> waits = new LinkedHashMap<>();
+    int installed = 0;
+    for (int step = 0; step < 600; step++) {
+      if (nodes.size() < 5) {
+        int shard = step % SHARDS;
+        nodes.add(random.nextInt(3) == 0 ? new OldNode(shard) : new NewNode(shard));
+        world.run(ofMillis(20));
+      } else if (random.nextInt(30) == 0) {
+        nodes.remove(random.nextInt(nodes.size())).host.kill();
+        world.run(ofMillis(20));
+      }
+      group += random.nextInt(4) / 3;
+      nodes.get(random.nextInt(nodes.size())).speak();
+      world.run(ofMillis(5));
+
+      int[] switches = random.ints(random.nextInt(4) / 3, 0, SWITCHES).toArray();
+      int[] tenants = random.ints(random.nextInt(3), 0, TENANTS).toArray();
+      var change = new AwaitedChange(group - random.nextInt(6), tenants, switches);
+      var asked = new CompletableFuture<Boolean>();
+      var named = new CompletableFuture<Pending>();
+      waits.put(change, new CompletableFuture<>());
+      installs.ask(change, asked::complete);
+      installs.await(change, 0, named::complete);
+      installs.await(change, Long.MAX_VALUE, waits.get(change)::complete);
+      world.run(ofMillis(1));
+      assertThat(asked).isCompletedWithValue(installed(change));
+      assertThat(named.resultNow().installed()).isEqualTo(installed(change));
+      installed += installed(change) ? 1 : 0;
+      waits.forEach((open, answer) -> assertThat(answer.isDone() || !installed(open)).isTrue());
+      waits.values().removeIf(CompletableFuture::isDone);
+    }
+    assertThat(installed).as("both answers are common").isBetween(30, 570);
+  }
+}
