@@ -48,7 +48,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "tern",
     description = "The control cluster of a virtual network.",
-    version = "tern 0.5.0",
+    version = "tern 0.6.0",
     synopsisSubcommandLabel = "COMMAND",
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {

@@ -21,8 +21,11 @@ public final class FeatureLevel {
   /** Release 0.5.0. The changelog lists what it judges or stores differently. */
   public static final int MENDED = 6;
 
+  /** Release 0.6.0. The changelog lists what it adds, and what it judges differently. */
+  public static final int REGION = 7;
+
   /** The highest level of this release, at which it founds a cluster. */
-  public static final int TOP = MENDED;
+  public static final int TOP = REGION;
 
   private FeatureLevel() {}
 }
