@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `SlowSwitchesTest.switchesThatFillSlowlyButSteadilyKeepNoOtherEmpty`, which failed without the fix.
 
-**Cost.** More large resyncs can be in memory at once: `chassis_resyncs` more each half second.
+**Cost.** Any number of large resyncs could then be in memory at once. They now have [a bound in bytes](../table-memory.md).

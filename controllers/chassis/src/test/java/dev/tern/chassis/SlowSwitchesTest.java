@@ -2,6 +2,7 @@ package dev.tern.chassis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.chassis.model.ModelSwitch;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowSwitchesTest {
   private static final int SWITCHES = 400;
   private static final Duration GAP = Duration.ofMillis(200);
+  private static final Map<String, Long> LITTLE_MEMORY =
+      Map.of(
+          "chassis_drivers",
+          1L,
+          "chassis_resync_bytes",
+          1_500_000L,
+          "chassis_audit_rules_per_second",
+          0L);
 
   @ParameterizedTest
   @ValueSource(ints = {400, 800, 1500})
@@ -67,5 +76,50 @@ class SlowSwitchesTest {
     bed.machine(10).restart();
     assertThat(bed.install(bed.plug(2, 10, 2), 2)).isLessThan(Duration.ofSeconds(1));
     assertThat(bed.machine(2).rules()).isEmpty();
+  }
+
+  /** Memory holds two of the twenty tables for prompt switches, and two for slow ones. */
+  @Test
+  void slowTablesAreReadAFewAtATimeAndKeepNoSoundSwitchEmpty() {
+    var bed = new Bed(1, 21, LITTLE_MEMORY);
+    for (int key = 1; key <= 21; key++) {
+      bed.cloud.ports.put(new Cloud.Slot(key, 1), key <= 20 ? 1 : 2);
+    }
+    bed.cloud.policies.putAll(Map.of(1, 1000, 2, 1000));
+    bed.commit();
+    bed.converge();
+    bed.machines.subList(0, 20).forEach(each -> each.dumpsTake(Duration.ofSeconds(2)));
+    bed.hosts.get("chassis-1").kill();
+    bed.start("chassis-0");
+    bed.world.run(Duration.ofSeconds(1));
+    bed.machine(21).restart();
+    assertThat(bed.install(bed.plug(2, 21, 2), 2)).isLessThan(Duration.ofSeconds(1));
+
+    bed.world.run(Duration.ofSeconds(2));
+    assertThat(bed.status().lagging()).as("still to be read").hasSizeGreaterThanOrEqualTo(16);
+    bed.converge();
+  }
+
+  @Test
+  void tablesThatAreFarLargerThanExpectedAreReadInTurn() {
+    var bed = new Bed(1, 8, LITTLE_MEMORY);
+    for (int key = 1; key <= 8; key++) {
+      bed.cloud.ports.put(new Cloud.Slot(key, 1), 1);
+    }
+    bed.cloud.policies.put(1, 3000);
+    bed.commit();
+    bed.converge();
+    bed.hosts.get("chassis-0").kill();
+    bed.hosts.get("chassis-1").kill();
+    bed.cloud.policies.put(1, 1);
+    bed.commit();
+    bed.machines.forEach(each -> each.host().delay(Duration.ofMillis(50)));
+    bed.machines.forEach(each -> each.host().cost(Duration.ofNanos(30_000)));
+    int dumps = bed.machines.stream().mapToInt(ModelSwitch::fullDumps).sum();
+    bed.start("chassis-0");
+    bed.converge();
+    assertThat(bed.machines.stream().mapToInt(ModelSwitch::fullDumps).sum() - dumps)
+        .as("each is read and read back, and some were broken off once")
+        .isBetween(2 * 8 + 1, 3 * 8);
   }
 }

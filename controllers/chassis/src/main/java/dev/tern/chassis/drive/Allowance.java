@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +40,12 @@ final class Allowance {
     /** Nobody watched it for a moment. */
     CHECK,
     /** An older release holds the switch, and goes on serving it meanwhile. */
-    TAKEOVER
+    TAKEOVER,
+    /** Any of those, of a switch that was found slow. It needs memory, but no place. */
+    SLOW
   }
 
+  final TableMemory memory;
   private final Pace pace;
   private final Map<Need, SequencedSet<SwitchControl>> lines = new EnumMap<>(Need.class);
 
@@ -61,6 +65,7 @@ final class Allowance {
 
   Allowance(Pace pace) {
     this.pace = pace;
+    memory = new TableMemory(pace.resyncBytes() / pace.drivers());
     for (Need need : Need.values()) {
       lines.put(need, new LinkedHashSet<>());
     }
@@ -122,14 +127,14 @@ final class Allowance {
 
   /** Takes room to read the table, or puts the switch in line for it. */
   boolean take(Need need, SwitchControl control) {
-    if (!hasRoom(need)) {
+    if (!hasRoom(need) || !fits(need, control)) {
       inLine += line(need).add(control) ? 1 : 0;
       return false;
     }
     inLine -= line(need).remove(control) ? 1 : 0;
     checkRules -= need == Need.CHECK ? Math.max(control.table.rules, RULES_PER_TABLE) : 0;
     resyncs += need == Need.RESYNC ? 1 : 0;
-    reading++;
+    reading += need == Need.SLOW ? 0 : 1;
     return true;
   }
 
@@ -163,13 +168,23 @@ final class Allowance {
   @Nullable SwitchControl nextInLine() {
     if (inLine > 0) {
       for (Need need : Need.values()) {
-        if (!line(need).isEmpty() && hasRoom(need)) {
+        if (!line(need).isEmpty() && hasRoom(need) && fits(need, line(need).getFirst())) {
           inLine--;
           return line(need).removeFirst();
         }
       }
     }
     return null;
+  }
+
+  /** Whether a switch that is not known to be slow waits for memory. */
+  boolean anyLacksMemory() {
+    return Stream.of(Need.RESYNC, Need.CHECK, Need.TAKEOVER)
+        .anyMatch(need -> !line(need).isEmpty() && !fits(need, line(need).getFirst()));
+  }
+
+  private boolean fits(Need need, SwitchControl control) {
+    return memory.fits(control.jobs.room.bytes(), need == Need.SLOW);
   }
 
   private SequencedSet<SwitchControl> line(Need need) {
@@ -179,7 +194,9 @@ final class Allowance {
   /** A quarter is kept for the resyncs that changes wait for, and always one. */
   private boolean hasRoom(Need need) {
     int room = Math.ceilDiv(pace.resyncs(), pace.drivers() * share());
-    if (need == Need.RESYNC) {
+    if (need == Need.SLOW) {
+      return true;
+    } else if (need == Need.RESYNC) {
       return reading < room || resyncs == 0;
     }
     return line(Need.RESYNC).isEmpty()

@@ -13,6 +13,7 @@ import dev.tern.node.Tuning;
  * @param takeoverTicks how long a twin or a switch may be silent before the other replica steps in
  * @param bundles how many small bundles to near switches may be on their way at once
  * @param resyncs how many whole tables may be on their way at once
+ * @param resyncBytes how much memory those may hold, and the slow ones that no longer count
  * @param auditPeriodNanos the least time between two audits of one switch
  * @param gatherNanos how long a driver may hold an outcome, to pass it on with others
  * @param reportNanos the least time between two reports to the input controllers
@@ -22,6 +23,7 @@ public record Pace(
     int drivers,
     int bundles,
     int resyncs,
+    long resyncBytes,
     long auditPeriodNanos,
     long auditRulesPerSecond,
     long gatherNanos,
@@ -46,6 +48,8 @@ public record Pace(
         tuning.getInt(Tunable.CHASSIS_DRIVERS),
         tuning.getInt(Tunable.CHASSIS_BUNDLES),
         tuning.getInt(Tunable.CHASSIS_RESYNCS),
+        tuning.getAtLeastByDefault(
+            Tunable.CHASSIS_RESYNC_BYTES, Runtime.getRuntime().maxMemory() / 4),
         MILLISECONDS.toNanos(tuning.get(Tunable.CHASSIS_AUDIT_PERIOD_MS)),
         tuning.get(Tunable.CHASSIS_AUDIT_RULES_PER_SECOND),
         1000 * tuning.get(Tunable.CHASSIS_GATHER_US),

@@ -164,6 +164,11 @@ final class BundleWriter {
     Messages.bundleAdd(out, XID, BUNDLE, command, rule);
   }
 
+  /** The flow-mods that have been sent. */
+  int written() {
+    return written;
+  }
+
   /** Whether the barrier or commit has been sent. */
   boolean finished() {
     return finished;

@@ -10,6 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One thing to do with a switch. Each ends in an {@link Outcome}, or with the connection. */
 public sealed interface Job {
+  /** The memory for each rule of a fill. The rule itself is shared with other switches. */
+  int WANTED_BYTES = 16;
+
+  /** The memory for each rule that a switch lists, besides its bytes, until it is compared. */
+  int LISTED_BYTES = 96;
+
+  int USUAL_LISTED_BYTES = LISTED_BYTES + 128;
+
   /** Reads the version. */
   record Read() implements Job {}
 

@@ -1,0 +1,111 @@
+package dev.tern.chassis.drive;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tern.chassis.drive.Allowance.Need;
+import dev.tern.chassis.session.Job;
+import dev.tern.chassis.session.Session;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one switch holds while a job needs its whole table: a place in the {@link Allowance}, and
+ * {@link TableMemory}. A job that takes long goes on without its place, but never without its
+ * memory. If the slow have no more of that and others wait, it is broken off, and the switch then
+ * waits among the slow.
+ */
+final class TableRoom {
+  private static final long PLACE_NANOS = MILLISECONDS.toNanos(500);
+
+  private final SwitchControl control;
+  private final Allowance allowance;
+
+  private @Nullable Need place;
+  private TableMemory.@Nullable Lease lease;
+
+  // What the last job has taught, if it was broken off.
+  private boolean slow;
+  private long leastBytes;
+
+  TableRoom(SwitchControl control) {
+    this.control = control;
+    this.allowance = control.driver.allowance;
+  }
+
+  /** A guess at what the job will hold. A switch with no version has few rules to list, if any. */
+  long bytes() {
+    long rules = Math.max(0, control.table.rules) + 1L;
+    long listed = control.author == Author.NOBODY ? 0 : Job.USUAL_LISTED_BYTES;
+    return Math.max(leastBytes, rules * (Job.WANTED_BYTES + listed));
+  }
+
+  /** Takes room, or puts the switch in line for it. */
+  boolean take(Need need) {
+    Need asked = slow ? Need.SLOW : need;
+    boolean taken = allowance.take(asked, control);
+    if (taken) {
+      hold(asked);
+    }
+    return taken;
+  }
+
+  /** Takes room for a routine audit, if there is any. */
+  boolean takeForAudit() {
+    boolean fits = allowance.memory.fits(bytes(), false);
+    if (fits) {
+      allowance.takeAudit(control.table.rules);
+      hold(Need.CHECK);
+    }
+    return fits;
+  }
+
+  /** Takes again what the switch has just held for its claim. */
+  void takeAfterClaim() {
+    allowance.takeAfterClaim();
+    hold(Need.TAKEOVER);
+  }
+
+  private void hold(Need need) {
+    place = need == Need.SLOW ? null : need;
+    lease = allowance.memory.take(bytes(), need == Need.SLOW);
+  }
+
+  /** Call on every tick of a job, with the time for which the switch has been at it. */
+  void review(Session session, long runningNanos) {
+    if (runningNanos > PLACE_NANOS || control.silent()) {
+      givePlaceBack();
+    }
+    if (lease == null) {
+      return;
+    }
+    if (!lease.growTo(session.heldBytes())) {
+      leastBytes = 2 * session.heldBytes();
+      session.breakOff("its table is larger than expected, and waits for memory");
+    } else if (session.slow() && !lease.moveToSlow() && allowance.anyLacksMemory()) {
+      slow = true;
+      session.breakOff("it is slow, and waits its turn behind other slow switches");
+    }
+  }
+
+  /** The job has run to its end. */
+  void finished() {
+    if (lease != null) {
+      slow = false;
+      leastBytes = 0;
+    }
+  }
+
+  void giveBack() {
+    givePlaceBack();
+    if (lease != null) {
+      lease.giveBack();
+      lease = null;
+    }
+  }
+
+  private void givePlaceBack() {
+    if (place != null) {
+      allowance.giveBack(place == Need.RESYNC);
+      place = null;
+    }
+  }
+}
