@@ -15,13 +15,17 @@ final class DhcpServer {
    */
   private static final int LEASE_SECONDS = 600;
 
-  private static final int RENEW_SECONDS = 15;
+  /**
+   * Well before the rebinding time. systemd-networkd shifts each timer by up to 2 s, and if both
+   * come due together it asks no more until its lease has ended.
+   */
+  private static final int RENEW_SECONDS = 10;
 
   /**
    * After a move only a broadcast reaches the server, and dhclient sends none before its next
    * retry, which may be 22 s after this.
    */
-  private static final int REBIND_SECONDS = 16;
+  private static final int REBIND_SECONDS = 17;
 
   /** That of every gateway. */
   private static final long SERVER_MAC = 0x0274_7200_0000L;

@@ -16,8 +16,23 @@ class DhcpServerTest {
   /** It broadcasts only at its first retry after the rebinding time. */
   private static final int LONGEST_RETRY_OF_DHCLIENT = 22;
 
+  private static final int RENEWAL = 58;
+  private static final int REBINDING = 59;
+
+  /** By how much systemd-networkd may bring its two timers together. */
+  private static final int FUZZ_OF_NETWORKD = 2;
+
   @Test
   void aGuestOfASubnetThatMovedBroadcastsWithin40Seconds() {
+    assertThat(offered(REBINDING) + LONGEST_RETRY_OF_DHCLIENT).isLessThan(40);
+  }
+
+  @Test
+  void aGuestThatStallsForFiveSecondsStillRenewsBeforeItRebinds() {
+    assertThat(offered(REBINDING) - offered(RENEWAL) - FUZZ_OF_NETWORKD).isGreaterThanOrEqualTo(5);
+  }
+
+  private static int offered(int option) {
     ByteBuf discover = Unpooled.buffer().writeZero(8).writeInt(0x0101_0600).writeZero(232);
     discover.writeInt(0x6382_5363).writeInt(0x3501_01ff);
     var lease = new Lease(2, 24, 1, true, List.of(), List.of());
@@ -29,8 +44,6 @@ class DhcpServerTest {
     for (offer.readerIndex(OPTIONS); offer.getByte(offer.readerIndex()) != -1; ) {
       options.put((int) offer.readUnsignedByte(), offer.readSlice(offer.readUnsignedByte()));
     }
-    int rebinding = options.get(59).getInt(0);
-    assertThat(options.get(58).getInt(0)).isLessThan(rebinding);
-    assertThat(rebinding + LONGEST_RETRY_OF_DHCLIENT).isLessThan(40);
+    return options.get(option).getInt(0);
   }
 }

@@ -72,7 +72,7 @@ class GuestsTest {
             "new_routers=10.0.1.1\n",
             "new_interface_mtu=1400\n",
             "new_domain_name_servers=9.9.9.9 1.1.1.1\n",
-            "new_dhcp_renewal_time=15\n");
+            "new_dhcp_renewal_time=10\n");
   }
 
   @Test
