@@ -197,6 +197,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [name-outgrows-its-limit](name-outgrows-its-limit.md): A name grew past its limit, and could then not be deleted or finish a migration
 - [names-with-one-hash-stop-a-member](names-with-one-hash-stop-a-member.md): Two tenants or switches whose names had one hash stopped an input controller
 - [narrow-leader-holds-up-changes](narrow-leader-holds-up-changes.md): Behind a long change, a leader with a narrow link held up all changes
+- [networkd-stops-renewing](networkd-stops-renewing.md): Guests with systemd-networkd stopped renewing their leases
 - [new-agent-forgets-next-hops](new-agent-forgets-next-hops.md): A new agent made its gateway ask for every next hop again
 - [new-datapath-id-calls-revocation-installed](new-datapath-id-calls-revocation-installed.md): A revocation was called installed when its switch got a new datapath id
 - [new-port-inherits-nat-connections](new-port-inherits-nat-connections.md): A new port got a deleted port's traffic through a closed group
@@ -370,6 +371,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unescaped-label-matches-nothing](unescaped-label-matches-nothing.md): A filter with an accent, as curl sends it, silently matched nothing
 - [unheard-switch-counts-as-idle](unheard-switch-counts-as-idle.md): An input controller that had not heard of an unadopted switch let its running guests be cut off
 - [untagged-rule-outlives-repair](untagged-rule-outlives-repair.md): A rule that was added by hand for untagged frames was never removed, and never reported
+- [unwitnessed-restart-undoes-revocation](unwitnessed-restart-undoes-revocation.md): Revoked traffic passed again after an `ovs-ctl restart` that no agent saw
 - [up-returns-before-switch-is-filled](up-returns-before-switch-is-filled.md): `tern up` said "Ready" while a switch was empty
 - [upgrade-is-taken-for-a-second-process](upgrade-is-taken-for-a-second-process.md): A member whose folder an older release had refilled was taken for a replaced process
 - [upgrade-story-loses-datagrams](upgrade-story-loses-datagrams.md): The upgrade story lost datagrams in its own wires

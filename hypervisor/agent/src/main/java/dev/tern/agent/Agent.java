@@ -2,7 +2,6 @@ package dev.tern.agent;
 
 import dev.tern.agent.answer.Responder;
 import dev.tern.agent.map.Binder;
-import dev.tern.agent.map.Rollback;
 import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
@@ -40,22 +39,13 @@ public final class Agent {
     }
     var complaints = new Complaints();
     var database = new Database(ovs, complaints);
-    var rollback = new Rollback(ovs, complaints);
     var uplinks = new Uplinks(new Bequest(ovs.ownFile("uplinks")));
     var binder =
-        new Binder(
-            ovs,
-            database,
-            complaints,
-            TunnelProbe.RULES,
-            rollback,
-            uplinks::muted,
-            supervisor::alive);
+        new Binder(ovs, database, complaints, TunnelProbe.RULES, uplinks::muted, supervisor::alive);
     var zones = new Zones(ovs);
     var upkeep = new Upkeep(ovs, database, zones, uplinks, complaints);
     start("database", database);
     start("map", binder);
-    start("rollback", rollback);
     start("zones", zones);
     start("upkeep", upkeep);
     start("answers", new Responder(ovs, uplinks::needed, binder::knowsGuests));

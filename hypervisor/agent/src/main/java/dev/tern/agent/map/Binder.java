@@ -69,11 +69,10 @@ public final class Binder implements Runnable {
       Database database,
       Complaints complaints,
       Set<EncodedRule> standing,
-      Rollback rollback,
       Consumer<Set<Integer>> muted,
       Runnable alive) {
     this.muted = muted;
-    this.rollback = rollback;
+    this.rollback = new Rollback(new Bequest(ovs.ownFile("version")), complaints);
     this.standing = standing;
     this.ovs = ovs;
     this.database = database;
@@ -109,7 +108,7 @@ public final class Binder implements Runnable {
     while (true) {
       try (SwitchLink opened = ovs.openFlow()) {
         link = opened;
-        serve(new SwitchView(opened, database::ticket, complaints));
+        serve(new SwitchView(opened, database::ticket, rollback, complaints));
       } catch (IOException e) {
         if (link != null) {
           LOG.warn("lost {}: {}", ovs.bridge(), e.getMessage());
@@ -119,7 +118,7 @@ public final class Binder implements Runnable {
       called = false;
       knowsGuests = false;
       verdicts.whileSwitchIsAway();
-      alive.run();
+      showLife();
       Pause.sleep(REDIAL);
     }
   }
@@ -128,24 +127,29 @@ public final class Binder implements Runnable {
     LOG.info("serving {}", ovs.bridge());
     var reopener = new Reopener(ovs);
     var latch = new Latch(ovs);
-    boolean caughtUp = false;
-    while (true) {
-      boolean news = view.awaitNews();
-      if (view.known()) {
-        news |= woken.getAndSet(false);
-        Database.Reading reading = database.reading();
-        calledAt = view.called() ? System.nanoTime() : calledAt;
-        boolean behind = rollback.behind();
-        caughtUp |= view.called() && !rollback.hasSeenNewerThan(view.version());
-        if (news && view.called() && !caughtUp && !behind) {
-          view.readAgain(); // Either the reading is stale, or the other thread has yet to notice.
-        } else if (news) {
-          look(view, reading, reopener, latch, behind);
-          noFlooding.flag(view.takeNewcomers());
+    try {
+      while (true) {
+        boolean news = view.awaitNews();
+        if (view.known()) {
+          news |= woken.getAndSet(false);
+          Database.Reading reading = database.reading();
+          calledAt = view.called() ? System.nanoTime() : calledAt;
+          if (news) {
+            look(view, reading, reopener, latch);
+            noFlooding.flag(view.takeNewcomers());
+          }
         }
+        showLife();
       }
-      alive.run();
+    } finally {
+      boolean trusted = latch.tried() && !view.sealed();
+      rollback.lostSwitch(view.readToTheEnd(), trusted, System.nanoTime());
     }
+  }
+
+  private void showLife() {
+    rollback.awake(System.nanoTime());
+    alive.run();
   }
 
   /** If so, the kernel's cache can carry guests through the whole of a restart. */
@@ -165,11 +169,7 @@ public final class Binder implements Runnable {
   }
 
   private void look(
-      SwitchView view,
-      Database.@Nullable Reading reading,
-      Reopener reopener,
-      Latch latch,
-      boolean behind)
+      SwitchView view, Database.@Nullable Reading reading, Reopener reopener, Latch latch)
       throws IOException {
     called = view.called();
     verdicts.switchHas(view.ports());
@@ -193,13 +193,17 @@ public final class Binder implements Runnable {
       entries = mapper.entries(reading.bridge().interfaces(), view.ports(), readSince, entries);
     }
     Set<EncodedRule> rules = new HashSet<>(standing);
-    if (behind) {
+    if (rollback.behind()) {
       entries = Set.of();
       rules.add(Latch.BOLT);
     }
     entries.forEach(entry -> rules.addAll(entry.rules()));
     rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, complaints.text()));
     if (!latch.tried() && view.hasAny(Latch.RULES)) {
+      if (!rollback.witnessed() && !latch.foundOpen()) {
+        LOG.warn("no agent saw {} stop, so its saved rules wait for a controller", ovs.bridge());
+        view.seal();
+      }
       view.readAgain(); // A shut latch goes in one bundle with the map that it has held back.
     } else if (!latch.tried()) {
       view.write(rules);
@@ -216,7 +220,6 @@ public final class Binder implements Runnable {
         LOG.info("{} is plugged in at {}", port.shortName(), port.number());
       }
     }
-    view.unmuteSeats();
     verdicts.mapped(entries, view.ports());
     if (reading != null) {
       reopener.look(reading.bridge(), view.ports(), readSince);

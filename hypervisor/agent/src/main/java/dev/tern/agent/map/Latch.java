@@ -54,6 +54,12 @@ final class Latch {
   static final EncodedRule BOLT =
       Rule.of(InterfaceMap.FROM, 0xffff, Match.ANY, Action.move(ZERO, IN_PORT.all())).encode();
 
+  /**
+   * For rules that may be older. It stands among the controllers' rules, so one of them takes it
+   * for a stray, and removes it in the bundle that brings the table up to date.
+   */
+  static final EncodedRule SEAL = Rule.of(0, 0xffff, Match.ANY).encode();
+
   private static final Logger LOG = LoggerFactory.getLogger(Latch.class);
 
   /** OpenFlow 1.2 is the last that has the setting. */
@@ -63,6 +69,11 @@ final class Latch {
   private static final long TABLE_MOD = 0x03_11_0010_00000000L;
 
   private static final int CONTINUE = 1;
+
+  // A request for every table's description, and where the answer has that setting.
+  private static final long STATISTICS = 0x03_12_0010_00000000L;
+  private static final long OF_TABLES = 3L << 48;
+  private static final int SETTING_AT = 16 + EMPTY * 128 + 100;
 
   private final LocalSwitch ovs;
   private boolean tried;
@@ -80,6 +91,16 @@ final class Latch {
   /** None unless it is open, so a switch that refuses the setting still forwards. */
   Set<EncodedRule> rules() {
     return open ? RULES : Set.of();
+  }
+
+  /** Whether an agent has opened it since the switch started. */
+  boolean foundOpen() {
+    try {
+      var tables = ovs.ask(VERSION, Unpooled.buffer().writeLong(STATISTICS).writeLong(OF_TABLES));
+      return tables.limit() > SETTING_AT && tables.getInt(SETTING_AT) == CONTINUE;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   void open() {

@@ -4,38 +4,25 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Complaints;
-import dev.tern.agent.ovs.LocalSwitch;
-import dev.tern.agent.ovs.SwitchLink;
-import dev.tern.agent.ovs.TableWatch;
-import dev.tern.node.Pause;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
-import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
-import dev.tern.universal.InterfaceMap;
-import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread that notices when a restarted switch gets back older rules than it had, as from {@code
- * ovs-ctl restart}. Those may allow what has been revoked, so no interface is mapped meanwhile.
- * Until it is known whether they are older, the {@link Latch} keeps them from passing anything.
+ * Judges the rules that a restarted switch gets back, as from {@code ovs-ctl restart}. Older ones
+ * than it had may allow what has been revoked, so no interface is mapped meanwhile. Until they have
+ * been judged, the {@link Latch} keeps them from passing anything.
  */
-public final class Rollback implements Runnable {
+final class Rollback {
   private static final String TOPIC = "rollback";
-  private static final Duration REDIAL = Duration.ofMillis(20);
-  private static final long IDLE_MILLIS = 60_000;
 
-  /** Between two readings. It is less than {@code ovs-ctl} takes from saving to stopping. */
-  private static final Duration REST = Duration.ofMillis(100);
-
-  /** After a restart, since the guests wait meanwhile. */
-  private static final Duration SHORT_REST = Duration.ofMillis(1);
+  /** An agent that stands still for longer may have missed a whole run of the switch. */
+  private static final long AWAKE_NANOS = SECONDS.toNanos(5);
 
   /** Rules that {@code ovs-ctl} puts back are taken to be no older than this. */
   static final long SAVED_NANOS = SECONDS.toNanos(60);
@@ -70,18 +57,18 @@ public final class Rollback implements Runnable {
     }
   }
 
-  private final LocalSwitch ovs;
   private final Complaints complaints;
   private final Bequest bequest;
-  private volatile @Nullable Version newest;
-  private volatile long changedAt;
+  private @Nullable Version newest;
+  private long changedAt;
+  private long awakeAt;
   private boolean caughtUp;
-  private volatile boolean behind;
+  private boolean behind;
+  private boolean witnessed;
 
-  public Rollback(LocalSwitch ovs, Complaints complaints) {
-    this.ovs = ovs;
+  Rollback(Bequest bequest, Complaints complaints) {
     this.complaints = complaints;
-    this.bequest = new Bequest(ovs.ownFile("version"));
+    this.bequest = bequest;
     this.newest =
         bequest.lines().stream()
             .filter(line -> line.matches("-?\\d{1,19} \\d{1,18} -?\\d{1,19}"))
@@ -91,51 +78,42 @@ public final class Rollback implements Runnable {
     this.changedAt = System.nanoTime() - (newest == null ? SAVED_NANOS : 0);
   }
 
-  /** Any thread may ask. The complaints change whenever this has. */
   boolean behind() {
     return behind;
   }
 
-  /** Whether a reading of the version's table is older than one that was seen here. */
-  boolean hasSeenNewerThan(List<EncodedRule> table) {
-    Version version = Version.in(table);
-    return version != null && version.undoes(newest);
+  /**
+   * Whether this agent saw the last version that the switch had before it went away. If not, only a
+   * controller can tell whether saved rules lack a change.
+   */
+  boolean witnessed() {
+    return witnessed;
   }
 
   /** Whether any rules that were saved shortly before that time are the newest. */
   boolean steadyAt(long nanos) {
-    return !behind && nanos - changedAt >= SAVED_NANOS;
+    return witnessed && !behind && nanos - changedAt >= SAVED_NANOS;
   }
 
-  @Override
-  public void run() {
-    while (true) {
-      caughtUp = false;
-      try (SwitchLink link = ovs.openFlow()) {
-        follow(link);
-      } catch (IOException _) {
-        Pause.sleep(REDIAL);
-      }
-    }
+  /** To be called at least every two seconds. */
+  void awake(long nanos) {
+    witnessed &= nanos - awakeAt < AWAKE_NANOS;
+    awakeAt = nanos;
   }
 
-  private void follow(SwitchLink link) throws IOException {
-    var table = new TableWatch(link.out(), InterfaceMap.VERSION, (rules, _) -> tableHas(rules));
-    long readAt = System.nanoTime();
-    while (true) {
-      for (Reply reply = link.receive(IDLE_MILLIS); reply != null; reply = link.receive(0)) {
-        table.handle(reply, 0);
-      }
-      if (table.busy()) {
-        Pause.sleep(
-            Duration.ofNanos(readAt - System.nanoTime()).plus(caughtUp ? REST : SHORT_REST));
-        readAt = System.nanoTime();
-        table.tick();
-      }
-    }
+  /**
+   * The connection to the switch has ended.
+   *
+   * @param allRead whether the last version that it had was read
+   * @param trusted whether its rules had been found fit to pass packets
+   */
+  void lostSwitch(boolean allRead, boolean trusted, long nanos) {
+    witnessed = allRead && (witnessed || trusted) && nanos - awakeAt < AWAKE_NANOS;
+    caughtUp = false;
   }
 
-  private void tableHas(List<EncodedRule> rules) {
+  /** Takes each reading of the version's table. The complaints change whenever the verdict has. */
+  void tableHas(List<EncodedRule> rules) {
     Version version = Version.in(rules);
     Version before = newest;
     if (version != null) {

@@ -1,10 +1,12 @@
 package dev.tern.agent.map;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.SwitchLink;
+import dev.tern.agent.ovs.TableWatch;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.BundleControl;
 import dev.tern.openflow.EncodedRule;
@@ -39,8 +41,8 @@ final class SwitchView {
   private static final List<Action> TO_PULSE = List.of(Action.resubmit(InterfaceMap.PULSE));
   private static final byte[] EMPTY_FRAME = new byte[60];
 
-  /** Release 0.3.0 gave interfaces the numbers from here up, and muted some. */
-  private static final int FIRST_SEAT = 32_769;
+  /** Between two readings of the version. */
+  private static final long REST_NANOS = MILLISECONDS.toNanos(100);
 
   /** Table 0 is read last, so entries that a takeover brings are never seen without its rules. */
   private static final List<Integer> TABLES =
@@ -53,9 +55,11 @@ final class SwitchView {
   private final Map<Integer, Long> ticketOfPort = new HashMap<>();
   private final List<SwitchPort> newcomers = new ArrayList<>();
   private final Set<EncodedRule> rules = new HashSet<>();
-  private final List<EncodedRule> version = new ArrayList<>();
+  private final Rollback rollback;
+  private final TableWatch version;
 
   private boolean called;
+  private boolean sealed;
   private boolean reading;
   private boolean outdated = true;
 
@@ -64,14 +68,18 @@ final class SwitchView {
 
   private boolean unmonitored;
   private long beatAt = System.nanoTime();
+  private long versionAt = beatAt;
 
   /** {@code tickets} gives one of the database's each time that a port changes. */
-  SwitchView(SwitchLink link, LongSupplier tickets, Complaints complaints) {
+  SwitchView(SwitchLink link, LongSupplier tickets, Rollback rollback, Complaints complaints) {
+    this.rollback = rollback;
     this.link = link;
     this.tickets = tickets;
     this.complaints = complaints;
     SwitchPort.watchAll(link.out(), READ);
     TABLES.forEach(table -> Messages.monitorTable(link.out(), MONITOR, table));
+    version =
+        new TableWatch(link.out(), InterfaceMap.VERSION, (held, _) -> rollback.tableHas(held));
   }
 
   /** Waits until the next beat at most, and returns whether the switch has changed. */
@@ -89,14 +97,19 @@ final class SwitchView {
       outdated = false;
       reading = true;
       called = false;
+      sealed = false;
       rules.clear();
       TABLES.forEach(table -> Messages.dumpFlows(link.out(), READ, table));
-      version.clear();
-      Messages.dumpFlows(link.out(), READ, InterfaceMap.VERSION);
+      version.read();
       Messages.barrier(link.out(), READ);
     }
+    if (version.busy() && (rollback.behind() || System.nanoTime() - versionAt >= 0)) {
+      versionAt = System.nanoTime() + REST_NANOS;
+      version.tick();
+    }
     boolean news = false;
-    long millis = NANOSECONDS.toMillis(beatAt - System.nanoTime()) + 1;
+    long nanos = version.busy() ? REST_NANOS : beatAt - System.nanoTime();
+    long millis = NANOSECONDS.toMillis(nanos) + 1;
     for (Reply reply = link.receive(millis); reply != null; reply = link.receive(0)) {
       news |= handle(reply);
     }
@@ -104,7 +117,9 @@ final class SwitchView {
   }
 
   private boolean handle(Reply reply) {
+    version.handle(reply, 0);
     switch (reply) {
+      case Reply.Failure failure when failure.xid() == InterfaceMap.VERSION -> {}
       case Reply.Ports part -> part.ports().forEach(this::put);
       case Reply.PortStatus status when status.gone() -> {
         ports.remove(status.port().number());
@@ -113,8 +128,7 @@ final class SwitchView {
       case Reply.PortStatus status -> put(status.port());
       case Reply.Flows part -> part.rules().forEach(this::put);
       case Reply.Barrier _ -> reading = false;
-      case Reply.Edits edits ->
-          outdated |= edits.events().stream().anyMatch(each -> each.kind() != FlowEvent.Kind.OWN);
+      case Reply.Edits edits -> outdated |= edits.events().stream().anyMatch(SwitchView::outdates);
       case Reply.Bundle _ when !doubtful -> complaints.set(TOPIC, null);
       case Reply.Failure failure when failure.xid() == MONITOR -> unmonitored = true;
       case Reply.Failure failure when failure.xid() != UNCHECKED -> {
@@ -124,6 +138,10 @@ final class SwitchView {
       default -> {}
     }
     return reply instanceof Reply.PortStatus || reply instanceof Reply.Barrier;
+  }
+
+  private static boolean outdates(FlowEvent event) {
+    return event.kind() != FlowEvent.Kind.OWN && event.table() != InterfaceMap.VERSION;
   }
 
   private void put(SwitchPort port) {
@@ -137,9 +155,8 @@ final class SwitchView {
   private void put(EncodedRule rule) {
     if (InterfaceMap.hasTable(rule.table())) {
       rules.add(rule);
-    } else if (rule.table() == InterfaceMap.VERSION) {
-      version.add(rule);
-    } else {
+    } else if (rule.table() == 0) {
+      sealed |= rule.equals(Latch.SEAL);
       called |= rule.decode().filter(InterfaceMap::calledBy).isPresent();
     }
   }
@@ -154,9 +171,30 @@ final class SwitchView {
     return called;
   }
 
-  /** The version's table when the others were read. Its edits cause no reading. */
-  List<EncodedRule> version() {
-    return version;
+  /** Whether the switch holds the {@link Latch#SEAL}. */
+  boolean sealed() {
+    return sealed;
+  }
+
+  void seal() {
+    Messages.flowMod(link.out(), WRITE, FlowCommand.ADD, Latch.SEAL);
+    sealed = true;
+  }
+
+  /** For a connection that has failed: whether the switch's last version has been read. */
+  boolean readToTheEnd() {
+    try {
+      while (true) {
+        link.out().clear();
+        Reply reply = link.receive(NANOSECONDS.toMillis(REST_NANOS));
+        if (reply == null) {
+          return false;
+        }
+        handle(reply);
+      }
+    } catch (IOException _) {
+      return version.current();
+    }
   }
 
   /** The next news comes after the switch has handled all that was written. */
@@ -205,15 +243,6 @@ final class SwitchView {
     for (EncodedRule rule : these) {
       if (!butNot.contains(rule)) {
         Messages.bundleAdd(link.out(), WRITE, BUNDLE, command, rule);
-      }
-    }
-  }
-
-  /** A number no longer gives an interface anything, so none needs muting. */
-  void unmuteSeats() {
-    for (SwitchPort port : ports.values()) {
-      if (port.muted() && port.number() >= FIRST_SEAT) {
-        port.unmute(link.out(), UNCHECKED);
       }
     }
   }

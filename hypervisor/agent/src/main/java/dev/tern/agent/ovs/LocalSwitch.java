@@ -34,18 +34,26 @@ public record LocalSwitch(Path folder, String bridge) {
     return new SwitchLink(openFlowSocket());
   }
 
-  /**
-   * Sends messages of an older OpenFlow version that have no answer, and waits until the switch has
-   * obeyed. It hangs up once it has read all, and says more than its hello only to refuse.
-   */
+  /** As {@link #ask}, for messages that have an answer only if they are refused. */
   public void tell(int version, ByteBuf messages) throws IOException {
+    if (ask(version, messages).hasRemaining()) {
+      throw new IOException("the switch refuses");
+    }
+  }
+
+  /**
+   * Sends messages of an older OpenFlow version, and returns all that the switch says after its
+   * hello. It hangs up once it has obeyed.
+   */
+  public ByteBuffer ask(int version, ByteBuf messages) throws IOException {
     try (var link = SocketChannel.open(UnixDomainSocketAddress.of(openFlowSocket()))) {
       link.write(ByteBuffer.allocate(HELLO_BYTES).putInt(0, version << 24 | HELLO_BYTES));
       link.write(messages.nioBuffer());
       var said = ByteBuffer.wrap(Channels.newInputStream(link.shutdownOutput()).readAllBytes());
-      if (said.limit() < HELLO_BYTES || said.limit() > said.getShort(2)) {
-        throw new IOException("the switch refuses");
+      if (said.limit() < HELLO_BYTES || said.limit() < said.getShort(2)) {
+        throw new IOException("the switch hung up");
       }
+      return said.position(said.getShort(2)).slice();
     }
   }
 

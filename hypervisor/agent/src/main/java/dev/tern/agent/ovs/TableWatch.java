@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Reads one table of the switch, and again whenever another connection has edited it. */
 public final class TableWatch {
@@ -16,8 +15,8 @@ public final class TableWatch {
   private final int table;
   private final ObjLongConsumer<List<EncodedRule>> listener;
 
-  /** Null unless the table is being read. */
-  private @Nullable List<EncodedRule> reading;
+  private List<EncodedRule> reading = new ArrayList<>();
+  private int asked;
 
   private boolean outdated;
   private boolean unmonitored;
@@ -35,15 +34,21 @@ public final class TableWatch {
     return unmonitored || outdated;
   }
 
+  /** Whether the listener has what the table held at the last reply. */
+  public boolean current() {
+    return !busy() && asked == 0;
+  }
+
   public void handle(Reply reply, long now) {
     switch (reply) {
       case Reply.Edits edits -> outdated |= edits.events().stream().anyMatch(this::concerns);
       case Reply.Failure failure -> unmonitored |= failure.xid() == table;
-      case Reply.Flows part when part.xid() == table && reading != null -> {
+      case Reply.Flows part when part.xid() == table -> {
         reading.addAll(part.rules());
         if (!part.more()) {
           listener.accept(reading, now);
-          reading = null;
+          reading = new ArrayList<>();
+          asked--;
         }
       }
       default -> {}
@@ -56,14 +61,15 @@ public final class TableWatch {
 
   /** Reading waits for this, so a stream of edits costs the switch only a few dumps a second. */
   public void tick() {
-    if (busy() && reading == null) {
+    if (busy() && asked == 0) {
       read();
     }
   }
 
-  private void read() {
+  /** Reads it at once, in order with the connection's other requests. */
+  public void read() {
     outdated = false;
-    reading = new ArrayList<>();
+    asked++;
     Messages.dumpFlows(link, table, table);
   }
 }

@@ -155,7 +155,7 @@ class SavedRulesTest {
   }
 
   @Test
-  void aGuestThatTakesAnothersNumberWhileTheAgentIsAwayGetsNothingAndTheRestNeedNoController() {
+  void aGuestThatTakesAnothersNumberWhileTheAgentIsAwayGetsNothing() {
     Vm bystander = site.vm("t", "bystander", "10.0.1.5", "hv-1", ALL_IN);
     restore = site.shell("hv-1", "/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
     Vm stranger = site.unplugged(server.port(), "hv-1");
@@ -169,22 +169,53 @@ class SavedRulesTest {
           restart();
           assertThat(reached(stranger)).isZero();
         });
+    site.startControllers();
     near.connect("tcp", bystander, 22);
     assertThat(reached(stranger)).isZero();
   }
 
   @Test
-  @KnownBug("saved-flows-go-back")
-  void aRevocationThatNoAgentSawIsNotUndone() {
-    site.withoutAgent(
-        "hv-1",
-        () -> {
-          revoke();
-          restart();
-          site.shell("hv-1", "ovs-ofctl del-flows br-int table=242");
-        });
+  void aNewAgentOnASwitchThatKeptRunningNeedsNoController() {
+    site.killControllers();
+    site.withoutAgent("hv-1", () -> site.shell("hv-1", "ovs-ofctl del-flows br-int table=242"));
     awaitMap();
-    KnownBugs.demand(() -> assertThat(reached(server)).isZero());
+    assertThat(reached(server)).isEqualTo(2);
+  }
+
+  @Test
+  void aRevocationThatNoAgentSawIsNotUndone() {
+    site.withoutAgent("hv-1", this::revokeAndRestart);
+    assertOnlyAControllerOpensTheSwitch();
+  }
+
+  @Test
+  void aRevocationThatAPausedAgentHadNotReadIsNotUndone() {
+    site.signalAgent("hv-1", "STOP");
+    try {
+      revokeAndRestart();
+    } finally {
+      site.signalAgent("hv-1", "CONT");
+    }
+    assertOnlyAControllerOpensTheSwitch();
+  }
+
+  private void revokeAndRestart() {
+    revoke();
+    restart();
+    site.shell("hv-1", "ovs-ofctl del-flows br-int table=242");
+  }
+
+  private void assertOnlyAControllerOpensTheSwitch() {
+    awaitMap();
+    assertThat(Waiting.until(Duration.ofSeconds(1), () -> reached(server) > 0)).isFalse();
+    site.startControllers();
+    Site.await(
+        "a guest is answered",
+        () -> {
+          assertThat(reached(server)).isZero();
+          return near.pingsAtOnce(near.port().gateway());
+        });
+    assertThat(reached(server)).isZero();
   }
 
   @Test
