@@ -3,7 +3,6 @@ package dev.tern.input;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Budget;
 import dev.tern.config.command.Command;
-import dev.tern.config.command.Group;
 import dev.tern.config.command.Result;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.log.CommitPoint;
@@ -11,17 +10,20 @@ import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.admission.Admission;
 import dev.tern.input.admission.Meter;
 import dev.tern.input.api.Api;
+import dev.tern.input.clock.Duties;
 import dev.tern.input.duty.FinishedMigrations;
 import dev.tern.input.duty.GatewayFailover;
+import dev.tern.input.duty.HeapReport;
+import dev.tern.input.duty.KeptProgress;
 import dev.tern.input.duty.LevelRollout;
+import dev.tern.input.duty.VoterNews;
 import dev.tern.input.event.EventRoutes;
 import dev.tern.input.event.Followers;
 import dev.tern.input.event.GroupRoutes;
-import dev.tern.input.health.Deputy;
-import dev.tern.input.health.Lapses;
+import dev.tern.input.health.ClusterHealth;
+import dev.tern.input.health.Controllers;
 import dev.tern.input.health.Monitor;
 import dev.tern.input.health.NodeProbes;
-import dev.tern.input.health.OtherMembers;
 import dev.tern.input.health.Settler;
 import dev.tern.input.health.Timeline;
 import dev.tern.input.health.UnheardSwitches;
@@ -30,17 +32,12 @@ import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.InstalledMark;
 import dev.tern.input.history.PendingMarks;
 import dev.tern.input.history.RecentGroups;
-import dev.tern.input.history.SavedChange;
-import dev.tern.input.http.Deadlines;
-import dev.tern.input.http.InputMetrics;
 import dev.tern.input.http.OpenRequests;
 import dev.tern.input.http.Routes;
-import dev.tern.input.http.Standstills;
 import dev.tern.input.http.Workers;
 import dev.tern.input.publish.GroupPublisher;
 import dev.tern.input.replica.AppliedState;
 import dev.tern.input.replica.Configuration;
-import dev.tern.input.replica.OwnChanges;
 import dev.tern.input.route.AuditRoutes;
 import dev.tern.input.route.ForgetRoutes;
 import dev.tern.input.route.LogRoutes;
@@ -50,13 +47,12 @@ import dev.tern.input.route.TraceRoutes;
 import dev.tern.input.status.LagRoutes;
 import dev.tern.input.status.StatusRoutes;
 import dev.tern.input.trail.AuditTrail;
+import dev.tern.input.waits.GroupNews;
 import dev.tern.input.waits.InstallSampler;
 import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.LoggedSeats;
 import dev.tern.input.waits.PortStates;
 import dev.tern.input.write.ChangeRoutes;
-import dev.tern.model.Kind;
-import dev.tern.model.Resource;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Fatal;
 import dev.tern.node.Loop;
@@ -69,19 +65,12 @@ import dev.tern.node.Tuning;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.HttpLimits;
 import dev.tern.node.http.HttpServer;
-import dev.tern.stream.Message;
 import io.netty.handler.ssl.ClientAuth;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * One input controller, assembled. A change passes through these threads:
@@ -105,9 +94,6 @@ public final class InputController implements AutoCloseable {
   private final Configuration configuration;
   private final Monitor monitor;
   private final Workers workers;
-
-  /** Only the loop uses it. */
-  private CompletableFuture<?> roomUnderWay = CompletableFuture.completedFuture(true);
 
   /**
    * Starts the named input controller, without waiting for its peers.
@@ -142,11 +128,6 @@ public final class InputController implements AutoCloseable {
               applyThread,
               task -> workers.bulk().execute(() -> Fatal.guard(task)),
               this::logReady);
-      groupsLoop.execute(
-          () ->
-              groupsLoop.every(
-                  TimeUnit.SECONDS.toNanos(1),
-                  () -> InputMetrics.UNSERVED_LOGICAL.set(publisher.unheardShards())));
       var installs =
           new Installs(
               loop,
@@ -171,7 +152,8 @@ public final class InputController implements AutoCloseable {
       var meter = new Meter(admission, this::logReady);
       var trail = new AuditTrail(data.resolve("audit"), history, tuning, System::currentTimeMillis);
       var recent = new RecentGroups(data.resolve("recent"), history, machine::upPorts);
-      var migrations = new FinishedMigrations();
+      var migrations = new FinishedMigrations(loop::nanoTime);
+      var news = new GroupNews(installs, history);
       state =
           new AppliedState(
               machine,
@@ -180,8 +162,8 @@ public final class InputController implements AutoCloseable {
               history,
               recent,
               trail,
-              sampler.andThen(migrations).andThen(group -> tellOf(group, installs)),
-              () -> tellOfSkipped(history, installs),
+              sampler.andThen(migrations).andThen(news::applied),
+              news::skipped,
               meter,
               installs::highestHeard);
 
@@ -202,27 +184,12 @@ public final class InputController implements AutoCloseable {
       installs.recordSeatsIn(new LoggedSeats(configuration, log::leads));
       var probes = new NodeProbes(cluster, host.tls(), configuration::switches);
       closers.push(probes::close);
-      Supplier<List<Member>> inputs = () -> knownInputs(cluster, log.voters());
-      var others =
-          new OtherMembers(
-              () ->
-                  inputs.get().stream()
-                      .filter(peer -> !peer.name().equals(name))
-                      .map(probes::ask)
-                      .toList());
-      var unheard = new UnheardSwitches(configuration, others);
-      var standstills = new Standstills(System.nanoTime());
-      var lapses = new Lapses(standstills, others, System.nanoTime());
-      var settler = new Settler(installs, configuration, lapses::underWay);
-      var waits = new InstallWaits(installs, configuration, lapses);
+      var controllers = new Controllers(cluster, name, log::voters, () -> log.status().leader());
+      var health = new ClusterHealth(controllers, probes::ask, loop::nanoTime);
+      var unheard = new UnheardSwitches(configuration, health);
+      var settler = new Settler(installs, configuration, health::outOfTouch);
+      var waits = new InstallWaits(installs, configuration, health);
       var ports = new PortStates(configuration, unheard, workers.housekeeping());
-      var rollout =
-          new LevelRollout(
-              inputs,
-              Stream.concat(cluster.logical().stream(), cluster.chassis().stream()).toList(),
-              probes::ask,
-              configuration::submit);
-      var deputy = new Deputy(name, inputs, () -> log.status().leader(), probes::ask);
       monitor =
           new Monitor(
               log,
@@ -230,55 +197,23 @@ public final class InputController implements AutoCloseable {
               state,
               admission,
               settler,
-              deputy,
-              lapses,
+              health,
               unheard::hearsAll,
               cluster.placement(cluster.chassis()).shards());
       var mark = new InstalledMark(data.resolve("installed"), installs);
-      loop.execute(
-          () -> {
-            monitor.start(loop, installs, mark, workers.housekeeping());
-            loop.every(Deadlines.TICK, () -> standstills.tick(System.nanoTime()));
-            loop.every(Deadlines.TICK, () -> lapses.tick(System.nanoTime(), log.ready()));
-            loop.every(Lapses.PERIOD_NANOS, () -> lapses.review(monitor.own().deaf()));
-            loop.every(
-                TimeUnit.MILLISECONDS.toNanos(250),
-                () -> {
-                  mark.raise(state.cluster(), installs.installedOnAll());
-                  marks.keep(state.cluster(), installs.installedOnAll(), installs.lastApplied());
-                });
-            loop.every(TimeUnit.MILLISECONDS.toNanos(20), ports::review);
-            loop.every(
-                UnheardSwitches.PERIOD_NANOS,
-                () -> unheard.review(installs, workers.housekeeping()));
-            loop.every(
-                TimeUnit.MILLISECONDS.toNanos(250),
-                () -> rollout.advance(monitor.own(), monitor.members()));
-            loop.every(TimeUnit.MILLISECONDS.toNanos(250), () -> logRoom(name));
-            loop.every(
-                TimeUnit.MILLISECONDS.toNanos(100),
-                () -> {
-                  List<Member> voters = log.voters();
-                  installs.announce(
-                      voters.stream()
-                          .map(it -> cluster.endpoint(it, Service.CONFIRMATIONS))
-                          .toList());
-                  publisher.announce(
-                      voters.stream()
-                          .map(
-                              it ->
-                                  new Message.Sender(
-                                      it.name(), cluster.endpoint(it, Service.GROUPS)))
-                          .toList());
-                });
-            loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
-            var failover = new GatewayFailover(configuration, installs, deputy);
-            loop.every(GatewayFailover.PERIOD_NANOS, failover::review);
-            var changes = new OwnChanges(configuration::submit, System::nanoTime);
-            loop.every(
-                FinishedMigrations.PERIOD_NANOS,
-                () -> migrations.review(configuration, waits, deputy, changes, workers.bulk()));
-          });
+
+      var duties = new Duties(loop);
+      monitor.addTo(duties, installs, mark, workers.housekeeping());
+      new KeptProgress(state, installs, mark, marks).addTo(duties);
+      ports.addTo(duties);
+      unheard.addTo(duties, installs, workers.housekeeping());
+      timeline.addTo(duties);
+      new LevelRollout(health, configuration::submit).addTo(duties, monitor);
+      new HeapReport(name, machine, configuration).addTo(duties, monitor);
+      new VoterNews(controllers, installs, publisher).addTo(duties);
+      new GatewayFailover(configuration, installs, health).addTo(duties);
+      migrations.addTo(duties, configuration, waits, workers.bulk());
+      publisher.addTo(new Duties(groupsLoop));
 
       new ChangeRoutes(configuration, waits, ports, monitor, admission, settler, timeline, workers)
           .addTo(routes);
@@ -303,7 +238,7 @@ public final class InputController implements AutoCloseable {
               installs,
               probes,
               timeline,
-              inputs,
+              controllers::inputs,
               () -> CompletableFuture.supplyAsync(publisher::unheardShards, groupsLoop),
               workers)
           .addTo(routes);
@@ -320,7 +255,7 @@ public final class InputController implements AutoCloseable {
                   configuration,
                   routes,
                   new OpenRequests(tuning),
-                  standstills,
+                  health,
                   admin));
       closers.push(server::close);
     } catch (RuntimeException e) {
@@ -329,41 +264,7 @@ public final class InputController implements AutoCloseable {
     }
   }
 
-  /** The cluster file is as old as this process, and the voters may have changed since. */
-  private static List<Member> knownInputs(ClusterFile cluster, List<Member> voters) {
-    Map<String, Member> byName = new LinkedHashMap<>();
-    cluster.inputs().forEach(listed -> byName.put(listed.name(), listed));
-    voters.forEach(voter -> byName.put(voter.name(), voter));
-    return List.copyOf(byName.values());
-  }
-
-  private static void tellOf(Group group, Installs installs) {
-    long number = group.position().group();
-    installs.applied(number, group.position().chain());
-    for (int i : group.revoking()) {
-      installs.revoking(number, group.answers().get(i).tenants());
-      if (group.changes().get(i).ops().stream()
-          .anyMatch(op -> op.target().kind() == Kind.EXTERNAL_NETWORK)) {
-        installs.revoking(number, List.of(Resource.SYSTEM_TENANT));
-      }
-    }
-    for (int i = 0; i < group.answers().size(); i++) {
-      if (group.altered().get(i).isNothing(group.changes().get(i).ops().size())) {
-        installs.unchanged(number, group.answers().get(i).tenants());
-      }
-    }
-  }
-
-  private static void tellOfSkipped(GroupHistory history, Installs installs) {
-    installs.skippedTo(history.newest(), history.oldest());
-    for (GroupHistory.Entry entry : history.after(0)) {
-      entry.changes().stream()
-          .filter(SavedChange::idle)
-          .forEach(change -> installs.unchanged(entry.group(), change.reach().tenants()));
-    }
-  }
-
-  /** Until every member can read a budget, nothing is deferred. */
+  /** Below the level that has budgets, nothing is deferred. */
   private void logBudget(Budget budget) {
     var command = new Command.Allow(budget);
     if (logReady() && configuration.levels().current() >= command.level()) {
@@ -371,18 +272,6 @@ public final class InputController implements AutoCloseable {
           configuration
               .prepare(command, command.encode(), !budget.notice().verdicts().isEmpty())
               .apply(0);
-    }
-  }
-
-  /** Tells the log how many kept answers this heap holds, once every member can read that. */
-  private void logRoom(String name) {
-    Command command =
-        machine.answerRooms().due(name, Runtime.getRuntime().maxMemory(), monitor.members());
-    if (command != null
-        && roomUnderWay.isDone()
-        && logReady()
-        && configuration.levels().current() >= command.level()) {
-      roomUnderWay = configuration.submit(command);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.tern.system;
 
-import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -16,7 +15,6 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -59,18 +57,11 @@ class ArchitectureTest {
           "config", "table field schema store parse numbers command state change",
           "confirm", "log report seats uplink tier",
           "input",
-              "http history publish trail admission replica health waits duty event status api route write",
+              "clock http history publish trail admission replica health waits duty event status api route write",
           "cli", "common file parts change read operate local");
 
-  /** These build a resource from the change that is being applied. */
-  private static final Set<String> REACH_UP =
-      Set.of(
-          "Written",
-          "AddressPairs",
-          "FloatingIpSchema",
-          "RouterSchema",
-          "SubnetSchema",
-          "ExternalNetworkSchema");
+  /** A kind builds its resources from the change that is being applied, which is above it. */
+  private static final String REACHES_UP = "dev.tern.config.schema";
 
   @Test
   void aPackageUsesOnlyThoseBelowIt() {
@@ -89,15 +80,14 @@ class ArchitectureTest {
               .check(TERN);
           for (int i = 0; i < order.size() - 1; i++) {
             noClasses()
-                .that(
-                    describe(
-                        "have no excuse",
-                        (JavaClass type) -> !REACH_UP.contains(type.getSimpleName())))
+                .that()
+                .resideOutsideOfPackage(REACHES_UP)
                 .and()
                 .resideInAPackage(order.get(i))
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(order.subList(i + 1, order.size()).toArray(String[]::new))
+                .allowEmptyShould(true)
                 .check(TERN);
           }
         });

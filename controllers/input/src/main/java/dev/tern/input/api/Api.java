@@ -8,13 +8,13 @@ import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
+import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
 import dev.tern.input.http.Deadlines;
 import dev.tern.input.http.OpenRequests;
 import dev.tern.input.http.Responses;
 import dev.tern.input.http.Routes;
-import dev.tern.input.http.Standstills;
 import dev.tern.input.replica.Configuration;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.Request;
@@ -39,7 +39,7 @@ public final class Api implements RequestHandler {
   private final Configuration configuration;
   private final Routes routes;
   private final OpenRequests open;
-  private final Standstills standstills;
+  private final ClusterHealth health;
   private final AdminRoutes admin;
   private final Assets assets = new Assets();
 
@@ -48,7 +48,7 @@ public final class Api implements RequestHandler {
       Configuration configuration,
       Routes routes,
       OpenRequests open,
-      Standstills standstills,
+      ClusterHealth health,
       AdminRoutes admin) {
     if (!operatorTokenSha256.matches("\\p{XDigit}{64}")) {
       throw new IllegalArgumentException("operator_token_sha256 must be 64 hex digits");
@@ -60,7 +60,7 @@ public final class Api implements RequestHandler {
     this.configuration = configuration;
     this.routes = routes;
     this.open = open;
-    this.standstills = standstills;
+    this.health = health;
     this.admin = admin;
   }
 
@@ -80,10 +80,7 @@ public final class Api implements RequestHandler {
       identify(request)
           .thenCompose(identity -> dispatch(request, identity))
           .exceptionally(Responses::failure)
-          .thenAccept(
-              answer ->
-                  respond.accept(
-                      standstills.excuse(answer, request.reachedNanos(), System.nanoTime())));
+          .thenAccept(answer -> respond.accept(excuse(answer, request)));
     } else {
       admin.handle(request, respond);
     }
@@ -213,5 +210,15 @@ public final class Api implements RequestHandler {
     if (request.over().isDone() || request.ageNanos() > Deadlines.WAIT) {
       throw ApiException.waitedTooLong();
     }
+  }
+
+  /**
+   * What a process cannot serve in time after a standstill says nothing of the cluster's load. The
+   * client is to try another controller at once, and not to wait.
+   */
+  private Response excuse(Response answer, Request request) {
+    return answer.status() == 429 && health.metStandstill(request.reachedNanos())
+        ? ApiException.waitedTooLong().response()
+        : answer;
   }
 }

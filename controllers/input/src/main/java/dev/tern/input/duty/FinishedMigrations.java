@@ -11,7 +11,7 @@ import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.store.Catalog;
 import dev.tern.confirm.tier.InstallStatus;
-import dev.tern.input.health.Deputy;
+import dev.tern.input.clock.Duties;
 import dev.tern.input.history.Reach;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.OwnChanges;
@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -41,7 +42,7 @@ import tools.jackson.databind.node.ObjectNode;
  * switch that it left may drop the tenant. The member on duty does so by an ordinary change.
  */
 public final class FinishedMigrations implements Consumer<Group> {
-  public static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
    * After this, late switches are not waited for if the one that the port left is out of reach. It
@@ -52,12 +53,9 @@ public final class FinishedMigrations implements Consumer<Group> {
   private static final int MOST_AT_ONCE = 100;
 
   /** A port as it was after a group. */
-  private record Moved(Port port, long group, long since) {
-    boolean overdue() {
-      return System.nanoTime() - since >= PATIENCE_NANOS;
-    }
-  }
+  private record Moved(Port port, long group, long since) {}
 
+  private final LongSupplier clockNanos;
   private final NavigableMap<Integer, Moved> byKey = new ConcurrentSkipListMap<>();
 
   /**
@@ -74,6 +72,10 @@ public final class FinishedMigrations implements Consumer<Group> {
 
   private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
 
+  public FinishedMigrations(LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
+  }
+
   /** Called on the apply thread. A gap means that a snapshot was loaded. */
   @Override
   public void accept(Group group) {
@@ -84,19 +86,21 @@ public final class FinishedMigrations implements Consumer<Group> {
     lastGroup = number;
     for (ConfigRecord record : group.records()) {
       if (record instanceof ConfigRecord.Put(Port port) && port.migratedFrom() != null) {
-        byKey.put(port.key(), new Moved(port, number, System.nanoTime()));
+        byKey.put(port.key(), new Moved(port, number, clockNanos.getAsLong()));
       } else if (record.kind() == Kind.PORT && !byKey.isEmpty()) {
         byKey.remove(record.key());
       }
     }
   }
 
-  public void review(
-      Configuration configuration,
-      InstallWaits waits,
-      Deputy deputy,
-      OwnChanges changes,
-      Executor worker) {
+  public void addTo(
+      Duties duties, Configuration configuration, InstallWaits waits, Executor worker) {
+    var changes = new OwnChanges(configuration::submit, clockNanos);
+    duties.every(PERIOD_NANOS, () -> review(configuration, waits, changes, worker));
+  }
+
+  private void review(
+      Configuration configuration, InstallWaits waits, OwnChanges changes, Executor worker) {
     if (!underWay.isDone()) {
       return;
     }
@@ -109,29 +113,30 @@ public final class FinishedMigrations implements Consumer<Group> {
     List<Moved> some = nextInTurn();
     if (!some.isEmpty()) {
       underWay =
-          deputy.ifOnDuty(
-              () ->
-                  lostSwitches(some, waits)
-                      .thenCompose(
-                          lost ->
-                              CompletableFuture.allOf(
-                                  some.stream()
-                                      .map(
-                                          moved ->
-                                              review(
-                                                  moved,
-                                                  lost,
-                                                  configuration,
-                                                  waits,
-                                                  changes,
-                                                  worker))
-                                      .toArray(CompletableFuture[]::new))));
+          waits
+              .health()
+              .ifOnDuty(
+                  () ->
+                      lostSwitches(some, waits)
+                          .thenCompose(
+                              lost ->
+                                  CompletableFuture.allOf(
+                                      some.stream()
+                                          .map(
+                                              moved ->
+                                                  review(
+                                                      moved,
+                                                      lost,
+                                                      configuration,
+                                                      waits,
+                                                      changes,
+                                                      worker))
+                                          .toArray(CompletableFuture[]::new))));
     }
   }
 
-  private static CompletableFuture<IntPredicate> lostSwitches(
-      List<Moved> some, InstallWaits waits) {
-    if (some.stream().noneMatch(Moved::overdue)) {
+  private CompletableFuture<IntPredicate> lostSwitches(List<Moved> some, InstallWaits waits) {
+    if (some.stream().noneMatch(this::overdue)) {
       return CompletableFuture.completedFuture(_ -> false);
     }
     var status = new CompletableFuture<InstallStatus>();
@@ -161,7 +166,7 @@ public final class FinishedMigrations implements Consumer<Group> {
     if (staying == null) {
       List<Port.Binding> sources = moved.port.sources();
       List<Port.Binding> running =
-          sources.stream().filter(at -> !(moved.overdue() && lost.test(at.switchKey()))).toList();
+          sources.stream().filter(at -> !(overdue(moved) && lost.test(at.switchKey()))).toList();
       return waits
           .installed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()), worker)
           .thenAccept(
@@ -195,7 +200,7 @@ public final class FinishedMigrations implements Consumer<Group> {
       return Optional.empty();
     }
     if (!now.equals(port)) {
-      byKey.put(now.key(), new Moved(now, machine.position().group(), System.nanoTime()));
+      byKey.put(now.key(), new Moved(now, machine.position().group(), clockNanos.getAsLong()));
       return Optional.empty();
     }
     ObjectNode body =
@@ -223,6 +228,11 @@ public final class FinishedMigrations implements Consumer<Group> {
         .forEach(
             port ->
                 byKey.putIfAbsent(
-                    port.key(), new Moved(port, catalog.position().group(), System.nanoTime())));
+                    port.key(),
+                    new Moved(port, catalog.position().group(), clockNanos.getAsLong())));
+  }
+
+  private boolean overdue(Moved moved) {
+    return clockNanos.getAsLong() - moved.since >= PATIENCE_NANOS;
   }
 }

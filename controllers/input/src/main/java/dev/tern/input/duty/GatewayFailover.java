@@ -8,7 +8,8 @@ import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Operation;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.tier.InstallStatus;
-import dev.tern.input.health.Deputy;
+import dev.tern.input.clock.Duties;
+import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.OwnChanges;
 import dev.tern.model.ExternalNetwork;
@@ -32,26 +33,30 @@ import tools.jackson.databind.node.ObjectNode;
  * moves their tenants to the others. Every member watches, and the one on duty writes.
  */
 public final class GatewayFailover {
-  public static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final Logger LOG = LoggerFactory.getLogger(GatewayFailover.class);
 
   private final Configuration configuration;
   private final Installs installs;
-  private final Deputy deputy;
+  private final ClusterHealth cluster;
   private final OwnChanges changes;
   private final Map<String, GatewayHealth> healthByUplink = new HashMap<>();
   private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
 
-  public GatewayFailover(Configuration configuration, Installs installs, Deputy deputy) {
+  public GatewayFailover(Configuration configuration, Installs installs, ClusterHealth cluster) {
     this.configuration = configuration;
     this.installs = installs;
-    this.deputy = deputy;
-    this.changes = new OwnChanges(configuration::submit, System::nanoTime);
+    this.cluster = cluster;
+    this.changes = new OwnChanges(configuration::submit, cluster::nanoTime);
+  }
+
+  public void addTo(Duties duties) {
+    duties.every(PERIOD_NANOS, this::review);
   }
 
   /** One review runs at a time, and only it touches the health. */
-  public void review() {
+  private void review() {
     if (underWay.isDone()) {
       underWay = configuration.peek(ConfigMachine::externalNetworks).thenCompose(this::review);
     }
@@ -82,7 +87,7 @@ public final class GatewayFailover {
     if (Set.copyOf(down).equals(Set.copyOf(network.downSwitches())) || changes.resting(task)) {
       return CompletableFuture.completedFuture(true);
     }
-    return deputy.ifOnDuty(
+    return cluster.ifOnDuty(
         () ->
             configuration
                 .peek(machine -> patch(machine, network, down))

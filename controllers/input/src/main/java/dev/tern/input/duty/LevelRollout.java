@@ -3,19 +3,19 @@ package dev.tern.input.duty;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.command.Command;
+import dev.tern.input.clock.Duties;
+import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.Monitor;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Member;
 import dev.tern.node.http.AdminRoutes;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Raises the {@link FeatureLevel} of an upgraded cluster, by a command in the log. An older input
@@ -27,22 +27,19 @@ import tools.jackson.databind.JsonNode;
 public final class LevelRollout {
   private static final Logger LOG = LoggerFactory.getLogger(LevelRollout.class);
 
-  private final Supplier<List<Member>> inputs;
-  private final List<Member> lower;
-  private final Function<Member, CompletableFuture<Optional<JsonNode>>> probe;
+  private final ClusterHealth health;
   private final Function<Command, CompletableFuture<?>> submit;
   private CompletableFuture<?> underWay = completedFuture(true);
   private volatile List<String> awaited = List.of();
 
-  public LevelRollout(
-      Supplier<List<Member>> inputs,
-      List<Member> lower,
-      Function<Member, CompletableFuture<Optional<JsonNode>>> probe,
-      Function<Command, CompletableFuture<?>> submit) {
-    this.inputs = inputs;
-    this.lower = lower;
-    this.probe = probe;
+  public LevelRollout(ClusterHealth health, Function<Command, CompletableFuture<?>> submit) {
+    this.health = health;
     this.submit = submit;
+  }
+
+  public void addTo(Duties duties, Monitor monitor) {
+    duties.every(
+        TimeUnit.MILLISECONDS.toNanos(250), () -> advance(monitor.own(), monitor.members()));
   }
 
   /** Makes an attempt, if one is needed and none is under way. */
@@ -53,7 +50,7 @@ public final class LevelRollout {
         && own.state().equals("leader")
         && underWay.isDone()) {
       List<String> others =
-          Stream.concat(members.stream(), lower.stream().map(Member::name))
+          Stream.concat(members.stream(), health.controllers().lower().stream().map(Member::name))
               .filter(name -> !name.equals(own.leader()))
               .toList();
       var able = others.stream().map(this::knowsTop).toList();
@@ -69,11 +66,8 @@ public final class LevelRollout {
   }
 
   private CompletableFuture<Boolean> knowsTop(String name) {
-    return Stream.concat(inputs.get().stream(), lower.stream())
-        .filter(member -> member.name().equals(name))
-        .findFirst()
-        .map(probe)
-        .orElse(completedFuture(Optional.empty()))
+    return health
+        .statusOf(name)
         .thenApply(
             status ->
                 status.isPresent()

@@ -12,6 +12,7 @@ import dev.tern.consensus.LogStatus;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.admission.Admission;
 import dev.tern.input.admission.ChassisProgress;
+import dev.tern.input.clock.Duties;
 import dev.tern.input.history.InstalledMark;
 import dev.tern.input.http.Deadlines;
 import dev.tern.input.http.InputMetrics;
@@ -68,13 +69,12 @@ public final class Monitor {
   private final AppliedState state;
   private final Admission admission;
   private final Settler settler;
-  private final Deputy deputy;
-  private final Lapses lapses;
+  private final ClusterHealth cluster;
   private final BooleanSupplier hearsPorts;
   private volatile SwitchHealth health = SwitchHealth.UNKNOWN;
   private volatile ForeignSwitches foreign = ForeignSwitches.UNKNOWN;
   private final int chassisShards;
-  private volatile long pulseNanos = System.nanoTime();
+  private volatile long pulseNanos;
   private volatile boolean pulseUnderWay;
   private volatile LongSupplier installed = () -> 0;
   private volatile LongSupplier recalled = () -> 0;
@@ -92,8 +92,7 @@ public final class Monitor {
       AppliedState state,
       Admission admission,
       Settler settler,
-      Deputy deputy,
-      Lapses lapses,
+      ClusterHealth cluster,
       BooleanSupplier hearsPorts,
       int chassisShards) {
     this.log = log;
@@ -101,21 +100,21 @@ public final class Monitor {
     this.state = state;
     this.admission = admission;
     this.settler = settler;
-    this.deputy = deputy;
-    this.lapses = lapses;
+    this.cluster = cluster;
+    pulseNanos = cluster.nanoTime();
     this.hearsPorts = hearsPorts;
     this.chassisShards = chassisShards;
   }
 
-  /** Call on the loop. */
-  public void start(Loop loop, Installs installs, InstalledMark mark, Executor worker) {
+  public void addTo(Duties duties, Installs installs, InstalledMark mark, Executor worker) {
     InputMetrics.ready = this::ready;
     awaitsVerdict = installs::awaitsFirstVerdict;
     installed = installs::installedOnAll;
     recalled = () -> mark.recalled(state.cluster());
-    loop.every(
+    duties.every(
         Deadlines.TICK,
         () -> {
+          cluster.tick(log.ready(), deaf);
           extendSpell();
           if (++ticks % 5 == 0 || admission.waitsForProgress()) {
             installs.progress(this::measure);
@@ -123,11 +122,11 @@ public final class Monitor {
             admission.serve();
           }
         });
-    loop.every(MILLISECONDS.toNanos(250), () -> pulse(loop));
-    loop.every(
+    duties.every(MILLISECONDS.toNanos(250), () -> pulse(duties.loop()));
+    duties.every(
         MILLISECONDS.toNanos(250),
         () -> installs.lackingAnything(keys -> narrowLacks(keys, installs)));
-    loop.every(
+    duties.every(
         SECONDS.toNanos(1),
         () ->
             installs.hearing(
@@ -169,7 +168,7 @@ public final class Monitor {
   public boolean ready() {
     return log.ready()
         && !awaitsVerdict.getAsBoolean()
-        && System.nanoTime() - pulseNanos < STUCK_NANOS;
+        && cluster.nanoTime() - pulseNanos < STUCK_NANOS;
   }
 
   /** The names of the input controllers that vote. */
@@ -223,8 +222,8 @@ public final class Monitor {
     ChassisProgress atWork = progress.atWork();
     // A shard that only this controller misses may be at work.
     boolean allServed = atWork.unservedShards(chassisShards) == 0;
-    admission.unserved(allServed || lapses.underWay() ? _ -> false : atWork.unserved());
-    long now = System.nanoTime();
+    admission.unserved(allServed || cluster.outOfTouch() ? _ -> false : atWork.unserved());
+    long now = cluster.nanoTime();
     admission.largePartsTrail(
         Math.max(
             atWork.heldNanos(state.history(), now),
@@ -247,12 +246,12 @@ public final class Monitor {
           .peek(ConfigMachine::awaitsSettling)
           .thenAccept(
               unsettled -> {
-                pulseNanos = System.nanoTime();
+                pulseNanos = cluster.nanoTime();
                 pulseUnderWay = false;
                 if (unsettled && (log.leads() || !deaf)) {
                   loop.execute(
                       () -> {
-                        var _ = deputy.ifOnDuty(settler::settle);
+                        var _ = cluster.ifOnDuty(settler::settle);
                       });
                 }
               });

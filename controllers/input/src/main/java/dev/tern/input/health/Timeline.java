@@ -1,6 +1,9 @@
 package dev.tern.input.health;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tern.input.clock.Duties;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -75,5 +78,9 @@ public final class Timeline {
     return finished == 0 || amongFinished > 100
         ? null
         : micros.getValueAtPercentile(amongFinished) / 1000.0;
+  }
+
+  public void addTo(Duties duties) {
+    duties.every(TimeUnit.SECONDS.toNanos(1), this::endSecond);
   }
 }

@@ -1,11 +1,12 @@
 package dev.tern.input.health;
+import dev.tern.node.FeatureLevel;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.seats.Hearing;
+import dev.tern.input.clock.Duties;
 import dev.tern.input.replica.Configuration;
-import dev.tern.node.FeatureLevel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -17,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * that hears keeps the log right for all, so one that does not asks the others. Thread-safe.
  */
 public final class UnheardSwitches {
-  public static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Configuration configuration;
-  private final OtherMembers others;
+  private final ClusterHealth health;
   private final AtomicBoolean reviewing = new AtomicBoolean();
 
   /** What this member hears, or null if it or another hears of every port that is up. */
@@ -29,9 +30,9 @@ public final class UnheardSwitches {
   private volatile boolean any;
   private volatile boolean hearsAll;
 
-  public UnheardSwitches(Configuration configuration, OtherMembers others) {
+  public UnheardSwitches(Configuration configuration, ClusterHealth health) {
     this.configuration = configuration;
-    this.others = others;
+    this.health = health;
   }
 
   public boolean includes(int switchKey) {
@@ -44,7 +45,7 @@ public final class UnheardSwitches {
     return any && mayTell();
   }
 
-  /** An older member neither says what it hears, nor takes {@code up_stale} back in a write. */
+  /** Below this level a write may not repeat {@code up_stale}, so no read shows it. */
   private boolean mayTell() {
     return configuration.levels().current() >= FeatureLevel.MENDED;
   }
@@ -54,7 +55,11 @@ public final class UnheardSwitches {
     return hearsAll;
   }
 
-  public void review(Installs installs, Executor worker) {
+  public void addTo(Duties duties, Installs installs, Executor worker) {
+    duties.every(PERIOD_NANOS, () -> review(installs, worker));
+  }
+
+  private void review(Installs installs, Executor worker) {
     if (!reviewing.getAndSet(true)) {
       var heard = new CompletableFuture<Hearing>();
       installs.hearing(heard::complete);
@@ -70,7 +75,7 @@ public final class UnheardSwitches {
     hearsAll = ready && !lacksSome;
     return (hearsAll
             ? completedFuture(true)
-            : others.anyReady(own -> own.path("hears_ports").asBoolean(false)))
+            : health.anotherIsReady(own -> own.path("hears_ports").asBoolean(false)))
         .thenAccept(
             kept -> {
               partial = kept ? null : heard;

@@ -1,8 +1,11 @@
 package dev.tern.input.publish;
 
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Group;
 import dev.tern.config.state.Image;
+import dev.tern.input.clock.Duties;
+import dev.tern.input.http.InputMetrics;
 import dev.tern.model.ConfigRecord;
 import dev.tern.node.Endpoint;
 import dev.tern.node.FeatureLevel;
@@ -190,5 +193,11 @@ public final class GroupPublisher implements SnapshotSource {
       }
       return owned;
     }
+  }
+
+  /** The duties must run on this publisher's loop. */
+  public void addTo(Duties duties) {
+    duties.every(
+        TimeUnit.SECONDS.toNanos(1), () -> InputMetrics.UNSERVED_LOGICAL.set(unheardShards()));
   }
 }

@@ -8,7 +8,7 @@ import dev.tern.config.store.Catalog;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.confirm.tier.Pending;
-import dev.tern.input.health.Lapses;
+import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.history.Reach;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Waits for changes to be installed, and names the switches that hold them up. */
-public record InstallWaits(Installs installs, Configuration configuration, Lapses lapses) {
+public record InstallWaits(Installs installs, Configuration configuration, ClusterHealth health) {
   public static final String UNHEARD =
       "this input controller has been out of touch, and cannot tell whether it is installed";
 
@@ -106,8 +106,9 @@ public record InstallWaits(Installs installs, Configuration configuration, Lapse
   }
 
   /**
-   * The same for a client's wait. If this controller was {@linkplain Lapses out of touch} during
-   * it, what it has not heard may have been confirmed long ago. So it first listens for a moment.
+   * The same for a client's wait. If this controller was {@linkplain ClusterHealth#outOfTouchNanos
+   * out of touch} during it, what it has not heard may have been confirmed long ago. So it first
+   * listens for a moment.
    *
    * @param unheard what to fail with if it still cannot tell, or null to answer by what it knows
    */
@@ -121,7 +122,7 @@ public record InstallWaits(Installs installs, Configuration configuration, Lapse
     return await(reach, deadline, left, worker)
         .thenCompose(
             held -> {
-              long lapsed = lapses.lastNanos(System.nanoTime());
+              long lapsed = health.outOfTouchNanos();
               if (held.installed() || lapsed - call.request().arrivedNanos() < 0) {
                 return named(reach, held, worker);
               }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.View;
 import dev.tern.config.store.Catalog;
+import dev.tern.input.clock.Duties;
 import dev.tern.input.health.UnheardSwitches;
 import dev.tern.input.http.Call;
 import dev.tern.input.replica.Configuration;
@@ -18,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
@@ -156,7 +158,7 @@ public final class PortStates {
   }
 
   /** Ends the waits that have failed. Call often. */
-  public void review() {
+  private void review() {
     if (!waits.isEmpty() && !reviewing.getAndSet(true)) {
       reviewer.execute(this::endFailed);
     }
@@ -206,5 +208,9 @@ public final class PortStates {
         result.complete(false);
       }
     }
+  }
+
+  public void addTo(Duties duties) {
+    duties.every(TimeUnit.MILLISECONDS.toNanos(20), this::review);
   }
 }

@@ -8,10 +8,15 @@ import dev.tern.config.command.Command;
 import dev.tern.config.field.Limits;
 import dev.tern.input.Inputs;
 import dev.tern.input.api.CheckedApi;
+import dev.tern.input.health.ClusterHealth;
+import dev.tern.input.health.Controllers;
 import dev.tern.input.health.Monitor;
+import dev.tern.node.ClusterFile;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
+import dev.tern.node.Sha256;
+import dev.tern.node.Tuning;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,14 +40,27 @@ class LevelRolloutTest {
       Json.MAPPER.readTree("{\"ready\":true,\"group\":1,\"state\":\"follower\",\"commands\":2}");
 
   private final Map<String, JsonNode> statuses =
-      new HashMap<>(Map.of("b", NEW, "c", NEW, "chassis", NEW));
+      new HashMap<>(Map.of("b", NEW, "c", NEW, "logical", NEW, "chassis", NEW));
   private final List<String> known = new ArrayList<>(NAMES);
   private final List<Command> submitted = new ArrayList<>();
   private final LevelRollout rollout =
       new LevelRollout(
-          () -> known.stream().map(name -> new Member(name, "127.0.0.1", 1)).toList(),
-          List.of(new Member("chassis", "127.0.0.1", 1)),
-          member -> completedFuture(Optional.ofNullable(statuses.get(member.name()))),
+          new ClusterHealth(
+              new Controllers(
+                  new ClusterFile(
+                      ClusterFile.FORMAT,
+                      Sha256.hex("token"),
+                      null,
+                      false,
+                      List.of(member("a", 10)),
+                      List.of(member("logical", 20)),
+                      List.of(member("chassis", 30)),
+                      Tuning.DEFAULTS),
+                  "a",
+                  () -> known.stream().map(name -> member(name, 1)).toList(),
+                  () -> "a"),
+              member -> completedFuture(Optional.ofNullable(statuses.get(member.name()))),
+              () -> 0),
           command -> completedFuture(submitted.add(command)));
 
   @Test
@@ -113,5 +131,9 @@ class LevelRolloutTest {
 
   private static Monitor.Own own(String state, int level) {
     return new Monitor.Own(true, 1, 0, state, "a", 1, null, level, null, false, true, null);
+  }
+
+  private static Member member(String name, int port) {
+    return new Member(name, "127.0.0.1", port);
   }
 }

@@ -1,0 +1,163 @@
+package dev.tern.input.health;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.input.http.Deadlines;
+import dev.tern.node.Member;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * This input controller's view of who is healthy: whether it is in touch itself, and what the other
+ * controllers say of themselves. It reads the time only from its clock, and hears others only
+ * through its probe. One thread calls {@link #tick}, and any may call the rest.
+ */
+public final class ClusterHealth {
+  private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** When a shard fails, the other members take up to two reviews to say that they are deaf too. */
+  private static final int DEAF_REVIEWS = 3;
+
+  private final Controllers controllers;
+  private final Function<Member, CompletableFuture<Optional<JsonNode>>> probe;
+  private final LongSupplier clockNanos;
+
+  private long reviewedNanos;
+  private int deafReviews;
+  private volatile boolean deafAlone;
+  private volatile long tickedNanos;
+  private volatile long wokeNanos;
+  private volatile long outNanos;
+
+  /**
+   * Starts out of touch.
+   *
+   * @param probe asks a controller for its {@code /status}, and gives nothing if it is silent
+   */
+  public ClusterHealth(
+      Controllers controllers,
+      Function<Member, CompletableFuture<Optional<JsonNode>>> probe,
+      LongSupplier clockNanos) {
+    this.controllers = controllers;
+    this.probe = probe;
+    this.clockNanos = clockNanos;
+    tickedNanos = clockNanos.getAsLong();
+    reviewedNanos = tickedNanos;
+    outNanos = tickedNanos;
+    wokeNanos = tickedNanos - Deadlines.LASTING;
+  }
+
+  public Controllers controllers() {
+    return controllers;
+  }
+
+  public long nanoTime() {
+    return clockNanos.getAsLong();
+  }
+
+  /**
+   * Call every {@link Deadlines#TICK}.
+   *
+   * @param caughtUp whether this member has a majority, and has applied what that saved
+   * @param deaf whether some chassis shard has no replica that it hears
+   */
+  public void tick(boolean caughtUp, boolean deaf) {
+    long now = nanoTime();
+    wokeNanos = stoodStillNanos(now);
+    tickedNanos = now;
+    outNanos = caughtUp && !deafAlone ? outNanos : now;
+    if (now - reviewedNanos >= REVIEW_NANOS) {
+      reviewedNanos = now;
+      deafReviews = deaf ? Math.min(deafReviews + 1, DEAF_REVIEWS) : 0;
+      if (deafReviews < DEAF_REVIEWS) {
+        deafAlone = false;
+      } else {
+        var _ =
+            anotherIsReady(own -> !own.path("deaf").asBoolean(true))
+                .thenAccept(hears -> deafAlone = hears);
+      }
+    }
+  }
+
+  private boolean standsStill(long now) {
+    return now - tickedNanos > Deadlines.VERDICT;
+  }
+
+  private long stoodStillNanos(long now) {
+    return standsStill(now) ? now : wokeNanos;
+  }
+
+  /**
+   * Whether a request that came then met a standstill of this process, as in a pause, or the rush
+   * after one. The asking thread may wake before the one that ticks.
+   */
+  public boolean metStandstill(long reachedNanos) {
+    return standsStill(nanoTime()) || reachedNanos - wokeNanos < Deadlines.LASTING;
+  }
+
+  /**
+   * The last moment at which this controller was out of touch: it stood still, had no majority, was
+   * catching up, or was deaf to chassis controllers that another member heard. The switches may
+   * then have confirmed much that it does not know of.
+   */
+  public long outOfTouchNanos() {
+    long stood = stoodStillNanos(nanoTime());
+    long out = outNanos;
+    return stood - out > 0 ? stood : out;
+  }
+
+  /** Whether it is out of touch now, or has only just come back. */
+  public boolean outOfTouch() {
+    return nanoTime() - outOfTouchNanos() < REVIEW_NANOS;
+  }
+
+  /** What a controller says of itself, or nothing if it is silent or unknown. */
+  public CompletableFuture<Optional<JsonNode>> statusOf(String name) {
+    return controllers.named(name).map(probe).orElse(completedFuture(Optional.empty()));
+  }
+
+  /** Whether another input controller is ready, and passes the test. A dead one delays no yes. */
+  public CompletableFuture<Boolean> anotherIsReady(Predicate<JsonNode> test) {
+    var yes = new CompletableFuture<Boolean>();
+    CompletableFuture<?>[] answers =
+        controllers.inputs().stream()
+            .filter(peer -> !peer.name().equals(controllers.self()))
+            .map(probe)
+            .map(
+                asked ->
+                    asked.thenAccept(
+                        own ->
+                            own.filter(it -> it.path("ready").asBoolean(false))
+                                .filter(test)
+                                .ifPresent(_ -> yes.complete(true))))
+            .toArray(CompletableFuture[]::new);
+    var _ = CompletableFuture.allOf(answers).whenComplete((_, _) -> yes.complete(false));
+    return yes;
+  }
+
+  /**
+   * Does a duty that rests on the chassis controllers' reports, if it falls to this member. Those
+   * are the leader's, unless that does not hear every shard. Each is conditional or can be
+   * repeated, so any number of members may step in. A follower asks the leader, so call it only
+   * when there is something to do.
+   */
+  public CompletableFuture<?> ifOnDuty(Supplier<CompletableFuture<?>> duty) {
+    return onDuty()
+        .thenCompose(ours -> ours ? duty.get().thenApply(_ -> true) : completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> onDuty() {
+    String leader = controllers.leader().get();
+    if (leader == null || leader.equals(controllers.self())) {
+      return completedFuture(leader != null);
+    }
+    return statusOf(leader)
+        .thenApply(status -> status.map(own -> own.path("deaf").asBoolean(false)).orElse(true));
+  }
+}
