@@ -29,7 +29,6 @@ These have no test yet.
 
 - After a forced recovery with the chassis controllers stopped, a change that leaves an outside address out gets a 503 until they run. Name the addresses, as after a restore.
 - If a sole input controller is replaced while a logical or chassis controller is paused or cut off, that one [needs a restart](bugs/moved-sole-input-is-never-heard.md).
-- At a member of 0.3.0, the commands' guard misses a port that comes up between their read and their change, and `tern get all` fails.
 - Just after a failover from a gateway that is cut off but alive, floating IPs that had moved reached their former ports, until the new guests sent.
 - A null `if_revision` in a file once wrote with no condition.
 - `tern bench --scale 0.2 --scenario bully` with kills broke the 10 s on seven starved cores, and was not repeated on free ones.

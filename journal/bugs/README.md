@@ -41,7 +41,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
 - [uplink-announced-before-its-link](uplink-announced-before-its-link.md): Outside addresses are announced on a new uplink before it has a link
-- [widening-needs-force-at-030](widening-needs-force-at-030.md): At a member of 0.3.0, widening a subnet asks for `--force`
 
 ## Fixed
 
@@ -381,6 +380,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [watched-tap-stays-dark](watched-tap-stays-dark.md): A rebooted guest stayed dark if tcpdump watched its tap
 - [way-out-reaches-tunnels](way-out-reaches-tunnels.md): A tenant could reach a tunnel's end through its way out
 - [wide-change-starves-on-unsettled](wide-change-starves-on-unsettled.md): A change that moved many ports got 503 for as long as other tenants moved theirs
+- [widening-needs-force-at-030](widening-needs-force-at-030.md): At a member of 0.3.0, widening a subnet asks for `--force`
 - [woken-controller-says-overloaded](woken-controller-says-overloaded.md): An input controller that woke from a pause answered 429
 - [woken-member-saves-late-change](woken-member-saves-late-change.md): An input controller that woke from a pause could save a change that had lain there too long
 - [zeroed-log-end-loses-saved-changes](zeroed-log-end-loses-saved-changes.md): A log whose end was zeroed read as a shorter log, and saved changes vanished unseen

@@ -1,6 +1,6 @@
 # At a member of 0.3.0, widening a subnet asks for `--force`
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the fix that guards guests in mid-upgrade, which caused it.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause** `CutoffsByReading` counts any change of `cidr`.
 
-**Tried** Nothing, as no time was left for a full CI run. The fix stays, since without it guests were cut off unasked.
+**Fix** `CutoffsByReading` is gone, as a running cluster now upgrades only from 0.5.0, whose members judge cut-offs themselves.
 
 **Test** None.

@@ -119,45 +119,6 @@ class DoubtfulAnswersTest {
   }
 
   @Test
-  void drainLooksForItselfWhereAnOlderReleaseCannot() throws IOException {
-    String port =
-        "{\"kind\":\"port\",\"tenant\":\"t\",\"name\":\"vm\",\"revision\":1,\"up\":true,"
-            + "\"switch\":\"a\",\"migrating_to\":\"b\"}";
-    String still = port.replace(",\"migrating_to\":\"b\"", "");
-    var saved = new AtomicBoolean();
-    HttpHandler older =
-        exchange -> {
-          String asked = exchange.getRequestURI().toString();
-          if (asked.matches(".*(spare_running|migrating_to|migrated_from)=.*")) {
-            answer(exchange, 400, "{\"field\":\"query\"}");
-          } else if (asked.contains("dry_run=true")) {
-            String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-            String written = body.contains("cascade") ? "" : still.replace("\"a\"", "null");
-            answer(exchange, 200, "{\"dry_run\":{},\"resources\":[" + written + "]}");
-          } else if (asked.startsWith("/v1/tenants/t/ports?")) {
-            answer(exchange, 200, "{\"items\":[" + still + "]}");
-          } else if (asked.startsWith("/v1/resources")) {
-            answer(exchange, 200, "{\"items\":[" + port + "]}");
-          } else if (asked.startsWith("/v1/switches/a/ports") && !saved.get()) {
-            answer(exchange, 200, "{\"items\":[" + still + "]}");
-          } else {
-            saved.compareAndSet(false, exchange.getRequestMethod().equals("POST"));
-            answer(exchange, 200, still);
-          }
-        };
-    assertThat(run(older, "drain", "a", "--unbind")).isEqualTo(ExitCode.FAILED);
-    assertThat(err.toString()).contains("port t/vm is running");
-    assertThat(run(older, "drain", "b", "--unbind")).isEqualTo(ExitCode.FAILED);
-    assertThat(err.toString()).contains("migrating: t/vm");
-    String cascade = "{op: delete, kind: tenant, name: t, cascade: true}";
-    String file = Files.writeString(dir.resolve("in.yaml"), cascade).toString();
-    assertThat(run(older, "apply", "-f", file)).isEqualTo(ExitCode.FAILED);
-    assertThat(run(older, "apply", "-f", file, "--dry-run")).isZero();
-    assertThat(err.toString()).contains("It needs --force.");
-    assertThat(saved).isFalse();
-  }
-
-  @Test
   void aTypedNameIsReadAsTheClusterReadsIt() throws IOException {
     String listed =
         "{\"items\":[{\"id\":\"1\",\"role\":\"operator\",\"name\":\"ann\"}],\"id\":\"2\",\"token\":\"new\"}";

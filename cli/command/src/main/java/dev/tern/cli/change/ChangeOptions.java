@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -92,13 +91,9 @@ public final class ChangeOptions {
     BiFunction<String, Predicate<Answer>, Answer> request =
         (more, unkept) ->
             api.send("POST", "/v1/changes?" + query + more, Map.of("ops", ops), sentKey, unkept);
-    Function<String, Answer> send = more -> request.apply(more, _ -> false);
     if (dryRun) {
-      // The parameter changes no dry run, but shows up a release that cannot tell.
-      Answer first = send.apply("&spare_running=true");
-      boolean older = lacksParameter(first);
-      JsonNode answer = (older ? send.apply("") : first).orThrow().json();
-      JsonNode cut = older ? CutoffsByReading.of(api, ops, answer) : answer.at("/dry_run/cuts_off");
+      JsonNode answer = request.apply("", _ -> false).orThrow().json();
+      JsonNode cut = answer.at("/dry_run/cuts_off");
       if (!cut.isEmpty()) {
         warn("this would cut off " + guests(cut) + (allowed(cut) ? "" : "\nIt needs --force."));
       }
@@ -111,19 +106,7 @@ public final class ChangeOptions {
       answer = spare(request, force ? "" : "&spare_enabled=true", JsonNode::isEmpty);
       warn("this cuts off " + guests(cut));
     }
-    boolean again = lacksParameter(answer);
-    if (again && !force) {
-      Answer tried =
-          api.send(
-              "POST", "/v1/changes?dry_run=true", Map.of("ops", ops), UUID.randomUUID().toString());
-      // What is not valid now is refused below, or gets the answer that was kept for its key.
-      JsonNode seen =
-          tried.ok() ? CutoffsByReading.of(api, ops, tried.json()) : MissingNode.getInstance();
-      if (!allowed(seen)) {
-        throw needsForce(seen);
-      }
-    }
-    return (again ? send.apply("") : answer).orThrow().json();
+    return answer.orThrow().json();
   }
 
   /**
@@ -156,11 +139,6 @@ public final class ChangeOptions {
       }
       throw unknown;
     }
-  }
-
-  /** An earlier release, which serves until an upgrade is done, may not know a parameter. */
-  private static boolean lacksParameter(Answer answer) {
-    return problem(answer).path("field").asString("").equals("query");
   }
 
   private static JsonNode problem(Answer answer) {

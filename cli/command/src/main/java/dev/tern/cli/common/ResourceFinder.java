@@ -146,18 +146,8 @@ public record ResourceFinder(TernClient client, String filter) {
     return portsNaming("migrated_from", switchName);
   }
 
-  /** An older release cannot select by the field, so all ports are read. */
   private List<JsonNode> portsNaming(String field, String switchName) {
-    try {
-      return where(field, switchName).listEverywhere(Kind.PORT).orElse(List.of());
-    } catch (RefusedException refused) {
-      if (refused.status() == 400) {
-        return listEverywhere(Kind.PORT).orElse(List.of()).stream()
-            .filter(port -> port.path(field).asString("").equals(switchName))
-            .toList();
-      }
-      throw refused;
-    }
+    return where(field, switchName).listEverywhere(Kind.PORT).orElse(List.of());
   }
 
   /** Takes NAME or TENANT/NAME. A caller who can see just one tenant need not name it. */

@@ -100,9 +100,6 @@ public final class Transaction {
   /** That does not hold for a port that it leaves disabled. */
   public boolean sparesOnlyEnabled;
 
-  /** See {@code Command.Sparing.BLIND_TYPE}. */
-  public boolean sparesBlindly;
-
   /**
    * By a switch's key. The log does not know which guests go unseen, so only dry runs have this.
    */
@@ -387,7 +384,7 @@ public final class Transaction {
 
   private void judge(String tenant, Resource old, @Nullable Resource now, List<Cutoff> found) {
     var was = (Port) old;
-    String reason = Cutoff.reason(was, (Port) now, store, upPorts::isTaken, sparesBlindly);
+    String reason = Cutoff.reason(was, (Port) now, store, upPorts::isTaken);
     if (reason == null && was.enabled() && sight != null) {
       reason = assumedReason(was, (Port) now, sight);
     }
@@ -403,8 +400,7 @@ public final class Transaction {
               was,
               now,
               store,
-              at -> upPorts.isTaken(at) || (at != null && of.apply(at.switchKey()) == unseen),
-              false);
+              at -> upPorts.isTaken(at) || (at != null && of.apply(at.switchKey()) == unseen));
       if (reason != null) {
         return reason + unseen.remark;
       }

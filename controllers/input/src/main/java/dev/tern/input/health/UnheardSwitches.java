@@ -1,5 +1,4 @@
 package dev.tern.input.health;
-import dev.tern.node.FeatureLevel;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -7,6 +6,7 @@ import dev.tern.confirm.Installs;
 import dev.tern.confirm.seats.Hearing;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.replica.Configuration;
+import dev.tern.node.FeatureLevel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
