@@ -29,6 +29,8 @@ const struct field fields[FIELD_COUNT] = {
     {"vlan_vid", BASIC(6), BASIC(6), 13, HEX, NONE, MASKABLE | WRITABLE},
     {"ip_src", BASIC(11), LEGACY(7), 32, IPV4, IS_IPV4, MASKABLE | WRITABLE},
     {"ip_dst", BASIC(12), LEGACY(8), 32, IPV4, IS_IPV4, MASKABLE | WRITABLE},
+    {"ipv6_src", BASIC(26), NICIRA(19), 128, IPV6, IS_IPV6, MASKABLE | WRITABLE},
+    {"ipv6_dst", BASIC(27), NICIRA(20), 128, IPV6, IS_IPV6, MASKABLE | WRITABLE},
     {"ip_proto", BASIC(10), LEGACY(6), 8, DECIMAL, IS_IP, 0},
     {"nw_ttl", NICIRA(29), NICIRA(29), 8, DECIMAL, IS_IP, WRITABLE},
     {"ip_frag", NICIRA(26), NICIRA(26), 2, FRAGMENT, IS_IP, MASKABLE},
@@ -39,6 +41,9 @@ const struct field fields[FIELD_COUNT] = {
     {"udp_dst", BASIC(16), LEGACY(12), 16, DECIMAL, IS_UDP, MASKABLE | WRITABLE},
     {"icmp_type", BASIC(19), LEGACY(13), 8, DECIMAL, IS_ICMP, WRITABLE},
     {"icmp_code", BASIC(20), LEGACY(14), 8, DECIMAL, IS_ICMP, WRITABLE},
+    {"icmpv6_type", BASIC(29), NICIRA(21), 8, DECIMAL, IS_ICMPV6, WRITABLE},
+    {"icmpv6_code", BASIC(30), NICIRA(22), 8, DECIMAL, IS_ICMPV6, WRITABLE},
+    {"nd_target", BASIC(31), NICIRA(23), 128, IPV6, IS_DISCOVERY, MASKABLE | WRITABLE},
     {"arp_op", BASIC(21), LEGACY(15), 16, DECIMAL, IS_ARP, WRITABLE},
     {"arp_spa", BASIC(22), LEGACY(16), 32, IPV4, IS_ARP, MASKABLE | WRITABLE},
     {"arp_tpa", BASIC(23), LEGACY(17), 32, IPV4, IS_ARP, MASKABLE | WRITABLE},
@@ -46,6 +51,8 @@ const struct field fields[FIELD_COUNT] = {
     {"arp_tha", BASIC(25), NICIRA(18), 48, MAC, IS_ARP, MASKABLE | WRITABLE},
     {"ct_nw_src", NICIRA(120), NICIRA(120), 32, IPV4, IS_TRACKED, MASKABLE},
     {"ct_nw_dst", NICIRA(121), NICIRA(121), 32, IPV4, IS_TRACKED, MASKABLE},
+    {"ct_ipv6_src", NICIRA(122), NICIRA(122), 128, IPV6, IS_TRACKED, MASKABLE},
+    {"ct_ipv6_dst", NICIRA(123), NICIRA(123), 128, IPV6, IS_TRACKED, MASKABLE},
     {"ct_nw_proto", NICIRA(119), NICIRA(119), 8, DECIMAL, IS_TRACKED, 0},
     {"ct_tp_src", NICIRA(124), NICIRA(124), 16, DECIMAL, IS_TRACKED, MASKABLE},
     {"ct_tp_dst", NICIRA(125), NICIRA(125), 16, DECIMAL, IS_TRACKED, MASKABLE},
@@ -63,14 +70,27 @@ static size_t byte_count(const struct field *field)
     return (field->bits + 7) / 8;
 }
 
-static uint64_t full_mask(const struct field *field)
+static field_bits full_mask(const struct field *field)
 {
-    return field->bits >= 64 ? UINT64_MAX : (UINT64_C(1) << field->bits) - 1;
+    return ~(field_bits) 0 >> (128 - field->bits);
 }
 
-static bool is_exact(const struct field *field, uint64_t mask)
+static bool is_exact(const struct field *field, field_bits mask)
 {
-    return mask == full_mask(field) && field->bits <= 64;
+    return mask == full_mask(field);
+}
+
+static field_bits get_bits(const uint8_t *at, size_t bytes)
+{
+    return bytes <= 8 ? get_number(at, bytes) : (field_bits) get_number(at, 8) << 64 | get_number(at + 8, 8);
+}
+
+static void put_bits(struct buffer *out, size_t bytes, field_bits value)
+{
+    if (bytes > 8) {
+        put_number(out, 8, (uint64_t) (value >> 64));
+    }
+    put_number(out, bytes > 8 ? 8 : bytes, (uint64_t) value);
 }
 
 /* The four classes differ in their highest and lowest bits, so ids fold into 9 bits. */
@@ -105,11 +125,8 @@ enum error term_read(const uint8_t *at, size_t available, struct term *term)
     }
     const struct field *field = &fields[term->field];
     size_t bytes = byte_count(field);
-    if (bytes > 8 && (!(header & HAS_MASK) || get_number(at + 4 + bytes, 8))) {
-        return MATCH_BAD_MASK;
-    }
-    term->value = get_number(at + 4, bytes);
-    term->mask = header & HAS_MASK ? get_number(at + 4 + bytes, bytes) : UINT64_MAX;
+    term->value = get_bits(at + 4, bytes);
+    term->mask = header & HAS_MASK ? get_bits(at + 4 + bytes, bytes) : ~(field_bits) 0;
     term->mask &= full_mask(field);
     if (term->value & ~term->mask) {
         return header & HAS_MASK ? MATCH_BAD_WILDCARDS : MATCH_BAD_VALUE;
@@ -129,25 +146,30 @@ void term_write(struct buffer *out, const struct term *term)
     size_t bytes = byte_count(field);
     bool exact = is_exact(field, term->mask);
     put_number(out, 4, field->id << 9 | (exact ? bytes : HAS_MASK | 2 * bytes));
-    put_number(out, bytes, term->value);
+    put_bits(out, bytes, term->value);
     if (!exact) {
-        put_number(out, bytes, term->mask);
+        put_bits(out, bytes, term->mask);
     }
 }
 
-static void put_hex(struct buffer *out, uint64_t value)
+static void put_digits(struct buffer *out, field_bits value)
 {
     size_t digits = 1;
-    for (uint64_t rest = value >> 4; rest; rest >>= 4) {
+    for (field_bits rest = value >> 4; rest; rest >>= 4) {
         digits++;
     }
-    put_string(out, "0x");
     for (uint8_t *at = buffer_extend(out, digits); digits > 0; value >>= 4) {
         at[--digits] = (uint8_t) hex_digits[value & 15];
     }
 }
 
-static void put_mac(struct buffer *out, uint64_t value)
+static void put_hex(struct buffer *out, field_bits value)
+{
+    put_string(out, "0x");
+    put_digits(out, value);
+}
+
+static void put_mac(struct buffer *out, field_bits value)
 {
     uint8_t *at = buffer_extend(out, 17);
     for (int shift = 40; shift >= 0; shift -= 8) {
@@ -159,7 +181,7 @@ static void put_mac(struct buffer *out, uint64_t value)
     }
 }
 
-static void put_ipv4(struct buffer *out, uint64_t value)
+static void put_ipv4(struct buffer *out, field_bits value)
 {
     for (int shift = 24; shift >= 0; shift -= 8) {
         put_decimal(out, value >> shift & 0xff);
@@ -169,18 +191,28 @@ static void put_ipv4(struct buffer *out, uint64_t value)
     }
 }
 
-static void put_netmask(struct buffer *out, uint64_t mask)
+static void put_ipv6(struct buffer *out, field_bits value)
+{
+    for (int shift = 112; shift >= 0; shift -= 16) {
+        put_digits(out, value >> shift & 0xffff);
+        if (shift) {
+            put_string(out, ":");
+        }
+    }
+}
+
+/* Puts the length of the mask's prefix, if it is one. */
+static bool put_prefix(struct buffer *out, field_bits mask, unsigned bits)
 {
     unsigned length = 0;
-    uint32_t rest = (uint32_t) mask;
-    for (; rest >> 31; rest <<= 1) {
+    field_bits rest = mask << (128 - bits);
+    for (; rest >> 127; rest <<= 1) {
         length++;
     }
-    if (rest) {
-        put_ipv4(out, mask);
-    } else {
+    if (!rest) {
         put_decimal(out, length);
     }
+    return !rest;
 }
 
 static void put_ct_flags(struct buffer *out, const struct term *term)
@@ -205,12 +237,15 @@ void term_format(struct buffer *out, const struct term *term)
     } else if (style == DECIMAL && exact) {
         put_decimal(out, term->value);
     } else {
-        void (*put)(struct buffer *, uint64_t) =
-            style == MAC ? put_mac : style == IPV4 ? put_ipv4 : put_hex;
+        void (*put)(struct buffer *, field_bits) =
+            style == MAC ? put_mac : style == IPV4 ? put_ipv4 : style == IPV6 ? put_ipv6 : put_hex;
         put(out, term->value);
         if (!exact) {
             put_string(out, "/");
-            (style == IPV4 ? put_netmask : put)(out, term->mask);
+            bool address = style == IPV4 || style == IPV6;
+            if (!address || !put_prefix(out, term->mask, fields[term->field].bits)) {
+                put(out, term->mask);
+            }
         }
     }
 }

@@ -1,4 +1,4 @@
-/* The fields that the switch knows, in the order and spelling of dev.tern.openflow.Field. */
+/* The fields that the switch knows, in the order and spelling of dev.tern.openflow.MatchField. */
 #ifndef FIELD_H
 #define FIELD_H
 
@@ -10,17 +10,20 @@ enum field_index {
     REG0, XREG0 = REG0 + 16, CONJ_ID = XREG0 + 8,
     CT_STATE, CT_ZONE, CT_MARK, CT_LABEL,
     ETH_SRC, ETH_DST, ETH_TYPE, VLAN_VID,
-    IP_SRC, IP_DST, IP_PROTO, NW_TTL, IP_FRAG,
+    IP_SRC, IP_DST, IPV6_SRC, IPV6_DST, IP_PROTO, NW_TTL, IP_FRAG,
     TCP_SRC, TCP_DST, TCP_FLAGS, UDP_SRC, UDP_DST, ICMP_TYPE, ICMP_CODE,
+    ICMPV6_TYPE, ICMPV6_CODE, ND_TARGET,
     ARP_OP, ARP_SPA, ARP_TPA, ARP_SHA, ARP_THA,
-    CT_NW_SRC, CT_NW_DST, CT_NW_PROTO, CT_TP_SRC, CT_TP_DST,
+    CT_NW_SRC, CT_NW_DST, CT_IPV6_SRC, CT_IPV6_DST, CT_NW_PROTO, CT_TP_SRC, CT_TP_DST,
     FIELD_COUNT
 };
 
-enum style { DECIMAL, HEX, MAC, IPV4, CT_FLAGS, FRAGMENT };
+enum style { DECIMAL, HEX, MAC, IPV4, IPV6, CT_FLAGS, FRAGMENT };
 
 /* What a rule must match before it may use the field. */
-enum prerequisite { NONE, IS_IPV4, IS_IP, IS_TCP, IS_UDP, IS_ICMP, IS_ARP, IS_TRACKED };
+enum prerequisite {
+    NONE, IS_IPV4, IS_IPV6, IS_IP, IS_TCP, IS_UDP, IS_ICMP, IS_ICMPV6, IS_DISCOVERY, IS_ARP, IS_TRACKED
+};
 
 enum { MASKABLE = 1, WRITABLE = 2 };
 
@@ -36,11 +39,13 @@ struct field {
 
 extern const struct field fields[FIELD_COUNT];
 
-/* A field's bits under a mask. Only the low 64 bits of CT_LABEL can be used. */
+__extension__ typedef unsigned __int128 field_bits;
+
+/* A field's bits under a mask. */
 struct term {
     enum field_index field;
-    uint64_t value;
-    uint64_t mask;
+    field_bits value;
+    field_bits mask;
 };
 
 /* The field that an OXM header names, or FIELD_COUNT. */

@@ -87,6 +87,13 @@ static bool is_tracked(struct term state)
     return state.value & 0xcf || ((state.mask & 0x30) == 0x30 && (state.value & 0x30) == 0x20);
 }
 
+/* A neighbour solicitation or advertisement. */
+static bool is_discovery(const struct match *match)
+{
+    field_bits type = match_term(match, ICMPV6_TYPE).value;
+    return (type == 135 || type == 136) && !match_term(match, ICMPV6_CODE).value;
+}
+
 bool match_satisfies(const struct match *match, enum prerequisite prerequisite)
 {
     if (prerequisite == NONE) {
@@ -97,10 +104,13 @@ bool match_satisfies(const struct match *match, enum prerequisite prerequisite)
     bool has_ports = !(match_term(match, IP_FRAG).value & 2);
     switch (prerequisite) {
     case IS_IPV4: return type == 0x0800;
+    case IS_IPV6: return type == 0x86dd;
     case IS_IP: return type == 0x0800 || type == 0x86dd;
     case IS_TCP: return protocol == 6 && has_ports;
     case IS_UDP: return protocol == 17 && has_ports;
     case IS_ICMP: return type == 0x0800 && protocol == 1;
+    case IS_ICMPV6: return type == 0x86dd && protocol == 58;
+    case IS_DISCOVERY: return match_satisfies(match, IS_ICMPV6) && is_discovery(match);
     case IS_ARP: return type == 0x0806 || type == 0x8035;
     default: return is_tracked(match_term(match, CT_STATE));
     }

@@ -20,6 +20,10 @@ public sealed interface Action {
     return new SetField(field, value, field.fullMask());
   }
 
+  static SetField set(MatchField field, Bits value) {
+    return new SetField(new Match.Term(field, value, Bits.ALL));
+  }
+
   static SetField set(Slice slice, long value) {
     return new SetField(slice.field(), slice.place(value), slice.mask());
   }
@@ -65,15 +69,29 @@ public sealed interface Action {
     }
   }
 
-  record SetField(MatchField field, long value, long mask) implements Action {
+  /** Gives a field the value that would meet the term, and leaves the bits outside its mask. */
+  record SetField(Match.Term term) implements Action {
     public SetField {
-      field.check(value, mask);
-      require(mask != 0, "a mask sets nothing", 0);
+      require(!term.isEmpty(), "a mask sets nothing", 0);
+      MatchField field = term.field();
       if (field == MatchField.IN_PORT
           || field == MatchField.IP_FRAG
           || field == MatchField.CT_STATE) {
         throw new IllegalArgumentException(field.text + " cannot be set");
       }
+    }
+
+    public SetField(MatchField field, long value, long mask) {
+      this(new Match.Term(field, value, mask));
+    }
+
+    public MatchField field() {
+      return term.field();
+    }
+
+    /** Its low 64 bits. */
+    public long value() {
+      return term.value();
     }
   }
 

@@ -65,8 +65,7 @@ final class ActionCodec {
 
   private static void writeUnpadded(ByteBuf out, Action action) {
     switch (action) {
-      case Action.SetField(MatchField field, long value, long mask) ->
-          Oxm.write(begin(out, SET_FIELD), field, value, mask);
+      case Action.SetField(Match.Term term) -> Oxm.write(begin(out, SET_FIELD), term);
       case Action.Output(int port) -> begin(out, OUTPUT).writeInt(port).writeLong(0);
       case Action.Resubmit(int table) ->
           extension(out, RESUBMIT).writeShort(SAME_IN_PORT).writeByte(table);
@@ -156,10 +155,7 @@ final class ActionCodec {
     return switch (type) {
       case OUTPUT -> new Action.Output(in.readInt());
       case DEC_TTL -> Action.DEC_TTL;
-      case SET_FIELD -> {
-        Match.Term term = Oxm.read(in);
-        yield new Action.SetField(term.field(), term.value(), term.mask());
-      }
+      case SET_FIELD -> new Action.SetField(Oxm.read(in));
       case COPY_FIELD -> {
         int bits = in.readUnsignedShort();
         int fromOffset = in.readUnsignedShort();

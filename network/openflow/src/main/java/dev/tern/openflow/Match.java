@@ -13,10 +13,42 @@ public final class Match {
   /** Matches every packet. Every match is built from it. */
   public static final Match ANY = new Match(new Term[0]);
 
-  /** The field's bits under the mask equal the value. */
-  public record Term(MatchField field, long value, long mask) {
+  /** The field's bits under the mask equal the value. Only a field of 128 bits has a high half. */
+  public record Term(MatchField field, long value, long mask, long highValue, long highMask) {
     public Term {
       field.check(value, mask);
+      if ((highValue & ~highMask) != 0 || (highMask != 0 && !field.wide())) {
+        throw new IllegalArgumentException(
+            "0x%x/0x%x does not fit the high half of %s"
+                .formatted(highValue, highMask, field.text));
+      }
+      // ovs-ofctl cannot read most other masks back.
+      if (field.style == MatchField.Style.IPV6 && !new Bits(highMask, mask).isPrefix()) {
+        throw new IllegalArgumentException(field.text + " takes only a prefix as its mask");
+      }
+    }
+
+    public Term(MatchField field, long value, long mask) {
+      this(field, value, mask, 0, 0);
+    }
+
+    /** The value's bits outside the mask are ignored. */
+    public Term(MatchField field, Bits value, Bits mask) {
+      this(field, value.low() & mask.low(), mask.low(), value.high() & mask.high(), mask.high());
+    }
+
+    /** Whether the mask covers the whole field, so that it is left out of bytes and text. */
+    boolean isExact() {
+      return mask == field.fullMask() && (highMask == -1L || !field.wide());
+    }
+
+    boolean isEmpty() {
+      return (mask | highMask) == 0;
+    }
+
+    /** Whether a field that holds these bits meets the condition. */
+    public boolean isMetBy(long high, long low) {
+      return (low & mask) == value && (high & highMask) == highValue;
     }
   }
 
@@ -34,6 +66,11 @@ public final class Match {
   /** Adds a condition on some bits. The value's other bits are ignored. */
   public Match with(MatchField field, long value, long mask) {
     return with(new Term(field, value & mask, mask));
+  }
+
+  /** Adds a condition on a field of 128 bits. The value's bits outside the mask are ignored. */
+  public Match with(MatchField field, Bits value, Bits mask) {
+    return with(new Term(field, value, mask));
   }
 
   public Match with(Slice slice, long value) {
@@ -56,7 +93,7 @@ public final class Match {
       return with(MatchField.register(register), term.value() >>> 32, term.mask() >>> 32)
           .with(MatchField.register(register + 1), term.value(), term.mask() & 0xffff_ffffL);
     }
-    if (term.mask() == 0) {
+    if (term.isEmpty()) {
       return this;
     }
     int at = terms.length;
@@ -105,7 +142,7 @@ public final class Match {
     return null;
   }
 
-  /** The value that a field must have, with 0 for the bits that are free. */
+  /** The value that a field must have in its low 64 bits, with 0 for the bits that are free. */
   public long value(MatchField field) {
     int register = field.firstOverlaidRegister();
     if (register >= 0) {
@@ -116,10 +153,16 @@ public final class Match {
   }
 
   private static Term merge(Term one, Term other) {
-    if (((one.value() ^ other.value()) & one.mask() & other.mask()) != 0) {
+    if (((one.value() ^ other.value()) & one.mask() & other.mask()) != 0
+        || ((one.highValue() ^ other.highValue()) & one.highMask() & other.highMask()) != 0) {
       throw new IllegalArgumentException(one + " contradicts " + other);
     }
-    return new Term(one.field(), one.value() | other.value(), one.mask() | other.mask());
+    return new Term(
+        one.field(),
+        one.value() | other.value(),
+        one.mask() | other.mask(),
+        one.highValue() | other.highValue(),
+        one.highMask() | other.highMask());
   }
 
   private static Term checked(Term term) {
@@ -145,6 +188,7 @@ public final class Match {
     long hash = 0;
     for (Term term : terms) {
       hash = (hash + term.field().id + term.value() + 31 * term.mask()) * 0x9e3779b97f4a7c15L;
+      hash += 17 * term.highValue() + 43 * term.highMask();
       hash ^= hash >>> 29;
     }
     return Long.hashCode(hash);

@@ -44,7 +44,7 @@ public enum MatchField {
   CT_STATE(Oxm.nicira(105), 32, Style.CT_STATE),
   CT_ZONE(Oxm.nicira(106), 16, Style.DECIMAL),
   CT_MARK(Oxm.nicira(107), 32, Style.HEX),
-  /** Values and masks cover the low 64 of its 128 bits; a {@link Slice} reaches them all. */
+  /** A {@code long} covers the low 64 of its 128 bits, and {@link Bits} all of them. */
   CT_LABEL(Oxm.nicira(108), 128, Style.HEX),
   ETH_SRC(Oxm.basic(4), Oxm.legacy(2), 48, Style.MAC),
   ETH_DST(Oxm.basic(3), Oxm.legacy(1), 48, Style.MAC),
@@ -53,6 +53,8 @@ public enum MatchField {
   VLAN_VID(Oxm.basic(6), 13, Style.HEX),
   IP_SRC(Oxm.basic(11), Oxm.legacy(7), 32, Style.IPV4),
   IP_DST(Oxm.basic(12), Oxm.legacy(8), 32, Style.IPV4),
+  IPV6_SRC(Oxm.basic(26), Oxm.nicira(19), 128, Style.IPV6),
+  IPV6_DST(Oxm.basic(27), Oxm.nicira(20), 128, Style.IPV6),
   IP_PROTO(Oxm.basic(10), Oxm.legacy(6), 8, Style.DECIMAL),
   NW_TTL(Oxm.nicira(29), 8, Style.DECIMAL),
   /** Matched through {@link Fragment}. */
@@ -64,6 +66,10 @@ public enum MatchField {
   UDP_DST(Oxm.basic(16), Oxm.legacy(12), 16, Style.DECIMAL),
   ICMP_TYPE(Oxm.basic(19), Oxm.legacy(13), 8, Style.DECIMAL),
   ICMP_CODE(Oxm.basic(20), Oxm.legacy(14), 8, Style.DECIMAL),
+  ICMPV6_TYPE(Oxm.basic(29), Oxm.nicira(21), 8, Style.DECIMAL),
+  ICMPV6_CODE(Oxm.basic(30), Oxm.nicira(22), 8, Style.DECIMAL),
+  /** Needs a match on the ICMPV6_TYPE of a neighbour solicitation or advertisement. */
+  ND_TARGET(Oxm.basic(31), Oxm.nicira(23), 128, Style.IPV6),
   ARP_OP(Oxm.basic(21), Oxm.legacy(15), 16, Style.DECIMAL),
   ARP_SPA(Oxm.basic(22), Oxm.legacy(16), 32, Style.IPV4),
   ARP_TPA(Oxm.basic(23), Oxm.legacy(17), 32, Style.IPV4),
@@ -72,6 +78,8 @@ public enum MatchField {
   /** The source of the tracked connection's first packet. Needs a match on a valid CT_STATE. */
   CT_NW_SRC(Oxm.nicira(120), 32, Style.IPV4),
   CT_NW_DST(Oxm.nicira(121), 32, Style.IPV4),
+  CT_IPV6_SRC(Oxm.nicira(122), 128, Style.IPV6),
+  CT_IPV6_DST(Oxm.nicira(123), 128, Style.IPV6),
   CT_NW_PROTO(Oxm.nicira(119), 8, Style.DECIMAL),
   /** Match it only beside CT_NW_PROTO: otherwise Open vSwitch leaves it out of a dump. */
   CT_TP_SRC(Oxm.nicira(124), 16, Style.DECIMAL),
@@ -83,6 +91,7 @@ public enum MatchField {
     HEX,
     MAC,
     IPV4,
+    IPV6,
     CT_STATE,
     FRAGMENT
   }
@@ -117,7 +126,7 @@ public enum MatchField {
     return bits;
   }
 
-  /** The mask of an exact match. */
+  /** The mask of an exact match, or its low 64 bits. */
   public long fullMask() {
     return bits >= Long.SIZE ? -1L : (1L << bits) - 1;
   }
@@ -132,13 +141,13 @@ public enum MatchField {
     return new Slice(this, offset, bits);
   }
 
-  int bytes() {
-    return (bits + 7) / 8;
+  /** Whether it has more bits than a {@code long}. */
+  public boolean wide() {
+    return bits > Long.SIZE;
   }
 
-  /** Whether the mask covers the whole field, so that it is left out of bytes and text. */
-  boolean isExact(long mask) {
-    return mask == fullMask() && bits <= Long.SIZE;
+  int bytes() {
+    return (bits + 7) / 8;
   }
 
   /** The first of the two registers that this field overlays, or -1. */
@@ -158,7 +167,7 @@ public enum MatchField {
   boolean maskable() {
     return switch (this) {
       case IN_PORT, CONJ_ID, CT_ZONE, ETH_TYPE, IP_PROTO, NW_TTL -> false;
-      case ICMP_TYPE, ICMP_CODE, ARP_OP, CT_NW_PROTO -> false;
+      case ICMP_TYPE, ICMP_CODE, ICMPV6_TYPE, ICMPV6_CODE, ARP_OP, CT_NW_PROTO -> false;
       default -> true;
     };
   }

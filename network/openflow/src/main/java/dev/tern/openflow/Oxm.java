@@ -32,13 +32,14 @@ final class Oxm {
     return field.id << 9 | field.bytes();
   }
 
-  static void write(ByteBuf out, MatchField field, long value, long mask) {
+  static void write(ByteBuf out, Match.Term term) {
+    MatchField field = term.field();
     int bytes = field.bytes();
-    if (field.isExact(mask)) {
-      writeNumber(out.writeInt(header(field)), bytes, value);
-    } else {
-      writeNumber(out.writeInt(field.id << 9 | 0x100 | 2 * bytes), bytes, value);
-      writeNumber(out, bytes, mask);
+    boolean exact = term.isExact();
+    out.writeInt(exact ? header(field) : field.id << 9 | 0x100 | 2 * bytes);
+    writeNumber(out, bytes, term.highValue(), term.value());
+    if (!exact) {
+      writeNumber(out, bytes, term.highMask(), term.mask());
     }
   }
 
@@ -46,13 +47,17 @@ final class Oxm {
   static Match.Term read(ByteBuf in) {
     int header = in.readInt();
     MatchField field = field(header);
-    long value = readNumber(in, field.bytes());
-    if ((header & 0x100) != 0) {
-      long mask = readNumber(in, field.bytes()) & field.fullMask();
-      return new Match.Term(field, value & mask, mask);
+    boolean masked = (header & 0x100) != 0;
+    if (field.wide()) {
+      return new Match.Term(field, readBits(in), masked ? readBits(in) : Bits.ALL);
     }
-    OpenFlowException.unless(field.isExact(field.fullMask()), "all 128 bits of a label are used");
-    return new Match.Term(field, value, field.fullMask());
+    long value = readNumber(in, field.bytes());
+    long mask = masked ? readNumber(in, field.bytes()) & field.fullMask() : field.fullMask();
+    return new Match.Term(field, masked ? value & mask : value, mask);
+  }
+
+  private static Bits readBits(ByteBuf in) {
+    return new Bits(in.readLong(), in.readLong());
   }
 
   static MatchField field(int header) {
@@ -63,14 +68,14 @@ final class Oxm {
     return field;
   }
 
-  private static void writeNumber(ByteBuf out, int bytes, long value) {
+  private static void writeNumber(ByteBuf out, int bytes, long high, long value) {
     switch (bytes) {
       case 1 -> out.writeByte((int) value);
       case 2 -> out.writeShort((int) value);
       case 4 -> out.writeInt((int) value);
       case 6 -> out.writeShort((int) (value >>> 32)).writeInt((int) value);
       case 8 -> out.writeLong(value);
-      default -> out.writeLong(0).writeLong(value);
+      default -> out.writeLong(high).writeLong(value);
     }
   }
 
@@ -80,11 +85,7 @@ final class Oxm {
       case 2 -> in.readUnsignedShort();
       case 4 -> in.readUnsignedInt();
       case 6 -> (long) in.readUnsignedShort() << 32 | in.readUnsignedInt();
-      case 8 -> in.readLong();
-      default -> {
-        OpenFlowException.unless(in.readLong() == 0, "the high half of a label is used");
-        yield in.readLong();
-      }
+      default -> in.readLong();
     };
   }
 

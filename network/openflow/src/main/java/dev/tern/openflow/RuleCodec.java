@@ -14,7 +14,7 @@ import java.util.List;
 final class RuleCodec {
   static final int GOTO_TABLE = 1;
   static final int APPLY_ACTIONS = 4;
-  private static final int OXM_MATCH = 1;
+  static final int OXM_MATCH = 1;
 
   private RuleCodec() {}
 
@@ -77,7 +77,7 @@ final class RuleCodec {
     int start = out.writerIndex();
     out.writeShort(OXM_MATCH).writeShort(0);
     for (Match.Term term : match.terms) {
-      Oxm.write(out, term.field(), term.value(), term.mask());
+      Oxm.write(out, term);
     }
     int length = out.writerIndex() - start;
     out.setShort(start + 2, length).writeZero(-length & 7);

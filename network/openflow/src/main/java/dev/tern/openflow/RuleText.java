@@ -28,7 +28,7 @@ final class RuleText {
   static StringBuilder match(StringBuilder out, Match match) {
     for (Match.Term term : match.terms) {
       out.append(',').append(term.field().text).append('=');
-      value(out, term.field(), term.value(), term.mask());
+      value(out, term);
     }
     return out;
   }
@@ -42,8 +42,8 @@ final class RuleText {
 
   private static StringBuilder action(StringBuilder out, Action action) {
     return switch (action) {
-      case Action.SetField(MatchField field, long value, long mask) ->
-          name(value(out.append("set_field:"), field, value, mask).append("->"), field);
+      case Action.SetField(Match.Term term) ->
+          name(value(out.append("set_field:"), term).append("->"), term.field());
       case Action.Output(int port) ->
           port < 0 ? out.append("in_port") : out.append("output:").append(port);
       case Action.GotoTable(int table) -> out.append("goto_table:").append(table);
@@ -106,11 +106,20 @@ final class RuleText {
     return out.append(field == MatchField.IN_PORT ? "in_port_oxm" : field.text);
   }
 
-  private static StringBuilder value(StringBuilder out, MatchField field, long value, long mask) {
-    boolean exact = field.isExact(mask);
-    return switch (field.style) {
+  private static StringBuilder value(StringBuilder out, Match.Term term) {
+    boolean exact = term.isExact();
+    long value = term.value();
+    long mask = term.mask();
+    return switch (term.field().style) {
       case DECIMAL -> exact ? out.append(value) : hex(hex(out, value).append('/'), mask);
-      case HEX -> exact ? hex(out, value) : hex(hex(out, value).append('/'), mask);
+      case HEX -> {
+        hex(out, term.highValue(), value);
+        yield exact ? out : hex(out.append('/'), term.highMask(), mask);
+      }
+      case IPV6 -> {
+        ipv6(out, new Bits(term.highValue(), value));
+        yield exact ? out : out.append('/').append(new Bits(term.highMask(), mask).count());
+      }
       case MAC -> exact ? mac(out, value) : mac(mac(out, value).append('/'), mask);
       case IPV4 -> exact ? ipv4(out, value) : netmask(ipv4(out, value).append('/'), (int) mask);
       case CT_STATE -> ctState(out, value, mask);
@@ -122,6 +131,20 @@ final class RuleText {
     out.append('0').append('x');
     for (int shift = (63 - Long.numberOfLeadingZeros(value | 1)) & ~3; shift >= 0; shift -= 4) {
       out.append(HEX[(int) (value >>> shift) & 15]);
+    }
+    return out;
+  }
+
+  private static StringBuilder hex(StringBuilder out, long high, long low) {
+    return high == 0 ? hex(out, low) : hex(out, high).append(HexFormat.of().toHexDigits(low));
+  }
+
+  /** All eight groups, so that every program spells it alike. */
+  private static StringBuilder ipv6(StringBuilder out, Bits address) {
+    for (int group = 0; group < 8; group++) {
+      long half = group < 4 ? address.high() : address.low();
+      out.append(group == 0 ? "" : ":")
+          .append(Long.toHexString(half >>> (48 - group % 4 * 16) & 0xffff));
     }
     return out;
   }

@@ -4,8 +4,11 @@ import static dev.tern.openflow.MatchField.ARP_SHA;
 import static dev.tern.openflow.MatchField.ARP_SPA;
 import static dev.tern.openflow.MatchField.ETH_DST;
 import static dev.tern.openflow.MatchField.ETH_SRC;
+import static dev.tern.openflow.MatchField.IPV6_DST;
+import static dev.tern.openflow.MatchField.IPV6_SRC;
 import static dev.tern.openflow.MatchField.IP_DST;
 import static dev.tern.openflow.MatchField.IP_SRC;
+import static dev.tern.openflow.MatchField.ND_TARGET;
 
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
@@ -27,11 +30,11 @@ final class Shapes {
   private static final int MOST_SHAPES = 8192;
   private static final int MOST_BYTES = 2048;
   private static final int FIRST_SPECIAL_PORT = 0xff00;
-  private static final byte[] ZEROS = new byte[2 * Long.BYTES];
+  private static final byte[] ZEROS = new byte[2 * Bits.SIZE / Byte.SIZE];
 
   /** Any value passes, under any mask, and no other field or action depends on it. */
   private static final Set<MatchField> UNCHECKED =
-      EnumSet.of(ETH_SRC, ETH_DST, IP_SRC, IP_DST, ARP_SPA, ARP_SHA);
+      EnumSet.of(ETH_SRC, ETH_DST, IP_SRC, IP_DST, IPV6_SRC, IPV6_DST, ND_TARGET, ARP_SPA, ARP_SHA);
 
   private static final Set<MatchField> OF_TRACKER =
       EnumSet.range(MatchField.CT_STATE, MatchField.CT_LABEL);
@@ -72,6 +75,9 @@ final class Shapes {
 
   /** Returns whether the rule has a shape, as do the methods below for their parts of it. */
   private static boolean blank(ByteBuffer rule) {
+    if (rule.getChar(EncodedRule.MATCH) != RuleCodec.OXM_MATCH) {
+      return false;
+    }
     rule.putLong(0, 0).putShort(EncodedRule.MATCH - 2, (short) 0);
     int end = EncodedRule.MATCH + rule.getChar(EncodedRule.MATCH + 2);
     for (int at = EncodedRule.MATCH + 4; at < end; at += 4 + (rule.getInt(at) & 0xff)) {

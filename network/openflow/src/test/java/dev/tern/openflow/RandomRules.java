@@ -3,8 +3,11 @@ package dev.tern.openflow;
 import static dev.tern.openflow.MatchField.ARP_OP;
 import static dev.tern.openflow.MatchField.ARP_THA;
 import static dev.tern.openflow.MatchField.CONJ_ID;
+import static dev.tern.openflow.MatchField.CT_IPV6_DST;
+import static dev.tern.openflow.MatchField.CT_IPV6_SRC;
 import static dev.tern.openflow.MatchField.CT_LABEL;
 import static dev.tern.openflow.MatchField.CT_MARK;
+import static dev.tern.openflow.MatchField.CT_NW_DST;
 import static dev.tern.openflow.MatchField.CT_NW_PROTO;
 import static dev.tern.openflow.MatchField.CT_NW_SRC;
 import static dev.tern.openflow.MatchField.CT_STATE;
@@ -13,14 +16,19 @@ import static dev.tern.openflow.MatchField.CT_ZONE;
 import static dev.tern.openflow.MatchField.ETH_DST;
 import static dev.tern.openflow.MatchField.ETH_SRC;
 import static dev.tern.openflow.MatchField.ETH_TYPE;
+import static dev.tern.openflow.MatchField.ICMPV6_CODE;
+import static dev.tern.openflow.MatchField.ICMPV6_TYPE;
 import static dev.tern.openflow.MatchField.ICMP_CODE;
 import static dev.tern.openflow.MatchField.ICMP_TYPE;
 import static dev.tern.openflow.MatchField.IN_PORT;
+import static dev.tern.openflow.MatchField.IPV6_DST;
+import static dev.tern.openflow.MatchField.IPV6_SRC;
 import static dev.tern.openflow.MatchField.IP_DST;
 import static dev.tern.openflow.MatchField.IP_FRAG;
 import static dev.tern.openflow.MatchField.IP_PROTO;
 import static dev.tern.openflow.MatchField.IP_SRC;
 import static dev.tern.openflow.MatchField.METADATA;
+import static dev.tern.openflow.MatchField.ND_TARGET;
 import static dev.tern.openflow.MatchField.NW_TTL;
 import static dev.tern.openflow.MatchField.REG1;
 import static dev.tern.openflow.MatchField.REG3;
@@ -91,12 +99,15 @@ public final class RandomRules {
     usable.clear();
     usable.addAll(EnumSet.range(IN_PORT, ETH_DST));
     usable.add(VLAN_VID);
-    int kind = random.nextInt(7);
+    int kind = random.nextInt(10);
     if (kind == 0) {
       return Match.ANY;
     } else if (kind == 1) {
       usable.addAll(EnumSet.range(ARP_OP, ARP_THA));
       return Match.ANY.with(ETH_TYPE, 0x806);
+    }
+    if (kind >= 7) {
+      return ipv6(kind - 7);
     }
     usable.addAll(List.of(IP_SRC, IP_DST, NW_TTL));
     Match ip = Match.ANY.with(ETH_TYPE, 0x800);
@@ -105,10 +116,28 @@ public final class RandomRules {
       case 3 -> offering(ip.with(IP_PROTO, 17), UDP_SRC, UDP_DST);
       case 4 -> offering(ip.with(IP_PROTO, 1), ICMP_TYPE, ICMP_CODE);
       case 5 -> ip.with(pick(List.of(Fragment.values())));
-      default ->
-          offering(
-              ip.withCtState(CtState.ESTABLISHED, 0).with(CT_NW_PROTO, 6), CT_NW_SRC, CT_TP_DST);
+      default -> tracked(ip, CT_NW_SRC, CT_NW_DST);
     };
+  }
+
+  private Match ipv6(int kind) {
+    usable.addAll(List.of(IPV6_SRC, IPV6_DST, NW_TTL));
+    Match ip = Match.ANY.with(ETH_TYPE, 0x86dd);
+    Match icmp = ip.with(IP_PROTO, 58);
+    return switch (kind) {
+      case 0 ->
+          random.nextBoolean()
+              ? offering(ip.with(IP_PROTO, 6), TCP_SRC, TCP_FLAGS)
+              : offering(icmp, ICMPV6_TYPE, ICMPV6_CODE);
+      case 1 -> offering(icmp.with(ICMPV6_TYPE, 135 + random.nextInt(2)), ND_TARGET, ND_TARGET);
+      default -> tracked(ip, CT_IPV6_SRC, CT_IPV6_DST);
+    };
+  }
+
+  private Match tracked(Match ip, MatchField source, MatchField destination) {
+    usable.addAll(List.of(source, destination));
+    return offering(
+        ip.withCtState(CtState.ESTABLISHED, 0).with(CT_NW_PROTO, 6), CT_NW_PROTO, CT_TP_DST);
   }
 
   private Match offering(Match match, MatchField first, MatchField last) {
@@ -125,7 +154,22 @@ public final class RandomRules {
     } else if (field.firstOverlaidRegister() >= 0 || field == CT_NW_PROTO) {
       return match;
     }
-    return match.with(field, value(field), mask(field));
+    return match.with(term(field));
+  }
+
+  private Match.Term term(MatchField field) {
+    if (!field.wide()) {
+      long mask = mask(field);
+      return new Match.Term(field, value(field) & mask, mask);
+    }
+    Bits mask =
+        switch (random.nextInt(field == CT_LABEL ? 4 : 2)) {
+          case 0 -> Bits.ALL;
+          case 1 -> Bits.prefix(1 + random.nextInt(Bits.SIZE));
+          case 2 -> new Bits(0, mask(field));
+          default -> new Bits(random.nextLong() | 1, random.nextLong());
+        };
+    return new Match.Term(field, new Bits(random.nextLong(), random.nextLong()), mask);
   }
 
   private long value(MatchField field) {
@@ -157,7 +201,7 @@ public final class RandomRules {
   }
 
   private Action action() {
-    boolean ip = usable.contains(IP_SRC);
+    boolean ip = usable.contains(NW_TTL);
     MatchField target =
         pick(
             usable.stream()
@@ -165,10 +209,7 @@ public final class RandomRules {
                 .toList());
     return switch (random.nextInt(ip ? 16 : 9)) {
       case 0 -> random.nextBoolean() ? Action.IN_PORT : Action.output(1 + random.nextInt(65_000));
-      case 1, 2 -> {
-        long mask = mask(target);
-        yield new Action.SetField(target, value(target) & mask, mask);
-      }
+      case 1, 2 -> new Action.SetField(term(target));
       case 3 -> {
         MatchField source = pick(usable.stream().filter(f -> f != VLAN_VID).toList());
         int bits = random.nextBoolean() ? Math.min(source.bits(), target.bits()) : 5;
@@ -188,7 +229,7 @@ public final class RandomRules {
           Action.commit(
               slice(REG6, 16),
               9,
-              random.nextBoolean()
+              random.nextBoolean() || !usable.contains(IP_SRC)
                   ? Action.Nat.KNOWN
                   : new Action.Nat(random.nextBoolean(), random.nextInt() | 1));
       default -> Action.CT_CLEAR;
@@ -198,7 +239,7 @@ public final class RandomRules {
   private Action commit() {
     return switch (random.nextInt(3)) {
       case 0 ->
-          Action.commit(slice(REG6, 16), Action.Ct.NO_TABLE, Action.set(CT_LABEL, value(CT_LABEL)));
+          Action.commit(slice(REG6, 16), Action.Ct.NO_TABLE, new Action.SetField(term(CT_LABEL)));
       case 1 ->
           new Action.Ct(true, true, slice(REG6, 16), 0, 9, List.of(Action.move(REG7, CT_MARK)));
       default -> new Action.Ct(true, false, null, random.nextInt(65_536), 7, List.of());

@@ -3,6 +3,7 @@ package dev.tern.pipeline.trace;
 import dev.tern.model.Resource;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
@@ -131,8 +132,7 @@ final class Interpreter {
 
   private void run(int switchKey, Action action, Packet packet) {
     switch (action) {
-      case Action.SetField(MatchField field, long value, long mask) ->
-          packet.set(field, value, mask);
+      case Action.SetField(Match.Term term) -> packet.set(term);
       case Action.Move(Slice from, Slice to) -> packet.set(to, packet.get(from));
       case Action.Resubmit(int table) -> lookUp(switchKey, table, packet);
       case Action.DecTtl _ -> packet.set(MatchField.NW_TTL, packet.get(MatchField.NW_TTL) - 1);

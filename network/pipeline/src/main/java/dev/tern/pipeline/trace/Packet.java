@@ -32,8 +32,8 @@ final class Packet {
 
   private final Map<MatchField, Long> values = new EnumMap<>(MatchField.class);
 
-  /** The high half of CT_LABEL, which only a {@link Slice} reaches. */
-  private long highLabel;
+  /** The high halves of the fields of 128 bits. */
+  private final Map<MatchField, Long> highValues = new EnumMap<>(MatchField.class);
 
   static Packet arpRequest(long mac, int ip, int target) {
     return new Packet()
@@ -97,7 +97,7 @@ final class Packet {
   Packet copy() {
     Packet copy = new Packet();
     copy.values.putAll(values);
-    copy.highLabel = highLabel;
+    copy.highValues.putAll(highValues);
     return copy;
   }
 
@@ -115,7 +115,7 @@ final class Packet {
   long get(Slice slice) {
     if (slice.offset() >= Long.SIZE) {
       Slice low = lowered(slice);
-      return (highLabel & low.mask()) >>> low.offset();
+      return (high(slice.field()) & low.mask()) >>> low.offset();
     }
     return (get(slice.field()) & slice.mask()) >>> slice.offset();
   }
@@ -142,10 +142,23 @@ final class Packet {
   Packet set(Slice slice, long value) {
     if (slice.offset() >= Long.SIZE) {
       Slice low = lowered(slice);
-      highLabel = (highLabel & ~low.mask()) | low.place(value);
-      return this;
+      return setHigh(slice.field(), low.place(value), low.mask());
     }
     return set(slice.field(), slice.place(value), slice.mask());
+  }
+
+  Packet set(Match.Term term) {
+    set(term.field(), term.value(), term.mask());
+    return term.highMask() == 0 ? this : setHigh(term.field(), term.highValue(), term.highMask());
+  }
+
+  private Packet setHigh(MatchField field, long value, long mask) {
+    highValues.put(field, (high(field) & ~mask) | value);
+    return this;
+  }
+
+  private long high(MatchField field) {
+    return highValues.getOrDefault(field, 0L);
   }
 
   private static Slice lowered(Slice high) {
@@ -153,7 +166,7 @@ final class Packet {
   }
 
   boolean meets(Match match) {
-    return match.terms().stream().allMatch(t -> (get(t.field()) & t.mask()) == t.value());
+    return match.terms().stream().allMatch(t -> t.isMetBy(high(t.field()), get(t.field())));
   }
 
   private Packet swap(MatchField one, MatchField other) {

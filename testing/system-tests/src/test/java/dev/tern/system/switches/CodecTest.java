@@ -87,14 +87,14 @@ class CodecTest {
       controller.clear();
       List<String> foreign =
           List.of(
-              "ipv6,ipv6_dst=2001:db8::/32,actions=drop",
+              "ipv6,ipv6_label=5,actions=drop",
               "priority=1,actions=normal",
               "priority=2,hard_timeout=600,actions=drop",
               "priority=3,ip,actions=ct(commit,nat(src=192.0.2.1-192.0.2.9))",
               "priority=4,actions=write_actions(output:1)",
               "priority=5,sctp,sctp_dst=9,reg1=7,actions=drop",
               "priority=6,vlan_tci=0x2000/0x2000,actions=drop",
-              "priority=7,ct_label=0x1000000000000000000000000,actions=drop");
+              "priority=7,pkt_mark=1,actions=drop");
       ofctl(
           "add-flows", address(switches.real()), Files.write(dir.resolve("f"), foreign).toString());
 
