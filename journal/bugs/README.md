@@ -29,6 +29,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
+- [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [sctp-ports-pass-as-one-flow](sctp-ports-pass-as-one-flow.md): On Open vSwitch 3.1's user-space datapath, an SCTP peer reaches all of a guest's SCTP ports
@@ -366,6 +367,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [two-migrations-in-turn-cut-connection](two-migrations-in-turn-cut-connection.md): A connection was cut when its two ends migrated in turn
 - [two-values-for-one-parameter](two-values-for-one-parameter.md): `?dry_run=true&dry_run=false` saved, and a body's `cascade` outranked `?cascade=false`
 - [typed-names-mislead-commands](typed-names-mislead-commands.md): A name typed with a blank or a combining accent misled `drain` and `token`
+- [unanswered-flow-outlives-its-rule](unanswered-flow-outlives-its-rule.md): A flow that had no answer before a migration outlived its revocation
 - [unchanged-port-gets-revision](unchanged-port-gets-revision.md): An unchanged port got a revision and an event
 - [unescaped-label-matches-nothing](unescaped-label-matches-nothing.md): A filter with an accent, as curl sends it, silently matched nothing
 - [unheard-switch-counts-as-idle](unheard-switch-counts-as-idle.md): An input controller that had not heard of an unadopted switch let its running guests be cut off

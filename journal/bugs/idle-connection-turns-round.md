@@ -13,6 +13,6 @@ connection open, and revoking the client's ended it.
 It must still pass as a first packet too, so nothing gets in that did not before.
 
 **What is left.** It is a guess. Other pairs of ports, and UDP, still go by who speaks first, and a client on a low port of a server on a high one is
-now guessed wrongly. See [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md).
+now guessed wrongly. See [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md).
 
 **Test.** `SwitchCachesTest.aServerThatSpeaksFirstAfterBothSwitchesHaveForgottenStaysTheServer`. It fails without the fix.

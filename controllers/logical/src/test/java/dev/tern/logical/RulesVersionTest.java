@@ -46,7 +46,7 @@ class RulesVersionTest {
 
     ROUTING("f42e65449b955600", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("24da69c9945ca059", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("89b1b3d765a5e8ad", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
     SHARED_ADDRESSES("85bc3c6e4e16862d", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
@@ -58,7 +58,7 @@ class RulesVersionTest {
     QUESTIONS("d4508b768c789215", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "61fddb53146190af",
+        "e2ed61af7d2b4ebc",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -72,7 +72,7 @@ class RulesVersionTest {
         Table.SENDER),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("4bc34e78f6b2ff18"),
+    CONNECTIONS("6c0013436b08eeed"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

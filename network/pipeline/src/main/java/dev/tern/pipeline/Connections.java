@@ -34,8 +34,9 @@ import java.util.stream.Stream;
  * what follows from that.
  *
  * <p>A connection's mark holds the port's key, and whether the tracker has it back to front. Its
- * label holds the identity of the remote port or of the outside, or 0 if that is a guess, and a
- * note for {@link IcmpErrors}. A connection with another mark counts for nothing.
+ * label holds the identity of the remote port or of the outside, or 0 if that is not known, or one
+ * of the {@link Guesses}, and a note for {@link IcmpErrors}. A connection with another mark counts
+ * for nothing.
  *
  * <p>The user-space tracker holds fragments back, and may hand them out among the packets of any
  * later visit, with that visit's registers. So every visit ends in {@link Table#TRACKED}, which
@@ -59,7 +60,7 @@ final class Connections {
   private static final Slice STAMP = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT, 1);
   private static final Slice MARKED_OWNER = MatchField.CT_MARK.slice(0, OWNER.slice().bits());
   private static final Slice MARKED_REVERSED = MatchField.CT_MARK.slice(OWNER.slice().bits(), 1);
-  private static final Action TRACK = Action.track(ZONE.slice(), Table.TRACKED.id());
+  static final Action TRACK = Action.track(ZONE.slice(), Table.TRACKED.id());
 
   private Connections() {}
 

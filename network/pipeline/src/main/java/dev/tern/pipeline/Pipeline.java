@@ -35,6 +35,8 @@ public final class Pipeline {
                   Gateways.base(),
                   Connections.base(),
                   Roles.base(),
+                  FirstFragments.base(),
+                  Guesses.base(),
                   IcmpErrors.base(),
                   SecurityGroups.base(),
                   PortRanges.base(),

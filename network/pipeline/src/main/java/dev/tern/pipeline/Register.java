@@ -44,7 +44,9 @@ public enum Register {
   OPENING(MatchField.REG4.slice(18, 1), "It is a SYN on its way out"),
   RENUMBERED(MatchField.REG4.slice(19, 1), "It is a ping to which the agent has given another id"),
   NARROWING(MatchField.REG4.slice(20, 1), "It is routed to a network with a smaller MTU"),
-  NOTED(MatchField.REG4.slice(21, 1), "The label has the port number that is being judged"),
+  NOTED(
+      MatchField.REG4.slice(21, 1),
+      "The label has the port number that is being judged, or a gateway's mark the opener"),
   PAIRED(MatchField.REG4.slice(22, 1), "The port that sends it has address pairs"),
   GROUP(MatchField.REG5.all(), "The key of the port's group being tried"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),

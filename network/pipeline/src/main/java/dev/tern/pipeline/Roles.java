@@ -69,7 +69,14 @@ final class Roles {
         List.of(
             Table.ROLE.rule(11, strayError.and(Register.FILTERED.is(0)), Table.PASSED.call()),
             Table.ROLE.rule(10, strayError));
-    return Stream.of(errors, inbound(), outbound(), peers()).flatMap(List::stream).toList();
+    List<Rule> fragments =
+        FirstFragments.MAY_REPLY.stream()
+            .map(part -> part.and(INBOUND.is(1)).and(WE_OPENED).and(SURE.is(1)))
+            .map(part -> bothWays(7, part.and(VouchedRole.OPENER.made()), 0))
+            .toList();
+    return Stream.of(errors, fragments, inbound(), outbound(), peers())
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** {@link Table#PASSED} drops an unproven reply whose claim no rule here has withdrawn. */
@@ -80,8 +87,6 @@ final class Roles {
     Match sure = ours.and(SURE.is(1));
     Action accept = VouchedRole.EITHER.make();
     return List.of(
-        // A switch that has forgotten the flow can claim nothing else for a fragment.
-        bothWays(7, sure.and(VouchedRole.OPENER.made()).and(Register.FRAGMENTED.is(1)), 0),
         Table.ROLE.rule(7, in.and(THEY_OPENED), JUDGE, OR_SWAPPED, VERDICT),
         Table.ROLE.rule(
             6, sure.and(VouchedRole.OPENER.made()), ALLOWED.set(0), OR_SWAPPED, VERDICT),
@@ -162,6 +167,12 @@ final class Roles {
     return Table.ROLE.rule(priority, match, INGRESS.set(ingress), STORE.set(1), JUDGE, VERDICT);
   }
 
+  /** First tries the packet as a reply. */
+  private static Action[] afterTrial(Action note, Action[] then) {
+    return Stream.concat(Stream.of(INGRESS.set(1), JUDGE, note), Stream.of(then))
+        .toArray(Action[]::new);
+  }
+
   private static List<Rule> outbound() {
     Match out = IP.and(INBOUND.is(0));
     Match theirs = out.and(THEY_OPENED);
@@ -172,8 +183,7 @@ final class Roles {
     Action opener = VouchedRole.OPENER.make();
     Action ifUnknown = STORE.copyFrom(UNKNOWN);
     Action asGuess = IDENTITY.set(0);
-    // All of a datagram's fragments carry one claim, so it cannot depend on the ports.
-    // They pass only as an opener's, and must say so.
+    // A later fragment has no ports, so a datagram's fragments pass only as an opener's.
     Action[] asOpeners = {INGRESS.set(0), opener, JUDGE, ifUnknown, asGuess, VERDICT};
     Match leaving = Match.ANY.with(MatchField.ETH_DST, Packets.EXIT_MAC);
     Action mark = Action.move(ALLOWED.slice(), BOTH_PARTS);
@@ -230,12 +240,10 @@ final class Roles {
             1, leaving.and(IDENTITY.is(0)), IDENTITY.set(Packets.EXIT_MAC), STORE.set(1)),
         Table.ROLE.rule(3, sure, opener, JUDGE, VERDICT),
         Table.ROLE.rule(2, syn, INGRESS.set(0), opener, JUDGE, ifUnknown, VERDICT),
+        Table.ROLE.rule(2, out.with(Fragment.FIRST).and(leaving), afterTrial(mark, asOpeners)),
         Table.ROLE.rule(
-            2,
-            out.with(Fragment.FIRST).and(leaving),
-            Stream.concat(Stream.of(INGRESS.set(1), JUDGE, mark), Stream.of(asOpeners))
-                .toArray(Action[]::new)),
-        Table.ROLE.rule(1, out.with(Fragment.YES), asOpeners),
+            1, out.with(Fragment.FIRST), afterTrial(FirstFragments.NOTE_TRIAL, asOpeners)),
+        Table.ROLE.rule(1, out.with(Fragment.LATER), asOpeners),
         Table.ROLE.rule(
             out,
             INGRESS.set(1),
@@ -250,6 +258,6 @@ final class Roles {
             Table.DOUBT.call()),
         Table.DOUBT.rule(2, ALLOWED_AS_REPLY.is(0), opener, VERDICT),
         Table.DOUBT.rule(1, ALLOWED.is(0), VouchedRole.UNPROVEN_REPLY.make(), Table.PASSED.call()),
-        Table.DOUBT.rule(Match.ANY, VERDICT));
+        Table.DOUBT.rule(Match.ANY, IDENTITY.set(Guesses.TWO_WAY), VERDICT));
   }
 }

@@ -77,24 +77,6 @@ final class Translations {
                     unproven.withCtState(0, CtState.REPLY).with(OPENED_OUTSIDE, 0)),
                 Table.TRANSLATED.rule(
                     REFUSAL_PRIORITY, unproven.with(OPENED_INSIDE, 1).with(OPENED_OUTSIDE, 0)),
-                // The tracker has this one back to front. The packet does not wait for it, since
-                // the user-space datapath allows six visits, and one between two guests has used
-                // them.
-                Table.TRANSLATED.rule(
-                    REFUSAL_PRIORITY,
-                    opener
-                        .withCtState(CtState.REPLY, CtState.RELATED)
-                        .with(Fragment.NO)
-                        .with(OPENED_INSIDE, 0)
-                        .with(OPENED_OUTSIDE, 0),
-                    new Action.Clone(
-                        List.of(
-                            Action.commit(
-                                Register.ZONE.slice(),
-                                Action.Ct.NO_TABLE,
-                                Action.set(OPENED_INSIDE, 1)))),
-                    VouchedRole.EITHER.make(),
-                    Table.TRANSLATED.call()),
                 Table.TRANSLATED.rule(
                     3, IN.with(OPENED_OUTSIDE, 1), VouchedRole.OPENER.make(), inward),
                 Table.TRANSLATED.rule(2, IN.with(OPENED_INSIDE, 1), reply, inward),
@@ -111,11 +93,43 @@ final class Translations {
       // The kernel translates one that goes the opener's way only if it is committed.
       rules.add(Table.TRANSLATE.rule(4, error, commit(Action.Nat.KNOWN)));
     }
+    rules.addAll(firstAnswers());
     rules.addAll(turnedRound(opener.with(OPENED_OUTSIDE, 1)));
     rules.addAll(betweenGuests());
     rules.addAll(reopening());
     rules.addAll(renumbering());
     return rules;
+  }
+
+  /**
+   * The outside spoke first, and the guest's switch does not call this packet a reply. If it could
+   * be one, that switch has forgotten the connection. Otherwise the guest is the opener, and the
+   * tracker has it back to front.
+   */
+  private static List<Rule> firstAnswers() {
+    return List.of(
+        noting(VouchedRole.EITHER, OPENED_OUTSIDE), noting(VouchedRole.OPENER, OPENED_INSIDE));
+  }
+
+  /**
+   * The packet does not wait for the tracker, since the user-space datapath allows six visits, and
+   * one between two guests has used them.
+   */
+  private static Rule noting(VouchedRole claim, Slice opener) {
+    return Table.TRANSLATED.rule(
+        REFUSAL_PRIORITY,
+        OUT.and(claim.made())
+            .and(Register.NOTED.is(0))
+            .withCtState(CtState.REPLY, CtState.RELATED)
+            .with(Fragment.NO)
+            .with(OPENED_INSIDE, 0)
+            .with(OPENED_OUTSIDE, 0),
+        new Action.Clone(
+            List.of(
+                Action.commit(Register.ZONE.slice(), Action.Ct.NO_TABLE, Action.set(opener, 1)))),
+        Register.NOTED.set(1),
+        VouchedRole.EITHER.make(),
+        Table.TRANSLATED.call());
   }
 
   /**

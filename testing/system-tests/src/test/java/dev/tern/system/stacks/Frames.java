@@ -42,6 +42,23 @@ final class Frames {
     return sealed(frame.put(IP_AT + 9, (byte) 50).putShort(IP_AT + 10, (short) 0).array());
   }
 
+  /** A packet of any protocol that begins with a UDP datagram's ports, whole or in fragments. */
+  static byte[][] as(int protocol, Datagram udp, int payload, int fragments) {
+    byte[][] frames = fragments(udp, fragments, payload);
+    for (byte[] frame : frames) {
+      sealed(
+          ByteBuffer.wrap(frame)
+              .put(IP_AT + 9, (byte) protocol)
+              .putShort(IP_AT + 10, (short) 0)
+              .array());
+    }
+    return frames;
+  }
+
+  static boolean hasProtocol(String frame, int protocol) {
+    return isIp(frame) && frame.startsWith("%02x".formatted(protocol), 46);
+  }
+
   /** The first packet of an SCTP association between a UDP datagram's ends. */
   static byte[] sctpInit(Datagram udp) {
     return sctp(udp, 1, 0);

@@ -1,0 +1,87 @@
+package dev.tern.pipeline;
+
+import static dev.tern.pipeline.Connections.LABEL;
+import static dev.tern.pipeline.Register.ALLOWED;
+import static dev.tern.pipeline.Register.ALLOWED_AS_REPLY;
+import static dev.tern.pipeline.Register.IDENTITY;
+import static dev.tern.pipeline.Register.INBOUND;
+import static dev.tern.pipeline.Register.INGRESS;
+import static dev.tern.pipeline.Register.STORE;
+
+import dev.tern.openflow.Action;
+import dev.tern.openflow.CtState;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Rule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Connections that a port has only sent on. Its switch cannot know that it opened them: it may have
+ * forgotten the other end's first packet. The first answer settles that, unless the other end has
+ * only a guess too. Then each has sent before it heard, and either may be the opener. So the
+ * connection is contested, and needs the rules for both parts: revoking either stops it.
+ */
+final class Guesses {
+  /** What the label has for an identity, if the port's groups allowed its packet in both parts. */
+  static final long TWO_WAY = Packets.GATEWAY_MAC | 0x03_0000;
+
+  private static final long CONTESTED = TWO_WAY + 1;
+
+  /** Above the rules of {@link Roles} for an entry that is not a guess. */
+  private static final int PRIORITY = 8;
+
+  private Guesses() {}
+
+  static List<Rule> base() {
+    Match guess = Register.UNKNOWN.is(0).and(INGRESS.is(0)).withCtState(0, CtState.RELATED);
+    Match in = guess.and(INBOUND.is(1));
+    Match unvouched = in.and(VouchedRole.EITHER.made()).and(Register.ONLY_REPLY.is(0));
+    Match contested = in.with(LABEL, CONTESTED);
+    Match opener = contested.and(VouchedRole.OPENER.made());
+    Match whole = Register.FRAGMENTED.is(0);
+    Match outside = IDENTITY.is(Packets.EXIT_MAC);
+    Action[] contest = inBothParts(IDENTITY.set(CONTESTED), STORE.set(1), Table.BOTH.call());
+    Action both = Table.BOTH.call();
+    Action orSwapped = Table.PEERS.call();
+    var rules =
+        new ArrayList<>(
+            List.of(
+                Table.REMOTE.rule(1, Match.ANY.with(LABEL, TWO_WAY)),
+                Table.REMOTE.rule(1, Match.ANY.with(LABEL, CONTESTED)),
+                Table.ROLE.rule(PRIORITY, unvouched.with(LABEL, TWO_WAY), contest),
+                // A guess that fragments made does not say which parts were allowed.
+                Table.ROLE.rule(
+                    PRIORITY, unvouched.with(LABEL, 0).and(outside).and(whole), contest),
+                Table.BOTH.rule(1, ALLOWED_AS_REPLY.is(0).with(LABEL, 0), STORE.set(0)),
+                Table.BOTH.rule(ALLOWED_AS_REPLY.is(0), ALLOWED.set(0)),
+                Table.ROLE.rule(
+                    PRIORITY, contested.and(VouchedRole.EITHER.made()), inBothParts(both)),
+                // The other end has lost one of its two rules, before it heard of the contest.
+                Table.ROLE.rule(PRIORITY, contested.and(VouchedRole.UNPROVEN_REPLY.made())),
+                Table.ROLE.rule(PRIORITY, opener, ALLOWED.set(0), orSwapped, Table.VERDICT.call()),
+                Table.ROLE.rule(
+                    PRIORITY,
+                    guess.and(INBOUND.is(0)).with(LABEL, CONTESTED),
+                    inBothParts(both, orSwapped)),
+                Table.PEERS.rule(1, Match.ANY.with(MatchField.ETH_DST, Packets.EXIT_MAC))));
+    // A gateway has no rules to lose, and only repeats what it has heard.
+    Stream.concat(Stream.of(outside), FirstFragments.MAY_REPLY.stream())
+        .forEach(
+            innocent ->
+                rules.add(Table.ROLE.rule(PRIORITY + 1, opener.and(innocent), inBothParts(both))));
+    return rules;
+  }
+
+  private static Action[] inBothParts(Action... beforeTheVerdict) {
+    Action judge = Table.JUDGE.call();
+    return Stream.of(
+            List.of(
+                INGRESS.set(1), judge, ALLOWED_AS_REPLY.copyFrom(ALLOWED), INGRESS.set(0), judge),
+            List.of(beforeTheVerdict),
+            List.of(Table.VERDICT.call()))
+        .flatMap(List::stream)
+        .toArray(Action[]::new);
+  }
+}
