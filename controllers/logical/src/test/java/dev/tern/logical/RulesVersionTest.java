@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.node.Digests;
 import dev.tern.node.Placement;
 import dev.tern.node.Shard;
+import dev.tern.pipeline.EveryFeature;
 import dev.tern.pipeline.Saved;
 import dev.tern.pipeline.Table;
 import dev.tern.universal.ChassisRecord;
@@ -101,51 +102,6 @@ class RulesVersionTest {
 
   private static final Shard WHOLE = new Shard(0, 1);
 
-  private static final List<String> CHANGES =
-      List.of(
-          """
-          [{'op':'put','kind':'external_network','name':'x','cidr':'203.0.113.0/24',
-            'switches':['hv-0','hv-3']},
-           {'op':'put','kind':'tenant','name':'t'},
-           {'op':'put','kind':'network','tenant':'t','name':'n'},
-           {'op':'put','kind':'network','tenant':'t','name':'m','mtu':1400},
-           {'op':'put','kind':'router','tenant':'t','name':'r','external_network':'x',
-            'routes':[{'destination':'172.16.0.0/12','nexthop':'10.0.0.9'}]},
-           {'op':'put','kind':'subnet','tenant':'t','name':'s','network':'n','cidr':'10.0.0.0/24',
-            'router':'r','dns_servers':['192.0.2.53']},
-           {'op':'put','kind':'subnet','tenant':'t','name':'u','network':'m','cidr':'10.0.2.0/24',
-            'router':'r'},
-           {'op':'put','kind':'security_group','tenant':'t','name':'g','rules':[
-            {'direction':'egress'},
-            {'direction':'ingress','protocol':'icmp','remote_group':'g'},
-            {'direction':'ingress','protocol':'sctp'},
-            {'direction':'ingress','protocol':'udp','port_min':53,'port_max':53},
-            {'direction':'ingress','protocol':'tcp','port_min':80,'port_max':90,
-             'remote_cidr':'10.1.0.0/16'}]},
-           {'op':'put','kind':'port','tenant':'t','name':'a','subnet':'s','switch':'hv-0',
-            'iface_id':'a','security_groups':['g']},
-           {'op':'put','kind':'port','tenant':'t','name':'b','subnet':'s','switch':'hv-1',
-            'iface_id':'b','filtered':false},
-           {'op':'put','kind':'port','tenant':'t','name':'c','subnet':'u','switch':'hv-1',
-            'iface_id':'c','security_groups':['g'],
-            'allowed_address_pairs':[{'ip':'10.0.2.200'},{'ip':'172.16.0.0/12'}]},
-           {'op':'put','kind':'port','tenant':'t','name':'d','subnet':'u','switch':'hv-2',
-            'iface_id':'d','security_groups':['g'],
-            'allowed_address_pairs':[{'ip':'10.0.2.200','mac':'00:00:5e:00:01:01'}]},
-           {'op':'put','kind':'floating_ip','tenant':'t','name':'f','external_network':'x',
-            'port':'a'}]""",
-          """
-          [{'op':'patch','kind':'port','tenant':'t','name':'c','migrating_to':'hv-2'}]""",
-          """
-          [{'op':'patch','kind':'port','tenant':'t','name':'c','switch':'hv-2',
-            'migrating_to':null}]""",
-          """
-          [{'op':'patch','kind':'port','tenant':'t','name':'c','migrating_to':'hv-3'}]""",
-          """
-          [{'op':'patch','kind':'port','tenant':'t','name':'a','switch':'hv-2'},
-           {'op':'patch','kind':'subnet','tenant':'t','name':'s','cidr':'10.0.1.0/24'},
-           {'op':'delete','kind':'switch','name':'hv-0','cascade':true}]""");
-
   private static final List<byte[]> OUTPUT = compile();
 
   @ParameterizedTest
@@ -174,7 +130,7 @@ class RulesVersionTest {
     var compiler =
         new IncrementalCompiler(WHOLE, Placement.ring(1), LogicalController.PROMPT_RULES);
     var groups = new ArrayList<>(List.of(saved.accept(Saved.putSwitches(4))));
-    CHANGES.forEach(change -> groups.add(saved.accept(change)));
+    EveryFeature.CHANGES.forEach(change -> groups.add(saved.accept(change)));
     List<byte[]> records = new ArrayList<>();
     groups.forEach(
         group ->

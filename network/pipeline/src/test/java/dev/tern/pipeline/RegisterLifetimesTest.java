@@ -1,0 +1,159 @@
+package dev.tern.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.openflow.Action;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.UniversalRule;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The map of the registers that share bits, and of when each is needed. */
+class RegisterLifetimesTest {
+  private static final List<Rule> RULES = everyRule();
+
+  /**
+   * A value lives from the tables that write it to those that read it.
+   *
+   * @param crossers tables that may write other values there in between, going by the calls between
+   *     tables alone. Only the readers' matches keep those apart, so check these before adding one
+   */
+  record Lifetime(Register register, String writers, String readers, String crossers) {
+    /** Each register is used whole, or from one of its ends. */
+    Stream<BitFlow> flows(List<Rule> rules) {
+      return IntStream.of(0, register.slice().bits() - 1)
+          .mapToObj(at -> new BitFlow(rules, register.bits(at, 1), tables(writers)));
+    }
+
+    Set<Table> spoilers(List<Rule> rules) {
+      return flows(rules)
+          .flatMap(
+              flow ->
+                  tables(readers).stream()
+                      .flatMap(reader -> flow.spoilers.getOrDefault(reader, Set.of()).stream()))
+          .collect(Collectors.toSet());
+    }
+  }
+
+  private static final List<Lifetime> LIFETIMES =
+      List.of(
+          new Lifetime(Register.REMOTE_GROUP, "ADDRESSES GROUP", "ALLOW", ""),
+          new Lifetime(Register.MEASURED_IN, "SIZED", "FILTER", "ADDRESSES GROUP"),
+          new Lifetime(
+              Register.SERVICE_PORT,
+              "GATEWAY CONNECTION VERDICT ROLE CHECK SERVICE",
+              "PING ALLOW DIGITS NOTE",
+              "MTU SIZE TRANSLATED"),
+          new Lifetime(
+              Register.MTU,
+              "MTU SIZE TRANSLATED",
+              "REWRITE",
+              "CHECK CONNECTION ROLE SERVICE VERDICT"),
+          new Lifetime(Register.TALLY, "DIGITS UNARY", "DIGITS", ""),
+          new Lifetime(Register.ERROR_FOR, "RESUME", "ROLE", "DIGITS VERDICT"),
+          new Lifetime(
+              Register.LABEL_MARK,
+              "FROM_INTERFACE DELIVER LOCATE",
+              "ADMIT FLOATING RESUME TO_INTERFACE",
+              ""),
+          new Lifetime(
+              Register.LABEL_MARK,
+              "FROM_INTERFACE DELIVER LOCATE",
+              "DHCP OUTSIDE ENTRANCE",
+              "FILTER FORWARD INWARD REWRITE SHARER SIZED TRACKED"),
+          new Lifetime(
+              Register.LEFT,
+              "ARP FORWARD SHARER TRACKED RECALL REMOTE ROLE COMPARE PEERS INWARD REWRITE NARROWER NOTE SIZED",
+              "COMPARE NARROWER NOTE SIZED",
+              ""));
+
+  /** A MAC is the low part of an identity, and no value of its own. */
+  private static final Set<Register> ONE_VALUE = Set.of(Register.IDENTITY, Register.MAC);
+
+  @Test
+  void everyRegisterThatSharesBitsHasALifetime() {
+    Set<Register> all = EnumSet.allOf(Register.class);
+    var sharing =
+        all.stream()
+            .filter(
+                one ->
+                    all.stream()
+                        .anyMatch(
+                            other ->
+                                one != other
+                                    && BitFlow.overlap(one.slice(), other.slice())
+                                    && !ONE_VALUE.containsAll(List.of(one, other))));
+    assertThat(sharing).hasSameElementsAs(LIFETIMES.stream().map(Lifetime::register).toList());
+  }
+
+  @Test
+  void everyTableThatReadsSharedBitsIsOnTheMap() {
+    for (Lifetime each : LIFETIMES) {
+      var declared =
+          LIFETIMES.stream()
+              .filter(other -> BitFlow.overlap(each.register.slice(), other.register.slice()))
+              .flatMap(other -> tables(other.readers).stream())
+              .toList();
+      each.flows(RULES)
+          .forEach(
+              flow ->
+                  assertThat(flow.spoilers.keySet())
+                      .as("readers of %s", each.register)
+                      .isSubsetOf(declared));
+    }
+  }
+
+  @Test
+  void noOtherTableWritesOverAValueThatIsStillNeeded() {
+    for (Lifetime each : LIFETIMES) {
+      assertThat(each.spoilers(RULES))
+          .as("tables that write over %s", each.register)
+          .isEqualTo(tables(each.crossers));
+    }
+  }
+
+  @Test
+  void aWriteInTheMiddleOfALifetimeIsFound() {
+    var spoiled = new ArrayList<>(RULES);
+    spoiled.add(
+        Table.ALLOW.rule(9, Register.SURE.is(1), Register.MEASURED_IN.set(1), Table.ALLOW.call()));
+    assertThat(LIFETIMES.getFirst().spoilers(spoiled)).containsExactly(Table.ALLOW);
+  }
+
+  private static Set<Table> tables(String names) {
+    return Stream.of(names.split(" "))
+        .filter(name -> !name.isEmpty())
+        .map(Table::valueOf)
+        .collect(Collectors.toSet());
+  }
+
+  private static List<Rule> everyRule() {
+    var saved = new Saved();
+    saved.accept(Saved.putSwitches(4));
+    List<UniversalRule> all = new ArrayList<>(Pipeline.BASE);
+    for (String change : EveryFeature.CHANGES) {
+      saved.accept(change);
+      PlainCompiler.compile(saved.resourcesOf("t"), (rule, _) -> all.add(rule));
+    }
+    // What the agent writes in its two tables of interfaces.
+    var agents =
+        Stream.of(
+            Table.FROM_INTERFACE.rule(Match.ANY, Register.LABEL_MARK.set(1)),
+            Table.TO_INTERFACE.rule(Register.LABEL_MARK.is(1), Action.output(1)));
+    var compiled =
+        all.stream()
+            .flatMap(rule -> saved.machine.switches().map(node -> rule.on(node.key())))
+            .filter(Objects::nonNull)
+            .distinct()
+            .map(rule -> rule.decode().orElseThrow());
+    return Stream.concat(agents, compiled).toList();
+  }
+}
