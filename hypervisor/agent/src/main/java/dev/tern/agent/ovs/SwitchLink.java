@@ -51,10 +51,12 @@ public final class SwitchLink implements Closeable {
       if (millis > 0) {
         selector.select(_ -> {}, millis);
       }
-      int read = channel.read(in.compact());
-      in.flip();
-      if (read < 0) {
-        throw new EOFException("it hung up");
+      try {
+        if (channel.read(in.compact()) < 0) {
+          throw new EOFException("it hung up");
+        }
+      } finally {
+        in.flip();
       }
     }
     int length = wholeFrame();
