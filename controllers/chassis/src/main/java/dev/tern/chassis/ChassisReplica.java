@@ -81,7 +81,7 @@ final class ChassisReplica implements InputLinks.Reporter {
   /** Call on the loop. */
   void start(ClusterFile cluster, TwinPort twins) {
     Endpoint first =
-        cluster.replicas(cluster.chassis(), replica.shard().index()).getFirst().endpoint();
+        cluster.shards(cluster.chassis()).get(replica.shard().index()).getFirst().endpoint();
     if (replica.first()) {
       twins.await(first, replica.shard(), twin::newHandler);
     } else {

@@ -1,7 +1,7 @@
 package dev.tern.chassis;
 
+import dev.tern.node.Layers;
 import dev.tern.node.Loop;
-import dev.tern.node.Placement;
 import dev.tern.node.Replica;
 import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
@@ -9,7 +9,6 @@ import dev.tern.stream.GroupOutput;
 import dev.tern.stream.Position;
 import dev.tern.stream.SnapshotSource;
 import dev.tern.stream.StreamSender;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -36,7 +35,7 @@ final class Upstream implements SnapshotSource {
   }
 
   private static IntPredicate held(Shard node) {
-    var placement = Placement.spread(Collections.nCopies(node.count(), "host"));
+    var placement = Layers.chassis(node.count());
     return switchKey -> placement.holds(node.index(), switchKey);
   }
 

@@ -1,19 +1,23 @@
 package dev.tern.logical;
 
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
 import dev.tern.node.Host;
 import dev.tern.node.Loop;
 import dev.tern.node.Replica;
+import dev.tern.stream.StreamPort;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A logical controller: the shard replicas that the cluster file gives this node, each on a loop of
- * its own, and a few loops on which they build large parts. It keeps nothing on disk. Any thread
- * may ask for its status.
+ * A logical controller: the shard replicas that the cluster file gives this node, and a few loops
+ * on which they build large parts. Its first replica has a loop and a port of its own, and its
+ * second replicas, of which uneven zones may give it several, share another. It keeps nothing on
+ * disk. Any thread may ask for its status.
  */
 public final class LogicalController {
   /**
@@ -61,9 +65,12 @@ public final class LogicalController {
     List<Loop> builders =
         IntStream.range(0, BUILDERS).mapToObj(i -> host.newLoop("logical-bulk-" + i)).toList();
     List<LogicalReplica> replicas = new ArrayList<>();
+    var ports = new HashMap<Endpoint, StreamPort>();
     for (Replica replica : cluster.replicasOn(cluster.logical(), name)) {
-      Loop loop = host.newLoop("logical-shard-" + replica.shard().index());
-      replicas.add(new LogicalReplica(loop, builders, cluster, replica, promptRules));
+      String loop = "logical-shard-" + replica.shard().index();
+      StreamPort port =
+          ports.computeIfAbsent(replica.endpoint(), at -> new StreamPort(host.newLoop(loop), at));
+      replicas.add(new LogicalReplica(port, builders, cluster, replica.shard(), promptRules));
     }
     replicas.forEach(LogicalReplica::start);
     return new LogicalController(name, replicas);

@@ -12,6 +12,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Switch;
 import dev.tern.node.Json;
+import dev.tern.node.Layers;
 import dev.tern.node.Placement;
 import dev.tern.node.Shard;
 import dev.tern.node.sim.Seeds;
@@ -242,7 +243,7 @@ class IncrementalCompilerTest {
 
     Run(int count, int seed) {
       promptRules = List.of(0, 16, 48, LogicalController.PROMPT_RULES).get(seed / 2 % 4);
-      placement = Placement.spread(Collections.nCopies(count, "host"));
+      placement = Layers.chassis(count);
       shards = IntStream.range(0, count).mapToObj(index -> new Shard(index, count)).toList();
       compiler = new IncrementalCompiler(WHOLE, placement, promptRules);
       chassis = shards.stream().map(this::cold).toList();

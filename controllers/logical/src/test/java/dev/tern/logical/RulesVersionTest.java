@@ -3,7 +3,7 @@ package dev.tern.logical;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.Digests;
-import dev.tern.node.Placement;
+import dev.tern.node.Layers;
 import dev.tern.node.Shard;
 import dev.tern.pipeline.EveryFeature;
 import dev.tern.pipeline.Saved;
@@ -128,13 +128,13 @@ class RulesVersionTest {
   private static List<byte[]> compile() {
     var saved = new Saved();
     var compiler =
-        new IncrementalCompiler(WHOLE, Placement.ring(1), LogicalController.PROMPT_RULES);
+        new IncrementalCompiler(WHOLE, Layers.chassis(1), LogicalController.PROMPT_RULES);
     var groups = new ArrayList<>(List.of(saved.accept(Saved.putSwitches(4))));
     EveryFeature.CHANGES.forEach(change -> groups.add(saved.accept(change)));
     List<byte[]> records = new ArrayList<>();
     groups.forEach(
         group ->
-            records.addAll(Lanes.of(compiler, group.records(), Placement.ring(1)).both(WHOLE)));
+            records.addAll(Lanes.of(compiler, group.records(), Layers.chassis(1)).both(WHOLE)));
     compiler.snapshot(WHOLE).forEachRemaining(records::add);
     return records;
   }

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.command.Group;
-import dev.tern.node.Placement;
+import dev.tern.node.Layers;
 import dev.tern.node.Shard;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Saved;
@@ -27,7 +27,7 @@ class StreamCostTest {
 
   private final Saved saved = new Saved();
   private final IncrementalCompiler compiler =
-      new IncrementalCompiler(WHOLE, Placement.ring(1), LogicalController.PROMPT_RULES);
+      new IncrementalCompiler(WHOLE, Layers.chassis(1), LogicalController.PROMPT_RULES);
   private final StrictChassis chassis = new StrictChassis(_ -> true);
 
   @BeforeEach
@@ -134,7 +134,7 @@ class StreamCostTest {
   }
 
   private Lanes compile(Group group) {
-    Lanes lanes = Lanes.of(compiler, group.records(), Placement.ring(1));
+    Lanes lanes = Lanes.of(compiler, group.records(), Layers.chassis(1));
     chassis.apply(lanes.prompt().recordsFor(WHOLE), lanes.bulk().recordsFor(WHOLE));
     return lanes;
   }

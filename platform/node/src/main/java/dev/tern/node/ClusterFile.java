@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,13 +40,20 @@ public record ClusterFile(
     require(operatorTokenSha256 != null, "operator_token_sha256 is missing");
     tuning = tuning == null ? Tuning.DEFAULTS : tuning;
     var names = new HashSet<String>();
+    var zones = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     for (List<Member> layer : Arrays.asList(inputs, logical, chassis)) {
       require(layer != null && !layer.isEmpty(), "inputs, logical and chassis each need a node");
       for (Member member : layer) {
         require(member != null && member.name() != null, "a node needs a name");
-        require(
-            member.name().matches("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]*"),
-            "the name " + quote(member.name()) + " must be letters, digits, '_', '.' and '-'");
+        requireWord("name", member.name());
+        String zone = member.zone();
+        if (zone != null) {
+          requireWord("zone", zone);
+          String spelt = zones.computeIfAbsent(zone, same -> same);
+          require(
+              spelt.equals(zone),
+              "the zones %s and %s differ only in case".formatted(quote(spelt), quote(zone)));
+        }
         require(
             member.host() != null && member.host().matches("(?U)\\S+"),
             member.name() + " needs a host, with no spaces in it");
@@ -55,6 +63,12 @@ public record ClusterFile(
             member.name() + " needs a port from 1 to " + (65536 - Member.PORTS));
       }
     }
+  }
+
+  private static void requireWord(String what, String text) {
+    require(
+        text.matches("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]*"),
+        "the %s %s must be letters, digits, '_', '.' and '-'".formatted(what, quote(text)));
   }
 
   private static void require(boolean condition, String otherwise) {
@@ -116,14 +130,7 @@ public record ClusterFile(
 
   /** Where the shards of {@link #logical} or {@link #chassis} run. */
   public Placement placement(List<Member> layer) {
-    return layer.equals(chassis)
-        ? Placement.spread(layer.stream().map(Member::host).toList())
-        : Placement.ring(layer.size());
-  }
-
-  /** The replicas of one shard of {@link #logical} or {@link #chassis}, the first one first. */
-  public List<Replica> replicas(List<Member> layer, int shardIndex) {
-    return replicas(layer, placement(layer), shardIndex);
+    return layer.equals(chassis) ? Placement.chassis(layer) : Placement.logical(layer);
   }
 
   private List<Replica> replicas(List<Member> layer, Placement placement, int shardIndex) {
@@ -139,12 +146,18 @@ public record ClusterFile(
         .toList();
   }
 
-  /** The replicas that one node of {@link #logical} or {@link #chassis} runs. */
-  public List<Replica> replicasOn(List<Member> layer, String name) {
-    require(layer.contains(member(name)), name + " belongs to another layer");
+  /** The replicas of each shard of {@link #logical} or {@link #chassis}, the first one first. */
+  public List<List<Replica>> shards(List<Member> layer) {
     Placement placement = placement(layer);
     return IntStream.range(0, placement.shards())
         .mapToObj(shard -> replicas(layer, placement, shard))
+        .toList();
+  }
+
+  /** The replicas that one node of {@link #logical} or {@link #chassis} runs. */
+  public List<Replica> replicasOn(List<Member> layer, String name) {
+    require(layer.contains(member(name)), name + " belongs to another layer");
+    return shards(layer).stream()
         .flatMap(List::stream)
         .filter(replica -> replica.member().name().equals(name))
         .toList();

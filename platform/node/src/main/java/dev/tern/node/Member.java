@@ -1,11 +1,26 @@
 package dev.tern.node;
 
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
-/** One controller in the cluster file. It uses {@link #PORTS} ports, from {@code port} up. */
-public record Member(String name, String host, int port) {
+/**
+ * One controller in the cluster file. It uses {@link #PORTS} ports, from {@code port} up.
+ *
+ * @param zone as the file gives it; see {@link #zoneOrHost}
+ */
+public record Member(String name, String host, int port, @Nullable String zone) {
   public static final int PORTS = 4;
 
+  public Member(String name, String host, int port) {
+    this(name, host, port, null);
+  }
+
+  /** What it fails together with. */
+  public String zoneOrHost() {
+    return zone == null ? host : zone;
+  }
+
+  /** Writes its name and address, and not its zone. */
   public void write(ByteBuf out) {
     Wire.writeString(out, name);
     Wire.writeString(out, host);
@@ -28,7 +43,7 @@ public record Member(String name, String host, int port) {
     RAFT(3),
     /** Logical and chassis controllers: the shards of which this node is the first replica. */
     FIRST_REPLICA(1),
-    /** Logical controllers: the shard of which this node is the second replica. */
+    /** Logical controllers: the shards of which this node is the second replica. */
     SECOND_REPLICA(2);
 
     final int offset;

@@ -7,7 +7,9 @@ import java.util.stream.IntStream;
 
 /**
  * Which nodes of a layer run each of its shards. Nodes are numbered by their place in the cluster
- * file. With n nodes, the first replica of shard s is on node s modulo n.
+ * file. With n nodes, the first replica of shard s is on node s modulo n, and {@link Heirs} says
+ * where the second is. The chassis layer's placement shapes the logical layer's output, so it
+ * changes only with the rules version.
  */
 public final class Placement {
   /** More survivors would each inherit less, but every pair of twins trades heartbeats. */
@@ -21,37 +23,15 @@ public final class Placement {
     this.nodesByShard = nodesByShard;
   }
 
-  /** One shard for each node, with its second replica on the next node. */
-  public static Placement ring(int nodes) {
-    return new Placement(
-        nodes,
-        IntStream.range(0, nodes)
-            .mapToObj(first -> IntStream.of(first, (first + 1) % nodes).distinct().toArray())
-            .toArray(int[][]::new));
+  /** One shard for each node. */
+  public static Placement logical(List<Member> nodes) {
+    return new Placement(nodes.size(), Heirs.choose(nodes, 1));
   }
 
-  /**
-   * Several shards for each node, with their second replicas on the next few nodes, so that those
-   * share its work when it fails. Nodes on its own host are passed over, if there is another host.
-   */
-  public static Placement spread(List<String> hosts) {
-    int nodes = hosts.size();
-    int each = Math.clamp(nodes - 1, 1, MOST_HEIRS);
-    boolean oneHost = hosts.stream().distinct().count() == 1;
-    var nodesByShard = new int[nodes * each][];
-    for (int first = 0; first < nodes; first++) {
-      String host = hosts.get(first);
-      int[] heirs =
-          IntStream.range(first + 1, first + nodes)
-              .map(node -> node % nodes)
-              .filter(node -> oneHost || !hosts.get(node).equals(host))
-              .toArray();
-      for (int i = 0; i < each; i++) {
-        nodesByShard[first + i * nodes] =
-            heirs.length == 0 ? new int[] {first} : new int[] {first, heirs[i % heirs.length]};
-      }
-    }
-    return new Placement(nodes, nodesByShard);
+  /** Several shards for each node, so that several others share its work when it fails. */
+  public static Placement chassis(List<Member> nodes) {
+    int each = Math.clamp(nodes.size() - 1, 1, MOST_HEIRS);
+    return new Placement(nodes.size(), Heirs.choose(nodes, each));
   }
 
   public int nodes() {
@@ -93,8 +73,11 @@ public final class Placement {
     return Arrays.stream(nodesByShard).anyMatch(holders -> IntStream.of(holders).noneMatch(runs));
   }
 
-  /** Tells apart the placements of cluster files that differ. */
-  public int fingerprint() {
-    return Arrays.deepHashCode(nodesByShard);
+  /**
+   * Names the records that one logical shard makes for a chassis layer of this placement. So a
+   * controller with another cluster file is refused, and never takes one shard for another.
+   */
+  public int fingerprint(Shard logical) {
+    return Arrays.deepHashCode(new Object[] {nodesByShard, logical.count(), logical.index()});
   }
 }

@@ -1,6 +1,7 @@
 package dev.tern.stream;
 
 import dev.tern.node.Endpoint;
+import dev.tern.node.Shard;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +40,8 @@ public interface GroupConsumer {
     return 0;
   }
 
-  /** Names how it expects records to be divided among receivers, or is 0 for division by key. */
-  default int layout() {
+  /** Names which records it expects in one of its streams, or is 0 for those of its keys. */
+  default int layout(Shard stream) {
     return 0;
   }
 

@@ -24,11 +24,16 @@ public sealed interface Message {
    */
   record Receiver(Shard shard, int recordVersion, int layout) {}
 
+  /** What a receiver asks for. Its first frame on a link is one of these. */
+  sealed interface Request extends Message {
+    Receiver receiver();
+  }
+
   /** Receiver to sender: send every group of the lane after this position, and keep sending. */
-  record Subscribe(Receiver receiver, Lane lane, Position after) implements Message {}
+  record Subscribe(Receiver receiver, Lane lane, Position after) implements Request {}
 
   /** Receiver to sender: send one snapshot. */
-  record SnapshotRequest(Receiver receiver) implements Message {}
+  record SnapshotRequest(Receiver receiver) implements Request {}
 
   /** Sender to receiver: whether it can serve the last request, and the newest group it has. */
   record Answer(Verdict verdict, long head) implements Message {}

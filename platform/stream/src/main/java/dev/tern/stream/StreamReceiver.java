@@ -60,17 +60,20 @@ public final class StreamReceiver {
     this.loop = loop;
     this.self = self;
     this.consumer = consumer;
-    var receiver = new Message.Receiver(self, consumer.consumedVersion(), consumer.layout());
+    int count = sendersByStream.size();
     Function<Lane, List<Subscription>> subscribe =
         lane ->
-            sendersByStream.stream()
-                .map(
-                    senders ->
+            IntStream.range(0, count)
+                .mapToObj(
+                    stream ->
                         new Subscription(
                             loop,
-                            receiver,
+                            new Message.Receiver(
+                                self,
+                                consumer.consumedVersion(),
+                                consumer.layout(new Shard(stream, count))),
                             lane,
-                            senders,
+                            sendersByStream.get(stream),
                             consumer::listedAddress,
                             tuning,
                             this::queueDrain,

@@ -1,7 +1,7 @@
 package dev.tern.stream;
 
 import dev.tern.node.Endpoint;
-import dev.tern.node.Links;
+import dev.tern.node.Link;
 import dev.tern.node.Loop;
 import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
@@ -37,14 +37,19 @@ public final class StreamSender {
   private volatile @Nullable String uselessBecause;
 
   public StreamSender(Loop loop, Endpoint local, SnapshotSource snapshots, Tuning tuning) {
-    this.loop = loop;
+    this(new StreamPort(loop, local), snapshots, tuning);
+  }
+
+  /** Makes one of several senders at a port. */
+  public StreamSender(StreamPort port, SnapshotSource snapshots, Tuning tuning) {
+    this.loop = port.loop();
     this.tuning = tuning;
     this.snapshots = snapshots;
     allFlushedNanos = loop.nanoTime() - RELAXED_NANOS;
     this.refusals = new Refusals(loop);
     loop.execute(
         () -> {
-          Links.serve(loop, local, () -> new Subscriber(this, loop, snapshots));
+          port.add(this);
           loop.every(BULK_MARKER_NANOS, this::tick);
         });
   }
@@ -190,8 +195,14 @@ public final class StreamSender {
     return lane == Lane.PROMPT ? prompt : bulk;
   }
 
-  void joined(Subscriber subscriber) {
+  boolean serves(Message.Receiver receiver) {
+    return snapshots.serves(receiver.shard(), receiver.layout());
+  }
+
+  Subscriber join(Link link) {
+    var subscriber = new Subscriber(this, loop, snapshots, link);
     subscribers.add(subscriber);
+    return subscriber;
   }
 
   void left(Subscriber subscriber) {

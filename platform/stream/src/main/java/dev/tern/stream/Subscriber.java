@@ -1,7 +1,6 @@
 package dev.tern.stream;
 
 import dev.tern.node.Link;
-import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Shard;
@@ -14,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A sender's side of one receiver's link: its latest request, and how far it has been served. */
-final class Subscriber implements LinkHandler {
+final class Subscriber {
   /**
    * The most that one turn writes, so that a snapshot or a large part does not hold up live groups.
    */
@@ -46,21 +45,15 @@ final class Subscriber implements LinkHandler {
   private long activitySent;
   private List<Message.Sender> sendersSent = List.of();
 
-  Subscriber(StreamSender sender, Loop loop, SnapshotSource snapshots) {
+  Subscriber(StreamSender sender, Loop loop, SnapshotSource snapshots, Link link) {
     this.sender = sender;
     this.loop = loop;
     this.snapshots = snapshots;
-  }
-
-  @Override
-  public void opened(Link link) {
     this.link = link;
-    sender.joined(this);
   }
 
-  @Override
-  public void frame(ByteBuf frame) {
-    switch (Message.read(frame)) {
+  void received(Message message) {
+    switch (message) {
       case Message.Subscribe subscribe -> {
         forget();
         if (!admit(subscribe.receiver())) {
@@ -95,7 +88,7 @@ final class Subscriber implements LinkHandler {
     welcome = true;
     if (!snapshots.readableAt(recordVersion)) {
       refuse(anotherRelease());
-    } else if (!snapshots.serves(receiver.shard(), receiver.layout())) {
+    } else if (!sender.serves(receiver)) {
       refuse("it was started from another cluster file");
     }
     return welcome;
@@ -192,11 +185,6 @@ final class Subscriber implements LinkHandler {
     queueTurn();
   }
 
-  @Override
-  public void writable() {
-    pump();
-  }
-
   /** Writes one turn's worth of what the receiver lacks. */
   void pump() {
     if (link == null || !link.writable() || (writer == null && !nextGroup())) {
@@ -280,8 +268,7 @@ final class Subscriber implements LinkHandler {
     }
   }
 
-  @Override
-  public void closed(String reason) {
+  void closed() {
     forget();
     link = null;
     sender.left(this);

@@ -22,8 +22,6 @@ public final class Chaos {
   /** One step, timed by the wall clock as switch logs are. */
   public record Event(long timeUs, String action, List<String> nodes) {}
 
-  private static final String EVERYONE = "all";
-
   private final LocalCluster cluster;
   private final Severity severity;
   private final Consumer<String> progress;
@@ -41,7 +39,7 @@ public final class Chaos {
   /** Inflicts a fault that stays until {@link #mend}. */
   public void inflict(Fault fault, List<Node> nodes) {
     if (fault.onLink()) {
-      requireCuttable(nodes);
+      requireCuttable(fault, nodes);
     }
     if (fault == Fault.SLOW || fault == Fault.STUTTER) {
       throw new IllegalArgumentException(fault + " needs a time: give --for");
@@ -55,10 +53,10 @@ public final class Chaos {
         nodes.stream().filter(Node::isController).forEach(n -> Folders.delete(Path.of(n.data())));
       }
       case PAUSE -> Processes.pause(running);
-      case CUT -> cut(nodes, EVERYONE);
-      case CUT_OUT -> nodes.forEach(node -> network().drop(node.host(), EVERYONE));
-      case CUT_IN -> nodes.forEach(node -> network().drop(EVERYONE, node.host()));
-      case CUT_SWITCHES -> cut(nodes, network().switchAddress());
+      case CUT -> islands().isolate(nodes, this::cut);
+      case CUT_OUT -> islands().isolate(nodes, network()::drop);
+      case CUT_IN -> islands().isolate(nodes, (inside, outside) -> network().drop(outside, inside));
+      case CUT_SWITCHES -> cut(Islands.hosts(nodes), network().switchAddresses());
       case DELAY -> nodes.forEach(node -> network().link(node).delay(severity.delay()));
       case LOSE -> nodes.forEach(node -> network().link(node).lose(severity.lossPercent()));
       case SLOW, STUTTER -> throw new AssertionError();
@@ -68,7 +66,7 @@ public final class Chaos {
   /** Inflicts a fault for a time and then mends it, also at Ctrl-C. */
   public void inflict(Fault fault, List<Node> nodes, Duration time) {
     if (fault.onLink()) {
-      requireCuttable(nodes);
+      requireCuttable(fault, nodes);
     }
     switch (fault) {
       case SLOW -> hold(() -> interrupt(fault, nodes, 90, 10, time), nodes, Duration.ZERO);
@@ -87,20 +85,19 @@ public final class Chaos {
 
   /** Drops the packets between two sets of controllers, both ways, until {@link #mend}. */
   public void cutBetween(List<Node> side, List<Node> otherSide) {
-    requireCuttable(side);
-    requireCuttable(otherSide);
+    requireCuttable(Fault.CUT, side);
+    requireCuttable(Fault.CUT, otherSide);
     note("cut from " + Words.nodes(otherSide), side);
-    otherSide.forEach(other -> cut(side, other.host()));
+    cut(Islands.hosts(side), Islands.hosts(otherSide));
   }
 
-  /** Drops what the senders send to the receivers. A switch on either side stands for them all. */
+  /** Drops what the senders send to the receivers. A switch stands for all of its zone. */
   public void cutOneWay(List<Node> senders, List<Node> receivers) {
     requireCuttable(
+        Fault.CUT,
         Stream.concat(senders.stream(), receivers.stream()).filter(Node::isController).toList());
     note("cut towards " + Words.nodes(receivers), senders);
-    for (String from : senders.stream().map(Node::host).distinct().toList()) {
-      receivers.stream().map(Node::host).distinct().forEach(to -> network().drop(from, to));
-    }
+    network().drop(Islands.hosts(senders), Islands.hosts(receivers));
   }
 
   /** Mends the nodes' links, wakes those that are paused, and starts those that are stopped. */
@@ -110,9 +107,8 @@ public final class Chaos {
     }
     note("mend", nodes);
     if (cluster.spec().partitionable()) {
-      List<Node> controllers = nodes.stream().filter(Node::isController).toList();
-      controllers.forEach(node -> network().heal(node.host()));
-      controllers.forEach(node -> network().link(node).mend());
+      network().heal(Islands.hosts(islands().cuttable(nodes)));
+      nodes.stream().filter(Node::isController).forEach(node -> network().link(node).mend());
     }
     Processes.signal("CONT", nodes);
     cluster.start(nodes);
@@ -160,21 +156,27 @@ public final class Chaos {
     }
   }
 
-  private void cut(List<Node> nodes, String other) {
-    for (Node node : nodes) {
-      network().drop(node.host(), other);
-      network().drop(other, node.host());
-    }
+  private void cut(List<String> side, List<String> otherSide) {
+    network().drop(side, otherSide);
+    network().drop(otherSide, side);
   }
 
-  private void requireCuttable(List<Node> nodes) {
+  private Islands islands() {
+    return new Islands(cluster);
+  }
+
+  private void requireCuttable(Fault fault, List<Node> nodes) {
     if (!cluster.spec().partitionable()) {
       throw new IllegalArgumentException(
           "cuts, delay and loss need a cluster made by 'tern up --partitionable'");
     }
-    if (!nodes.stream().allMatch(Node::isController)) {
+    boolean isolates = fault.cuts() && fault != Fault.CUT_SWITCHES;
+    if (isolates
+        ? islands().cuttable(nodes).size() < nodes.size()
+        : !nodes.stream().allMatch(Node::isController)) {
       throw new IllegalArgumentException(
-          "only a controller's link can be cut, delayed or made lossy; pause a switch instead");
+          "only a controller's link can be cut, delayed or made lossy, and a whole zone cut off;"
+              + " pause a switch instead");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.launcher;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tern.node.Tuning;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param switches how many simulated switches
  * @param ovs how many instances of Open vSwitch, numbered after the simulated switches
+ * @param zones how many the nodes and switches are dealt to, or 0 for none
  * @param switchLogs the folder for the switches' logs, or null for one in the cluster's folder
  * @param small gives controllers the JVM profile that starts quickest, in place of the fastest
  * @param jvmOptions options added to the profile's, by role
@@ -22,6 +24,7 @@ public record ClusterSpec(
     int inputs,
     int logical,
     int chassis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int zones,
     int basePort,
     boolean tls,
     boolean partitionable,
@@ -37,6 +40,9 @@ public record ClusterSpec(
     if (ovs < 0 || ovs > OvsRange.MOST) {
       throw new IllegalArgumentException("--ovs goes from 0 to " + OvsRange.MOST);
     }
+    if (zones < 0 || zones > Namespaces.MOST_ZONES) {
+      throw new IllegalArgumentException("--zones goes up to " + Namespaces.MOST_ZONES);
+    }
     Deployment.requireOdd(inputs);
   }
 
@@ -50,9 +56,15 @@ public record ClusterSpec(
     return "--switches %d --inputs %d --logical %d --chassis %d --base-port %d"
             .formatted(switches, inputs, logical, chassis, basePort)
         + (ovs > 0 ? " --ovs " + ovs : "")
+        + (zones > 0 ? " --zones " + zones : "")
         + (tls ? " --tls" : "")
         + (partitionable ? " --partitionable" : "")
         + (switchLogs == null ? "" : " --switch-logs " + switchLogs);
+  }
+
+  /** The zone of the node or switch with this number. */
+  @Nullable String zoneOf(int number) {
+    return zones == 0 ? null : "zone-" + number % zones;
   }
 
   int count(Role role) {
@@ -71,6 +83,7 @@ public record ClusterSpec(
         inputs,
         logical,
         chassis,
+        zones,
         port,
         tls,
         partitionable,
@@ -87,6 +100,7 @@ public record ClusterSpec(
         inputs,
         logical,
         chassis,
+        zones,
         basePort,
         tls,
         partitionable,
@@ -103,6 +117,7 @@ public record ClusterSpec(
         inputs,
         newLogical,
         newChassis,
+        zones,
         basePort,
         tls,
         partitionable,

@@ -27,7 +27,7 @@ record Layout(Path dir, ClusterSpec spec) {
   }
 
   Namespaces namespaces() {
-    return new Namespaces(spec.basePort());
+    return new Namespaces(spec.basePort(), Math.max(1, spec.zones()));
   }
 
   SwitchRange switches() {
@@ -35,9 +35,21 @@ record Layout(Path dir, ClusterSpec spec) {
     return new SwitchRange(
         0,
         spec.switches(),
-        spec.partitionable() ? namespaces().switchAddress() : LOOPBACK,
+        sites(),
         spec.basePort() + CONTROLLER_PORTS,
         logs == null ? dir.resolve("switches") : Path.of(logs));
+  }
+
+  /** Each zone's switches have an address of their own, if they may have to be cut off. */
+  Sites sites() {
+    return new Sites(
+        IntStream.range(0, Math.max(1, spec.zones()))
+            .mapToObj(
+                zone ->
+                    new Sites.Site(
+                        spec.partitionable() ? namespaces().switchAddress(zone) : LOOPBACK,
+                        spec.zoneOf(zone)))
+            .toList());
   }
 
   OvsRange ovs() {
@@ -45,7 +57,7 @@ record Layout(Path dir, ClusterSpec spec) {
     return new OvsRange(
         simulated.count(),
         spec.ovs(),
-        simulated.host(),
+        simulated.sites(),
         simulated.firstPort() + simulated.count(),
         dir.resolve("ovs"),
         spec.tls() ? dir.resolve(Deployment.TLS_FOLDER) : null);
@@ -70,7 +82,7 @@ record Layout(Path dir, ClusterSpec spec) {
               .max()
               .orElse(0);
       for (int i = 0; i < spec.count(role); i++) {
-        taken.add(controller(role + "-" + (first + i), role, freeSlot(taken)));
+        taken.add(controller(role, first + i, freeSlot(taken)));
       }
     }
     return List.copyOf(taken.subList(present.size(), taken.size()));
@@ -91,13 +103,15 @@ record Layout(Path dir, ClusterSpec spec) {
     return spec.basePort() + slot * Member.PORTS;
   }
 
-  private Node controller(String name, Role role, int slot) {
+  private Node controller(Role role, int number, int slot) {
+    String name = role + "-" + number;
     String host =
         spec.partitionable() ? namespaces().address(Namespaces.FIRST_CONTROLLER + slot) : LOOPBACK;
     String data = dir.resolve(name).toString();
     String output = dir.resolve("logs").resolve(name + ".log").toString();
     return withCurrentCommand(
-        new Node(name, role, 0, host, port(slot), data, output, null, List.of()));
+        new Node(
+            name, role, spec.zoneOf(number), 0, host, port(slot), data, output, null, List.of()));
   }
 
   /** The controller as this installation, JDK and spec would run it. */
@@ -152,7 +166,7 @@ record Layout(Path dir, ClusterSpec spec) {
   private static List<Member> members(List<Node> nodes, Role role) {
     return nodes.stream()
         .filter(node -> node.role() == role)
-        .map(node -> new Member(node.name(), node.host(), node.port()))
+        .map(node -> new Member(node.name(), node.host(), node.port(), node.zone()))
         .toList();
   }
 }

@@ -3,7 +3,10 @@ package dev.tern.launcher;
 import dev.tern.node.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -13,10 +16,15 @@ import java.util.stream.Stream;
  *
  * <p>All addresses are in one /24 of the loopback range, so no packet can leave the machine, even
  * after the namespaces are gone. Names and addresses follow from the cluster's first port.
+ *
+ * @param zones how many addresses the switches have
  */
-public record Namespaces(int basePort) {
+public record Namespaces(int basePort, int zones) {
+  static final int MOST_ZONES = 32;
+
   private static final int CLIENTS = 1;
   private static final int SWITCHES = 2;
+  private static final int LATER_ZONES = 200;
   private static final int ROUTER = 254;
   static final int FIRST_CONTROLLER = 10;
 
@@ -36,8 +44,12 @@ public record Namespaces(int basePort) {
     return "127.%d.%d.%d".formatted(1 + basePort / 256 % 254, basePort % 256, host);
   }
 
-  public String switchAddress() {
-    return address(SWITCHES);
+  public String switchAddress(int zone) {
+    return address(zone == 0 ? SWITCHES : LATER_ZONES + zone);
+  }
+
+  List<String> switchAddresses() {
+    return IntStream.range(0, zones).mapToObj(this::switchAddress).toList();
   }
 
   /** What goes before a controller's command. */
@@ -69,7 +81,7 @@ public record Namespaces(int basePort) {
         ip link add ROUTER type veth peer name machine netns ROUTER
         %s
         ip addr add CLIENTS/32 dev ROUTER scope link
-        ip addr add SWITCHES/32 dev ROUTER scope link
+        for each in SWITCHES; do ip addr add $each/32 dev ROUTER scope link; done
         ip link set ROUTER up
         ip route add table local GATEWAY dev ROUTER scope link
         ip route add table local SUBNET via GATEWAY dev ROUTER onlink src CLIENTS
@@ -80,7 +92,7 @@ public record Namespaces(int basePort) {
         .formatted(ROUTE_LOOPBACK.formatted("all"), ROUTE_LOOPBACK.formatted(router()))
         .replace("ROUTER", router())
         .replace("CLIENTS", address(CLIENTS))
-        .replace("SWITCHES", address(SWITCHES))
+        .replace("SWITCHES", String.join(" ", switchAddresses()))
         .replace("GATEWAY", address(ROUTER))
         .replace("SUBNET", address(0) + "/24");
   }
@@ -112,19 +124,39 @@ public record Namespaces(int basePort) {
     return new ControllerLink(router(), controller.port());
   }
 
-  /** Silently drops every packet from one address to another; either may be "all". */
-  void drop(String from, String to) {
-    Shell.run("ip -n %s rule add from %s to %s blackhole".formatted(router(), from, to));
+  /** Silently drops every packet from some addresses to others; either may be "all". */
+  void drop(Collection<String> senders, Collection<String> receivers) {
+    rules(
+        senders.stream()
+            .flatMap(
+                from ->
+                    receivers.stream()
+                        .map(to -> "add from %s to %s blackhole".formatted(from, to))));
   }
 
-  /** Ends every cut that names an address. */
-  void heal(String address) {
+  /** Every address that has a place in the network. */
+  Stream<String> addresses(List<Node> controllers) {
+    return Stream.of(
+            Stream.of(address(CLIENTS)),
+            switchAddresses().stream(),
+            controllers.stream().map(Node::host))
+        .flatMap(some -> some);
+  }
+
+  /** Ends every cut that names one of the addresses. */
+  void heal(Collection<String> addresses) {
     if (exists(router())) {
-      cuts()
-          .filter(cut -> cut.from.equals(address) || cut.to.equals(address))
-          .forEach(
-              cut -> Shell.run("ip -n %s rule del priority %d".formatted(router(), cut.priority)));
+      rules(
+          cuts()
+              .filter(cut -> addresses.contains(cut.from) || addresses.contains(cut.to))
+              .map(cut -> "del priority " + cut.priority));
     }
+  }
+
+  /** In one process, so that they take effect at nearly the same moment. */
+  private void rules(Stream<String> edits) {
+    String lines = edits.map(edit -> "rule " + edit + "\n").collect(Collectors.joining());
+    Shell.run("ip -n %s -batch - <<EOF\n%sEOF".formatted(router(), lines));
   }
 
   private record Cut(int priority, String from, String to) {}

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One process of a cluster on this machine.
  *
  * @param pid the process as last started, or 0; only a hint, since anyone may rerun {@code command}
+ * @param zone null in a cluster without zones
  * @param port a controller's HTTP port, or a switch's OpenFlow port
  * @param data the node's folder
  * @param output the file that takes its standard output and error
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record Node(
     String name,
     Role role,
+    @Nullable String zone,
     long pid,
     String host,
     int port,
@@ -24,11 +26,11 @@ public record Node(
     @Nullable String log,
     List<String> command) {
   Node withPid(long newPid) {
-    return new Node(name, role, newPid, host, port, data, output, log, command);
+    return new Node(name, role, zone, newPid, host, port, data, output, log, command);
   }
 
   public Node withCommand(List<String> newCommand) {
-    return new Node(name, role, pid, host, port, data, output, log, newCommand);
+    return new Node(name, role, zone, pid, host, port, data, output, log, newCommand);
   }
 
   @JsonIgnore

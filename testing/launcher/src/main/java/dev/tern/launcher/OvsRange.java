@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param folder holds each switch's folder, and the sockets between them
  * @param tls the folder of the cluster's certificates, or null for plain TCP
  */
-record OvsRange(int first, int count, String host, int firstPort, Path folder, @Nullable Path tls) {
+record OvsRange(int first, int count, Sites sites, int firstPort, Path folder, @Nullable Path tls) {
   /** The wires between them grow with the square of their number. */
   static final int MOST = 32;
 
@@ -42,12 +42,13 @@ record OvsRange(int first, int count, String host, int firstPort, Path folder, @
 
   private Node node(int number) {
     String name = SwitchRange.name(number);
+    Sites.Site site = sites.of(number);
     Path own = folder.resolve(name);
     var command = new ArrayList<>(Installation.ovsProgram());
     command.addAll(
         List.of(
             own.toString(),
-            "p" + scheme() + ":" + port(number) + ":" + host,
+            "p" + scheme() + ":" + port(number) + ":" + site.host(),
             SwitchRange.datapathId(number),
             tls == null ? "" : tls.toString(),
             SwitchRange.tunnelIp(number),
@@ -61,7 +62,16 @@ record OvsRange(int first, int count, String host, int firstPort, Path folder, @
             "--disable-system-route"));
     String output = own.resolve("ovs.log").toString();
     return new Node(
-        name, Role.SWITCH, 0, host, port(number), own.toString(), output, null, command);
+        name,
+        Role.SWITCH,
+        site.zone(),
+        0,
+        site.host(),
+        port(number),
+        own.toString(),
+        output,
+        null,
+        command);
   }
 
   void issueCertificates() {
@@ -78,7 +88,7 @@ record OvsRange(int first, int count, String host, int firstPort, Path folder, @
   }
 
   private Map<String, String> put(int number) {
-    return SwitchRange.put(number, scheme() + ":" + host + ":" + port(number));
+    return SwitchRange.put(number, scheme(), node(number));
   }
 
   /** Waits until each switch can send to every other. */

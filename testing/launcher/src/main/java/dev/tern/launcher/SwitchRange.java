@@ -2,6 +2,7 @@ package dev.tern.launcher;
 
 import dev.tern.client.TernClient;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -11,7 +12,7 @@ import java.util.stream.IntStream;
  * The simulated switches {@code hv-first} onwards, on one machine, at consecutive ports. A switch's
  * datapath id and tunnel address follow from its number, so ranges on other machines never clash.
  */
-public record SwitchRange(int first, int count, String host, int firstPort, Path logs) {
+public record SwitchRange(int first, int count, Sites sites, int firstPort, Path logs) {
   private static final int MOST_SWITCHES = 4_000_000;
   private static final int REGISTERED_AT_ONCE = 1000;
 
@@ -30,19 +31,30 @@ public record SwitchRange(int first, int count, String host, int firstPort, Path
 
   private Node node(int number) {
     String name = name(number);
+    Sites.Site site = sites.of(number);
     int port = firstPort + number - first;
     String log = logs.resolve(name + ".jsonl").toString();
     var command =
         List.of(
             Installation.switchProgram(),
             "--listen",
-            host + ":" + port,
+            site.host() + ":" + port,
             "--datapath-id",
             datapathId(number),
             "--log",
             log);
     String output = logs.resolve("switches.out").toString();
-    return new Node(name, Role.SWITCH, 0, host, port, logs.toString(), output, log, command);
+    return new Node(
+        name,
+        Role.SWITCH,
+        site.zone(),
+        0,
+        site.host(),
+        port,
+        logs.toString(),
+        output,
+        log,
+        command);
   }
 
   /** Starts the switches, and returns them with their pids. */
@@ -56,25 +68,20 @@ public record SwitchRange(int first, int count, String host, int firstPort, Path
   /** Saves the switches as resources. Doing so again changes nothing. */
   public void register(TernClient client) {
     IntStream.range(first, first + count)
-        .mapToObj(number -> put(number, "tcp:" + host + ":" + node(number).port()))
+        .mapToObj(number -> put(number, "tcp", node(number)))
         .gather(Gatherers.windowFixed(REGISTERED_AT_ONCE))
         .forEach(client::change);
   }
 
-  static Map<String, String> put(int number, String address) {
-    return Map.of(
-        "op",
-        "put",
-        "kind",
-        "switch",
-        "name",
-        name(number),
-        "address",
-        address,
-        "datapath_id",
-        datapathId(number),
-        "tunnel_ip",
-        tunnelIp(number));
+  static Map<String, String> put(int number, String scheme, Node node) {
+    var op = new HashMap<>(Map.of("op", "put", "kind", "switch", "name", node.name()));
+    op.put("address", scheme + ":" + node.host() + ":" + node.port());
+    op.put("datapath_id", datapathId(number));
+    op.put("tunnel_ip", tunnelIp(number));
+    if (node.zone() != null) {
+      op.put("zone", node.zone());
+    }
+    return op;
   }
 
   static String name(int number) {

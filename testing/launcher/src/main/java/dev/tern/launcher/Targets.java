@@ -1,6 +1,7 @@
 package dev.tern.launcher;
 
 import dev.tern.client.TernClient;
+import dev.tern.node.ClusterFile;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -8,9 +9,16 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** Chooses nodes by words: a name, {@code leader}, {@code follower}, or a role with a count. */
+/**
+ * Chooses nodes by words: a name, {@code leader}, {@code follower}, a role with a count, a zone, or
+ * a shard.
+ */
 public record Targets(LocalCluster cluster, RandomGenerator random) {
+  private static final Pattern SHARD = Pattern.compile("(logical|chassis)-shard-([0-9]{1,9})");
+
   public List<Node> select(List<String> targets) {
     return targets.stream().flatMap(target -> select(target).stream()).distinct().toList();
   }
@@ -21,6 +29,13 @@ public record Targets(LocalCluster cluster, RandomGenerator random) {
 
   private List<Node> select(String target) {
     String[] parts = target.split(":", 2);
+    if (parts[0].startsWith("zone-") || parts[0].equals("leader-zone")) {
+      return zone(parts);
+    }
+    Matcher shard = SHARD.matcher(target);
+    if (shard.matches()) {
+      return replicas(shard.group(1), Integer.parseInt(shard.group(2)));
+    }
     List<Node> among =
         switch (parts[0]) {
           case "all" -> cluster.nodes();
@@ -45,6 +60,35 @@ public record Targets(LocalCluster cluster, RandomGenerator random) {
     var shuffled = new ArrayList<>(among);
     Collections.shuffle(shuffled, random);
     return shuffled.subList(0, Integer.parseInt(count));
+  }
+
+  private List<Node> zone(String[] parts) {
+    int zones = cluster.spec().zones();
+    if (zones == 0) {
+      throw new IllegalArgumentException(
+          "the cluster has no zones; 'tern up --zones 3' makes some");
+    }
+    if (parts.length == 2 && !parts[1].equals("controllers")) {
+      throw new IllegalArgumentException("only ':controllers' can follow " + parts[0]);
+    }
+    String zone = parts[0].equals("leader-zone") ? leader().zone() : parts[0];
+    List<Node> inside =
+        cluster.nodes().stream().filter(node -> Objects.equals(node.zone(), zone)).toList();
+    if (inside.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no node is in %s; the zones are zone-0 to zone-%d".formatted(zone, zones - 1));
+    }
+    return inside.stream().filter(node -> parts.length == 1 || node.isController()).toList();
+  }
+
+  private List<Node> replicas(String role, int shard) {
+    ClusterFile file = ClusterFile.read(cluster.layout().clusterFile());
+    var shards = file.shards(role.equals("logical") ? file.logical() : file.chassis());
+    if (shard >= shards.size()) {
+      throw new IllegalArgumentException(
+          "the %s shards go from 0 to %d".formatted(role, shards.size() - 1));
+    }
+    return shards.get(shard).stream().map(copy -> cluster.node(copy.member().name())).toList();
   }
 
   public Node leader() {

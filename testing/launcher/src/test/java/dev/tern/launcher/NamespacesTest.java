@@ -17,23 +17,23 @@ class NamespacesTest {
   void aCutDropsOnlyItsOwnPacketsUntilItIsHealed() throws IOException {
     assumeTrue(Namespaces.permitted(), "needs root");
     try (Ports ports = Ports.reserve(10)) {
-      var network = new Namespaces(ports.base());
+      var network = new Namespaces(ports.base(), 2);
       Node cut = node(network, "cut", 0);
       Node spared = node(network, "spared", 1);
       try {
         network.create(List.of(cut, spared));
-        try (var sink = new DatagramSocket(new InetSocketAddress(network.switchAddress(), 0))) {
+        try (var sink = new DatagramSocket(new InetSocketAddress(network.switchAddress(1), 0))) {
           sink.setSoTimeout(30_000);
           send(network, cut, "before", sink);
           assertThat(receive(sink)).isEqualTo("before");
 
-          network.drop(cut.host(), "all");
-          network.drop(cut.host(), "all");
+          network.drop(List.of(cut.host()), List.of("all"));
+          network.drop(List.of(cut.host()), List.of("all"));
           send(network, cut, "lost", sink);
           send(network, spared, "spared", sink);
           assertThat(receive(sink)).isEqualTo("spared");
 
-          network.heal(cut.host());
+          network.heal(List.of(cut.host()));
           send(network, cut, "after", sink);
           assertThat(receive(sink)).isEqualTo("after");
         }
@@ -47,12 +47,12 @@ class NamespacesTest {
 
   private static Node node(Namespaces network, String name, int slot) {
     String host = network.address(Namespaces.FIRST_CONTROLLER + slot);
-    return new Node(name, Role.CHASSIS, 0, host, slot, "", "", null, List.of());
+    return new Node(name, Role.CHASSIS, null, 0, host, slot, "", "", null, List.of());
   }
 
   private static void send(Namespaces network, Node from, String word, DatagramSocket to) {
     String send =
-        "printf %s >/dev/udp/%s/%d".formatted(word, network.switchAddress(), to.getLocalPort());
+        "printf %s >/dev/udp/%s/%d".formatted(word, network.switchAddress(1), to.getLocalPort());
     Shell.run(Shell.quote(network.enter(from.name())) + " bash -c " + Shell.quote(send));
   }
 

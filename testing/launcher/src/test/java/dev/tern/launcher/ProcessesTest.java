@@ -20,7 +20,8 @@ class ProcessesTest {
     Path file = Files.createFile(dir.resolve(name));
     String output = dir.resolve("out").toString();
     var command = List.of("tail", "--follow", file.toString());
-    return new Node(name, Role.LOGICAL, 0, "127.0.0.1", 0, dir.toString(), output, null, command);
+    return new Node(
+        name, Role.LOGICAL, null, 0, "127.0.0.1", 0, dir.toString(), output, null, command);
   }
 
   @Test

@@ -27,7 +27,7 @@ final class BareSwitches implements AutoCloseable {
     Cli.run("--help").ok(); // Tells the launcher where the programs are.
     var spec =
         new ClusterSpec(
-            1, 1, 1, 1, 1, ports.base(), false, false, null, true, Map.of(), Tuning.DEFAULTS);
+            1, 1, 1, 1, 1, 0, ports.base(), false, false, null, true, Map.of(), Tuning.DEFAULTS);
     cluster = LocalCluster.create(dir, spec);
     down = new Cleanup(cluster::down);
     cluster.start(cluster.nodes(Role.SWITCH));
