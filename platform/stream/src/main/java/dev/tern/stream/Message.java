@@ -16,6 +16,8 @@ public sealed interface Message {
   /** The same, with a layout in the request. Input controllers are never asked in it. */
   int FORMAT_WITH_LAYOUT = 3;
 
+  long ANY_GROUP = Long.MAX_VALUE;
+
   /**
    * Who asks.
    *
@@ -32,8 +34,18 @@ public sealed interface Message {
   /** Receiver to sender: send every group of the lane after this position, and keep sending. */
   record Subscribe(Receiver receiver, Lane lane, Position after) implements Request {}
 
-  /** Receiver to sender: send one snapshot. */
-  record SnapshotRequest(Receiver receiver) implements Request {}
+  /**
+   * Receiver to sender: send one snapshot.
+   *
+   * @param notAfter the newest group at which it may stand, or {@link #ANY_GROUP}
+   */
+  record SnapshotRequest(Receiver receiver, long notAfter) implements Request {}
+
+  /** Sender to receiver: it has no snapshot as old as was asked for, and this is its oldest. */
+  record Oldest(long group) implements Message {}
+
+  /** Receiver to a sender that is {@link Verdict#LATE}: no other serves it, so do go back. */
+  record Rewind() implements Message {}
 
   /** Sender to receiver: whether it can serve the last request, and the newest group it has. */
   record Answer(Verdict verdict, long head) implements Message {}
@@ -87,6 +99,8 @@ public sealed interface Message {
     COLD,
     /** The sender's history starts after the receiver's position. */
     TOO_OLD,
+    /** The same, but only because it has just loaded, and it would load again from there. */
+    LATE,
     OTHER_CLUSTER,
     /** The sender has another chain at the receiver's group. */
     FORKED
@@ -100,7 +114,12 @@ public sealed interface Message {
               out,
               m.lane == Lane.PROMPT ? 1 : 6,
               _ -> writePosition(writeRequest(out, m.receiver), m.after));
-      case SnapshotRequest m -> Wire.frame(out, 2, _ -> writeRequest(out, m.receiver));
+      case SnapshotRequest m when m.notAfter == ANY_GROUP ->
+          Wire.frame(out, 2, _ -> writeRequest(out, m.receiver));
+      case SnapshotRequest m ->
+          Wire.frame(out, 10, _ -> writeRequest(out, m.receiver).writeLong(m.notAfter));
+      case Oldest m -> Wire.frame(out, 11, _ -> out.writeLong(m.group));
+      case Rewind _ -> Wire.frame(out, 12, _ -> {});
       case Answer m ->
           Wire.frame(out, 3, _ -> out.writeByte(m.verdict.name().charAt(0)).writeLong(m.head));
       case Records m ->
@@ -138,7 +157,7 @@ public sealed interface Message {
     Message message =
         switch (type) {
           case 1 -> new Subscribe(readRequest(in), Lane.PROMPT, readPosition(in));
-          case 2 -> new SnapshotRequest(readRequest(in));
+          case 2 -> new SnapshotRequest(readRequest(in), ANY_GROUP);
           case 3 -> new Answer(readVerdict(in), in.readLong());
           case 4 ->
               new Records(
@@ -158,6 +177,9 @@ public sealed interface Message {
           case 7 -> readActivity(in);
           case 8 -> new Relax(in.readBoolean());
           case 9 -> new Senders(Wire.readList(in, Sender::read));
+          case 10 -> new SnapshotRequest(readRequest(in), in.readLong());
+          case 11 -> new Oldest(in.readLong());
+          case 12 -> new Rewind();
           default -> throw new ProtocolException("unknown stream frame " + type);
         };
     if (in.isReadable()) {

@@ -21,6 +21,7 @@ final class SenderLink implements LinkHandler {
   private @Nullable Answer answer;
   private long sentThrough;
   private long head;
+  private long oldest;
   private List<Message.Sender> named = List.of();
   private Message.@Nullable Sender lastHolder;
   private Loop.@Nullable Handle dialing;
@@ -77,6 +78,8 @@ final class SenderLink implements LinkHandler {
     } else if (message instanceof Message.Marker marker) {
       sentThrough = marker.position().group();
       head = Math.max(head, sentThrough);
+    } else if (message instanceof Message.Oldest(long group)) {
+      oldest = group;
     } else if (message instanceof Message.Activity) {
       takesRelax = true;
     } else if (message instanceof Message.Senders senders) {
@@ -103,6 +106,15 @@ final class SenderLink implements LinkHandler {
   /** The newest group that it is known to have. */
   long head() {
     return head;
+  }
+
+  /** It has no snapshot of a group before this one, as far as is known in this load. */
+  long oldest() {
+    return oldest;
+  }
+
+  void oldest(long group) {
+    oldest = group;
   }
 
   /** Tells the sender, if that is news and it can take it. */
@@ -144,8 +156,8 @@ final class SenderLink implements LinkHandler {
     return answer != null && answer.verdict() == verdict;
   }
 
-  /** Whether this sender is loaded, but cannot continue from the receiver's position. */
-  boolean refused() {
-    return said(Verdict.TOO_OLD) || said(Verdict.OTHER_CLUSTER) || said(Verdict.FORKED);
+  /** Whether this sender is loaded, and follows another cluster or history than the receiver. */
+  boolean estranged() {
+    return said(Verdict.OTHER_CLUSTER) || said(Verdict.FORKED);
   }
 }

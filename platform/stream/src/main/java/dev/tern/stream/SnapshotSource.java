@@ -4,6 +4,7 @@ import dev.tern.node.Shard;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a cold receiver the records that take it from nothing to a recent group. */
 public interface SnapshotSource {
@@ -19,6 +20,14 @@ public interface SnapshotSource {
    * position that was already passed to the sender.
    */
   void capture(Shard destination, Consumer<Snapshot> done);
+
+  /**
+   * What makes this replica stop its sender and load again, from the {@link
+   * StreamSender#oldestAwaited} group. Null if it cannot.
+   */
+  default @Nullable Runnable rewinder() {
+    return null;
+  }
 
   /** False while this replica replays old groups, which a cold receiver need not go through. */
   default boolean offersSnapshots() {

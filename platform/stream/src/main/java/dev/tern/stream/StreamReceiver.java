@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,7 +75,7 @@ public final class StreamReceiver {
                                 consumer.layout(new Shard(stream, count))),
                             lane,
                             sendersByStream.get(stream),
-                            consumer::listedAddress,
+                            consumer,
                             tuning,
                             this::queueDrain,
                             this::heard))
@@ -119,8 +120,8 @@ public final class StreamReceiver {
   }
 
   private void tick() {
-    if (!streams.stream().allMatch(Subscription::tick)
-        || !bulkLanes.stream().allMatch(Subscription::tick)) {
+    Predicate<Subscription> goesOn = lane -> lane.tick(released != null);
+    if (!streams.stream().allMatch(goesOn) || !bulkLanes.stream().allMatch(goesOn)) {
       streams.forEach(Subscription::preferFurthest);
       reload("no sender can continue from here");
     }
@@ -134,6 +135,16 @@ public final class StreamReceiver {
   private void reload(String reason) {
     LOG.warn("shard {} loads again from snapshots: {}", self, reason);
     StreamMetrics.RELOADS.inc();
+    startOver();
+  }
+
+  /** For a {@link Relay}: loads again, from where the layer below waits. */
+  public void rewind() {
+    LOG.info("shard {} loads again from an earlier group, at which the layer below waits", self);
+    startOver();
+  }
+
+  private void startOver() {
     streams.forEach(Subscription::reset);
     bulkLanes.forEach(Subscription::reset);
     level = null;

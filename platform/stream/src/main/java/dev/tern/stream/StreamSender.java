@@ -7,8 +7,11 @@ import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
 import dev.tern.stream.Message.Activity;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +31,14 @@ public final class StreamSender {
   private final Tuning tuning;
   private final SnapshotSource snapshots;
   private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
+  private final Rewinds rewinds = new Rewinds();
   private ActiveShards active = new ActiveShards();
   private @Nullable Activity relayed;
   private long allFlushedNanos;
   private boolean allFlushDue;
   private @Nullable History prompt;
   private @Nullable History bulk;
+  private @Nullable Past past;
   private volatile @Nullable String uselessBecause;
 
   public StreamSender(Loop loop, Endpoint local, SnapshotSource snapshots, Tuning tuning) {
@@ -69,6 +74,8 @@ public final class StreamSender {
   public void start(Position position) {
     prompt = new History(position, tuning);
     bulk = new History(position, tuning);
+    past = new Past(prompt);
+    rewinds.started(position.group(), loop.nanoTime());
     active = new ActiveShards();
     relayed = null;
     subscribers.forEach(Subscriber::historyReplaced);
@@ -78,7 +85,42 @@ public final class StreamSender {
   public void stop() {
     prompt = null;
     bulk = null;
+    past = null;
     subscribers.forEach(Subscriber::historyReplaced);
+  }
+
+  /** Lets a cold receiver begin at any group from this one on, which has been published. */
+  public void remember(Checkpoint checkpoint) {
+    Objects.requireNonNull(past).add(checkpoint);
+  }
+
+  @Nullable Past past() {
+    return past;
+  }
+
+  /**
+   * The oldest group, from the given one on, at which a receiver waits for this sender to load; or
+   * {@link Message#ANY_GROUP}. From there it can continue that receiver's stream.
+   */
+  public long oldestAwaited(long from) {
+    return awaited().filter(group -> group >= from).min().orElse(Message.ANY_GROUP);
+  }
+
+  private LongStream awaited() {
+    return subscribers.stream()
+        .flatMap(each -> Stream.ofNullable(each.awaited()))
+        .mapToLong(Position::group);
+  }
+
+  boolean wouldRewindTo(Position receiver) {
+    return prompt != null
+        && snapshots.rewinder() != null
+        && rewinds.offeredTo(receiver.group(), loop.nanoTime());
+  }
+
+  void rewind() {
+    rewinds.rewinding(awaited());
+    Objects.requireNonNull(snapshots.rewinder()).run();
   }
 
   /** Adds the next group that has output. Groups that were skipped are empty. */

@@ -10,6 +10,7 @@ import dev.tern.stream.SnapshotSource.Snapshot;
 import io.netty.buffer.ByteBuf;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A sender's side of one receiver's link: its latest request, and how far it has been served. */
@@ -32,6 +33,9 @@ final class Subscriber {
 
   /** Where the receiver will stand once {@link #writer} is done; null when not subscribed. */
   private @Nullable Position cursor;
+
+  /** Where it stood when it was told that this sender is {@link Verdict#LATE}. */
+  private @Nullable Position leftAt;
 
   private @Nullable GroupWriter writer;
 
@@ -76,7 +80,12 @@ final class Subscriber {
         forget();
         int wanted = request;
         if (admit(asked.receiver())) {
-          loop.execute(() -> capture(asked.receiver().shard(), wanted));
+          loop.execute(() -> capture(asked, wanted));
+        }
+      }
+      case Message.Rewind _ -> {
+        if (leftAt != null && sender.wouldRewindTo(leftAt)) {
+          sender.rewind();
         }
       }
       default -> throw new ProtocolException("a receiver sent a sender's frame");
@@ -122,14 +131,21 @@ final class Subscriber {
         .formatted(recordVersion, snapshots.producedVersion());
   }
 
-  private void capture(Shard shard, int wanted) {
+  private void capture(Message.SnapshotRequest asked, int wanted) {
     if (wanted != request) {
       return;
     }
-    if (sender.history(lane) == null || !snapshots.offersSnapshots()) {
+    Shard shard = asked.receiver().shard();
+    Consumer<Snapshot> done = snapshot -> loop.execute(() -> captured(snapshot, wanted));
+    Past past = sender.past();
+    if (past == null || !snapshots.offersSnapshots()) {
       answer(Verdict.COLD);
-    } else {
-      snapshots.capture(shard, snapshot -> loop.execute(() -> captured(snapshot, wanted)));
+    } else if (asked.notAfter() == Message.ANY_GROUP) {
+      snapshots.capture(shard, done);
+    } else if (asked.notAfter() >= past.oldest()) {
+      past.capture(shard, asked.notAfter(), done);
+    } else if (link != null) {
+      new Message.Oldest(past.oldest()).sendOn(link);
     }
   }
 
@@ -143,9 +159,20 @@ final class Subscriber {
   /** Tells the receiver whether its subscription stands. A cold sender keeps it for later. */
   private void judge() {
     History history = sender.history(lane);
-    if (cursor != null) {
-      answer(history == null ? Verdict.COLD : history.judge(cursor));
+    Position at = awaited();
+    if (at == null) {
+      return;
     }
+    Verdict verdict = history == null ? Verdict.COLD : history.judge(at);
+    boolean late = verdict == Verdict.TOO_OLD && sender.wouldRewindTo(at);
+    cursor = at;
+    answer(late ? Verdict.LATE : verdict);
+    leftAt = late ? at : null;
+  }
+
+  /** Where the receiver is to be served from, if it has subscribed and has not been turned away. */
+  @Nullable Position awaited() {
+    return cursor == null ? leftAt : cursor;
   }
 
   private void answer(Verdict verdict) {
@@ -161,6 +188,7 @@ final class Subscriber {
   private void forget() {
     request++;
     cursor = null;
+    leftAt = null;
     writer = null;
   }
 

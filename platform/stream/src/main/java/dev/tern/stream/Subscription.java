@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +52,7 @@ final class Subscription {
   private final Consumer<Activity> onActivity;
   private final long maxQueuedBytes;
   private final List<Endpoint> listed;
-  private final Function<String, @Nullable Endpoint> inFile;
+  private final GroupConsumer consumer;
   private final List<SenderLink> senders = new ArrayList<>();
   private @Nullable IncomingSnapshot fetch;
   private @Nullable WholeGroup snapshot;
@@ -65,6 +64,7 @@ final class Subscription {
 
   private int sendersEver;
   private int quietTicks;
+  private int lateTicks;
   private int snapshotTicks = PATIENCE_TICKS;
   private boolean full;
   private @Nullable Standby standby;
@@ -78,7 +78,7 @@ final class Subscription {
       Receiver self,
       Lane lane,
       List<Endpoint> endpoints,
-      Function<String, @Nullable Endpoint> inFile,
+      GroupConsumer consumer,
       Tuning tuning,
       Runnable onProgress,
       Consumer<Activity> onActivity) {
@@ -90,7 +90,7 @@ final class Subscription {
     this.maxQueuedBytes = tuning.get(Tunable.STREAM_QUEUE_KB) << 10;
     this.nextSnapshotSender = self.shard().index();
     this.listed = endpoints;
-    this.inFile = inFile;
+    this.consumer = consumer;
     endpoints.forEach(this::addSender);
   }
 
@@ -120,7 +120,7 @@ final class Subscription {
 
   /** The file's address may be a proxy's. But a sender that has moved never answered there. */
   private boolean reachedByFile(Message.Sender named) {
-    Endpoint filed = inFile.apply(named.name());
+    Endpoint filed = consumer.listedAddress(named.name());
     return senders.stream().anyMatch(it -> it.endpoint.equals(filed) && it.lastHeldBy(named));
   }
 
@@ -196,7 +196,7 @@ final class Subscription {
    * time.
    */
   void preferFurthest() {
-    if (count(Verdict.OTHER_CLUSTER) + count(Verdict.FORKED) == 0) {
+    if (senders.stream().noneMatch(SenderLink::estranged)) {
       furthest =
           senders.stream()
               .filter(SenderLink::connected)
@@ -211,7 +211,10 @@ final class Subscription {
     snapshot = null;
     assembler = null;
     full = false;
-    senders.forEach(sender -> sender.hangUp("reloading"));
+    for (SenderLink sender : senders) {
+      sender.hangUp("reloading");
+      sender.oldest(0);
+    }
   }
 
   void connected(SenderLink sender) {
@@ -238,20 +241,40 @@ final class Subscription {
       furthest = null;
     }
     quietTicks = 0;
+    long notAfter = oldestAwaited();
     for (int tried = 0; tried < senders.size() && fetch == null; tried++) {
       nextSnapshotSender = Math.floorMod(nextSnapshotSender + 1, senders.size());
       SenderLink sender = senders.get(nextSnapshotSender);
-      if (sender.connected()) {
+      if (sender.connected() && sender.oldest() <= notAfter) {
         fetch = new IncomingSnapshot(sender);
-        sender.send(new Message.SnapshotRequest(self));
+        sender.send(new Message.SnapshotRequest(self, notAfter));
+        if (notAfter != Message.ANY_GROUP) {
+          sender.oldest(Message.ANY_GROUP); // Unless it answers, the next turn is another's.
+        }
       }
     }
+  }
+
+  /** The oldest group at which the layer below waits, and which some sender may still have. */
+  private long oldestAwaited() {
+    long reach =
+        senders.stream()
+            .filter(SenderLink::connected)
+            .mapToLong(SenderLink::oldest)
+            .min()
+            .orElse(0);
+    return consumer instanceof Relay relay ? relay.oldestAwaited(reach) : Message.ANY_GROUP;
   }
 
   void received(SenderLink sender, Message message) {
     try {
       switch (message) {
         case Message.Answer answer -> answered(sender, answer.verdict());
+        case Message.Oldest _ -> {
+          if (fetch != null && fetch.sender().equals(sender)) {
+            fetchSnapshot();
+          }
+        }
         case Records records when records.snapshot() -> snapshotPart(sender, records);
         case Marker marker when marker.snapshot() -> snapshotPart(sender, marker);
         case Records _ -> groupPart(sender, message);
@@ -342,8 +365,12 @@ final class Subscription {
     senders.forEach(sender -> sender.hangUp(reason));
   }
 
-  /** Asks again where needed. Returns false if the stream can only go on from a new snapshot. */
-  boolean tick() {
+  /**
+   * Asks again where needed. Returns false if the stream can only go on from a new snapshot.
+   *
+   * @param loaded whether the receiver has anything to lose by that
+   */
+  boolean tick(boolean loaded) {
     pace();
     quietTicks++;
     if (assembler == null) {
@@ -359,27 +386,41 @@ final class Subscription {
     if (holdBack(assembler)) {
       return true;
     }
-    if (senders.stream().anyMatch(SenderLink::refused) && isStuck()) {
+    boolean tooOld = count(Verdict.TOO_OLD) > 0 || (!loaded && count(Verdict.LATE) > 0);
+    if ((tooOld || senders.stream().anyMatch(SenderLink::estranged)) && isStuck(tooOld)) {
       return false;
     }
+    boolean rewind = loaded && needsRewind();
     for (SenderLink sender : senders) {
-      if (sender.said(Verdict.TOO_OLD) || quietTicks % PATIENCE_TICKS == 0) {
+      boolean late = sender.said(Verdict.LATE);
+      if (late || sender.said(Verdict.TOO_OLD) || quietTicks % PATIENCE_TICKS == 0) {
         subscribe(sender);
+      }
+      if (late && rewind) {
+        sender.send(new Message.Rewind());
       }
     }
     return true;
   }
 
   /**
+   * As a rule a late sender's twin serves, and soon takes this receiver to where that one began.
+   */
+  private boolean needsRewind() {
+    lateTicks = count(Verdict.LATE) > 0 ? lateTicks + 1 : 0;
+    return count(Verdict.ACCEPTED) == 0 || Math.min(lateTicks, quietTicks) >= REFUSED_TICKS;
+  }
+
+  /**
    * A sender that accepted may be only late, or may itself be stuck behind the one that refused. If
    * more senders follow another cluster, it was started from a data folder that is not theirs.
    */
-  private boolean isStuck() {
+  private boolean isStuck(boolean tooOld) {
     long accepted = count(Verdict.ACCEPTED);
     if (accepted == 0 || count(Verdict.OTHER_CLUSTER) > accepted) {
       return quietTicks >= REFUSED_TICKS;
     }
-    return quietTicks >= 2 * PATIENCE_TICKS && count(Verdict.TOO_OLD) > 0;
+    return quietTicks >= 2 * PATIENCE_TICKS && tooOld;
   }
 
   private long count(Verdict verdict) {

@@ -26,7 +26,10 @@ class MessageTest {
   private static final List<Message> SAMPLES =
       List.of(
           SUBSCRIBE,
-          new Message.SnapshotRequest(new Message.Receiver(new Shard(0, 1), 5, -7)),
+          new Message.SnapshotRequest(
+              new Message.Receiver(new Shard(0, 1), 5, -7), Message.ANY_GROUP),
+          new Message.SnapshotRequest(new Message.Receiver(new Shard(0, 1), 5, 0), 41),
+          new Message.Oldest(40),
           new Message.Answer(Message.Verdict.TOO_OLD, 12),
           new Message.Records(false, 7, 4, 300, List.of(new byte[200], new byte[] {1, 2})),
           new Message.Marker(true, START, 2, 5, -1));

@@ -1,0 +1,61 @@
+package dev.tern.stream;
+
+import dev.tern.node.Shard;
+import dev.tern.stream.SnapshotSource.Snapshot;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Snapshots of groups that a sender has passed. Each is a checkpoint followed by the records of the
+ * groups since, so it reaches back only as far as the history does.
+ */
+final class Past {
+  /** Each keeps alive whatever has changed since. */
+  private static final int KEPT = 2;
+
+  private final History history;
+  private final Deque<Checkpoint> checkpoints = new ArrayDeque<>();
+
+  Past(History history) {
+    this.history = history;
+  }
+
+  void add(Checkpoint checkpoint) {
+    checkpoints.addLast(checkpoint);
+    if (checkpoints.size() > KEPT) {
+      checkpoints.removeFirst();
+    }
+  }
+
+  /** The oldest group of which there is a snapshot, or {@link Message#ANY_GROUP} if of none. */
+  long oldest() {
+    checkpoints.removeIf(each -> history.judge(each.position()) != Message.Verdict.ACCEPTED);
+    return checkpoints.isEmpty() ? Message.ANY_GROUP : checkpoints.getFirst().position().group();
+  }
+
+  /** Makes the newest snapshot that is not after the group, which is not before {@link #oldest}. */
+  void capture(Shard destination, long notAfter, Consumer<Snapshot> done) {
+    Checkpoint from =
+        checkpoints.reversed().stream()
+            .filter(each -> each.position().group() <= notAfter)
+            .findFirst()
+            .orElseThrow();
+    List<History.Entry> since = new ArrayList<>();
+    for (History.Entry entry = history.after(from.position().group());
+        entry != null && entry.position().group() <= notAfter;
+        entry = history.after(entry.position().group())) {
+      since.add(entry);
+    }
+    Position position = since.isEmpty() ? from.position() : since.getLast().position();
+    from.encoder()
+        .execute(
+            () -> {
+              var records = new ArrayList<>(from.records().apply(destination));
+              since.forEach(entry -> records.addAll(entry.output().recordsFor(destination)));
+              done.accept(new Snapshot(position, records.iterator()));
+            });
+  }
+}
