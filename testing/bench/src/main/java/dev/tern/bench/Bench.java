@@ -1,5 +1,7 @@
 package dev.tern.bench;
 
+import dev.tern.check.Absence;
+import java.util.Set;
 import dev.tern.check.Check;
 import dev.tern.check.CheckOptions;
 import dev.tern.check.CheckReport;
@@ -43,6 +45,7 @@ public record Bench(
   private record Played(
       LoadSummary load,
       Map<Role, Usage> usage,
+      long reloads,
       @Nullable TierRecovery recovery,
       @Nullable Bullying bullying,
       @Nullable HonestTimes honest) {}
@@ -75,6 +78,11 @@ public record Bench(
       }
     }
     progress.accept("Checking every bundle on every switch");
+    List<Chaos.Event> events = new Chaos(cluster, progress).events();
+    if (disturbance.scenario() == Scenario.ZONE) {
+      Chaos.Event lost = events.getFirst();
+      check.absence = new Absence(Set.copyOf(lost.nodes()), lost.timeUs(), events.get(1).timeUs());
+    }
     CheckReport verdict = Check.run(record, cluster.switchLogs(), check, progress);
     return new BenchReport(
         disturbance.scenario(),
@@ -82,9 +90,10 @@ public record Bench(
         load.rate(),
         Runtime.getRuntime().availableProcessors(),
         cluster.spec(),
-        new Chaos(cluster, progress).events(),
+        events,
         played.load,
         played.usage,
+        played.reloads,
         played.recovery,
         played.bullying,
         played.honest,
@@ -137,7 +146,7 @@ public record Bench(
         progress.accept("Some changes were still not installed a minute after the load");
       }
       cluster.saveMetrics();
-      return new Played(summary, usage, recovery, bullying, honest);
+      return new Played(summary, usage, Bullying.reloadsIn(cluster), recovery, bullying, honest);
     }
   }
 

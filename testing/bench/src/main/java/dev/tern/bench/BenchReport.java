@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rate the changes a second that were asked for
  * @param cores how many the machine has
+ * @param reloads how often a running controller had to drop what it held, and load again
  * @param boundMs the longest that an accepted change may take, refusals included
  */
 public record BenchReport(
@@ -29,6 +30,7 @@ public record BenchReport(
     List<Chaos.Event> events,
     LoadSummary load,
     Map<Role, Usage> usage,
+    long reloads,
     @Nullable TierRecovery recovery,
     @Nullable Bullying bullying,
     @Nullable HonestTimes honest,
@@ -118,6 +120,12 @@ public record BenchReport(
                 load.refusal().p50Ms(),
                 load.refusal().p99Ms())
             : "")
+        + (scenario == Scenario.ZONE || scenario == Scenario.PAIR
+            ? format("%d 429s, %d reloads; ", load.statuses().getOrDefault("429", 0L), reloads)
+            : "")
+        + (check.afterReturn().count() == 0
+            ? ""
+            : format("its switches current %.2f s after the return; ", check.afterReturn().worstMs() / 1e3))
         + (scenario == Scenario.STUTTER ? format("p90 %.2f ms; ", install.p90Ms()) : "")
         + (late() ? "BOUND BROKEN; " : "")
         + (recovery == null

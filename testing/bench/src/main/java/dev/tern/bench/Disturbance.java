@@ -1,5 +1,6 @@
 package dev.tern.bench;
 
+import java.util.Objects;
 import static java.util.stream.Collectors.partitioningBy;
 
 import dev.tern.launcher.Chaos;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * run also covers its nodes' return, unless it is a mild one that lasts the whole run.
  *
  * @param targets as {@link Targets} reads them, or none for the scenario's own
- * @param besides what hits the targets halfway through a scenario that has no fault of its own
+ * @param besides what hits the targets in a scenario that has no fault of its own
  * @param hold how long a fault lasts
  */
 public record Disturbance(
@@ -44,25 +45,31 @@ public record Disturbance(
         hitAnyTargetsHalfway(cluster, chaos, measured);
       }
       case OVERLOAD -> overload(cluster, chaos, measured);
+      case ZONE, PAIR -> hit(cluster, chaos, besides, measured.dividedBy(4));
       case ROLL -> chaos.roll(choose(cluster));
       case RESIZE -> {
         Pause.sleep(measured.dividedBy(10));
         Resize.run(
             cluster, chaos, cluster.spec().logical() + 1, cluster.spec().chassis() + 1, _ -> {});
       }
-      default -> {
-        Pause.sleep(
-            hold.equals(measured) && scenario.lasts() ? Duration.ZERO : measured.dividedBy(4));
-        List<Node> nodes = choose(cluster);
-        Fault fault = scenario.fault;
-        if (fault == null) {
-          chaos.restart(nodes);
-        } else {
-          chaos.inflict(fault, nodes, hold);
-          chaos.awaitReady(nodes);
-        }
+      case COLD -> {
+        Pause.sleep(measured.dividedBy(4));
+        chaos.restart(choose(cluster));
       }
+      default ->
+          hit(
+              cluster,
+              chaos,
+              Objects.requireNonNull(scenario.fault),
+              hold.equals(measured) && scenario.lasts() ? Duration.ZERO : measured.dividedBy(4));
     }
+  }
+
+  private void hit(LocalCluster cluster, Chaos chaos, Fault fault, Duration after) {
+    Pause.sleep(after);
+    List<Node> nodes = choose(cluster);
+    chaos.inflict(fault, nodes, hold);
+    chaos.awaitReady(nodes);
   }
 
   /** A target is slowed only until it is hit, since slowing would end its pause. */

@@ -30,6 +30,10 @@ public enum Scenario {
   ROLL(null),
   /** The logical and chassis layers each gain a shard. */
   RESIZE(null),
+  /** A zone is lost with its switches, and returns. Times are those of the other switches. */
+  ZONE(null),
+  /** Both replicas of a logical shard die at once, and start again. */
+  PAIR(null),
   RANDOM(null),
   /** The widest tenant adds and drops 500 ports every few seconds. */
   WIDE(null),
@@ -67,6 +71,8 @@ public enum Scenario {
     return switch (this) {
       case LOWER, COLD, STUTTER -> List.of("logical", "chassis");
       case CUT_SWITCHES, DELAY -> List.of("chassis");
+      case ZONE -> List.of("leader-zone");
+      case PAIR -> List.of("logical-shard-0");
       case ROLL, LOSE -> List.of("controllers");
       default -> List.of("leader", "logical", "chassis");
     };

@@ -36,7 +36,7 @@ public final class Check {
     var findings = new Findings();
     var audits = new TreeMap<String, SwitchAudit>();
     switchLogs.forEach(
-        (name, log) -> audits.put(name, new SwitchAudit(name, log, options.upgraded, findings)));
+        (name, log) -> audits.put(name, new SwitchAudit(name, log, options, findings)));
     List<SwitchAudit> switches = List.copyOf(audits.values());
     var history = new ClientHistory(folder.clients(), findings);
     progress.accept("read " + history.changes().size() + " changes of the client record");
@@ -70,6 +70,6 @@ public final class Check {
         totals,
         clients,
         changes.sizes(),
-        changes.timings(allLogs));
+        changes.timings(allLogs, options.absence));
   }
 }

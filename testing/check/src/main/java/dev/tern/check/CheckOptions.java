@@ -30,6 +30,8 @@ public final class CheckOptions {
               + " release has taken it over. Order and delays are checked throughout.")
   public boolean upgraded;
 
+  public Absence absence = Absence.NONE;
+
   long maxDelayUs() {
     return maxDelay.toMillis() * 1000;
   }

@@ -125,6 +125,11 @@ public record CheckReport(
     return named(Timings.ACCEPTED);
   }
 
+  /** From the end of an {@link Absence} until its switches had the changes that they had missed. */
+  public Latency afterReturn() {
+    return named(Timings.AFTER_RETURN);
+  }
+
   /** Joins the reports of one run, which must cover different switches and generators. */
   public static CheckReport merge(List<CheckReport> reports) {
     var violations = new TreeMap<Promise, Violations>();

@@ -15,6 +15,7 @@ final class Effect {
   private long rules;
   private int switchesDone;
   private long lastInstallUs;
+  private long lastDueUs;
 
   Effect(long group) {
     this.group = group;
@@ -25,10 +26,11 @@ final class Effect {
     rules += rulesRewritten;
   }
 
-  synchronized void installedAt(long timeUs, boolean besideBully) {
+  synchronized void installedAt(long timeUs, boolean besideBully, boolean excused) {
     metBully |= besideBully;
     switchesDone++;
     lastInstallUs = Math.max(lastInstallUs, timeUs);
+    lastDueUs = excused ? lastDueUs : Math.max(lastDueUs, timeUs);
   }
 
   synchronized boolean metBully() {
@@ -51,5 +53,10 @@ final class Effect {
   /** When the last switch logged it, or 0 if it touched none. */
   synchronized long lastInstallUs() {
     return lastInstallUs;
+  }
+
+  /** The same, without the switches of an {@link Absence}. */
+  synchronized long lastDueUs() {
+    return lastDueUs;
   }
 }

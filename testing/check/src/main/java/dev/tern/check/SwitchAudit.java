@@ -20,6 +20,7 @@ final class SwitchAudit {
   private final String name;
   private final LogCursor cursor;
   private final Findings findings;
+  private final Absence absence;
 
   private final List<Step> unsorted = new ArrayList<>();
   private final ArrayDeque<Step> due = new ArrayDeque<>();
@@ -40,8 +41,9 @@ final class SwitchAudit {
   private long rulesWritten;
   private long boots;
 
-  SwitchAudit(String name, Path log, boolean olderRules, Findings findings) {
-    this.olderRules = olderRules;
+  SwitchAudit(String name, Path log, CheckOptions options, Findings findings) {
+    this.olderRules = options.upgraded;
+    this.absence = options.absence;
     this.name = name;
     this.cursor = new LogCursor(log);
     this.findings = findings;
@@ -116,7 +118,7 @@ final class SwitchAudit {
       expectedDigest += step.digestChange();
       expectedSize += step.sizeChange();
       bullied |= step.effect().bullying;
-      step.effect().installedAt(entry.timeUs, bullied);
+      step.effect().installedAt(entry.timeUs, bullied, absence.excuses(name, entry.timeUs));
     }
     olderRules &= digest != expectedDigest;
     if (entry.to < highestVersion) {

@@ -19,6 +19,7 @@ final class Timings {
   static final String ACKNOWLEDGE = "acknowledge";
   static final String CONFIRM = "confirm";
   static final String OTHER_TENANTS = "other-tenants";
+  static final String AFTER_RETURN = "after-return";
   static final String ACCEPTED = "from-accepted-sending";
 
   private final Map<String, Histogram> histograms = new TreeMap<>();
