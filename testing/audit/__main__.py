@@ -54,7 +54,8 @@ def main():
     say(f"seed {options.seed}, scale {options.scale}, in {folder} and {memory}")
     try:
         cluster.up(max(20, round(4000 * options.scale)) + 1,
-                   [f"--set={setting}" for setting in options.set] + ([] if options.plaintext else ["--tls"]))
+                   [f"--set={setting}" for setting in options.set] + ([] if options.plaintext else ["--tls"])
+                   + ([] if options.upgrade_from else ["--zones", 3]))
         say("the cluster is up")
         try:
             run(cluster, options, TERN, say)

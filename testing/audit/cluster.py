@@ -52,6 +52,9 @@ class Cluster:
     def names(self, *roles):
         return [node["name"] for node in self.manifest()["nodes"] if node["role"] in roles]
 
+    def zones(self):
+        return {node["name"]: node["zone"] for node in self.manifest()["nodes"] if "zone" in node}
+
     def controllers(self):
         return self.names("input", "logical", "chassis")
 

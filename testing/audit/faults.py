@@ -3,7 +3,7 @@
     outage      more has failed than the bound on delay allows for
     minority    these input controllers have no majority, and must decide nothing
     unproven    the same, because one of the two has lost data
-    stalled     these switches are paused, dead or refusing rules
+    stalled     these switches are paused, dead, cut off or refusing rules
     silent      these switches are paused or dead, from the window's start to its end
     spoilt      this switch's table is wrong, and every input controller has said so
     deleted     this switch is not registered
@@ -56,6 +56,8 @@ class Faults:
             (self.both_replicas, "logical"), (self.both_replicas, "chassis"),
             (self.lose_data, "old", rebooted), (self.lose_data, "empty", not rebooted),
             (self.break_transfer, "sender", absences[0]), (self.break_transfer, "receiver", absences[1]),
+            *[(self.lose_zone, fault, whose) for fault, whose in zip(
+                ["kill", "pause", "cut"], self.rng.sample(["leader", "leader", "follower"], 3)) if self.cluster.zones()],
             (self.flicker,), *([(self.resize,)] if only else []),
             (self.stall_switches,), (self.register_again, "at once"), (self.register_again, "in steps"),
         ]
@@ -117,6 +119,16 @@ class Faults:
         for register in self.crowd.busy:
             threading.Thread(target=late.read, args=(register, nodes[0], self.crowd.rng, 10)).start()
         self.chaos("mend", *nodes)
+
+    def lose_zone(self, fault, whose):
+        """A zone goes with its switches. A kill or a pause spares those that are edited by hand."""
+        zones = self.cluster.zones()
+        zone = zones[self.inputs()[whose == "follower"]]
+        switches = [name for name in self.cluster.names("switch") if zones[name] == zone
+                    and (fault == "cut" or name not in self.crowd.edited)]
+        targets = [zone] if fault == "cut" else [f"{zone}:controllers", *switches]
+        with self.window("stalled", switches):
+            self.chaos(fault, *targets, "--for", f"{PAST_THE_BOUND}s")
 
     def isolate_leader(self):
         """Clients and the lower layers still reach it. Meanwhile a chassis controller loses its switches."""

@@ -53,9 +53,9 @@ public final class Chaos {
         nodes.stream().filter(Node::isController).forEach(n -> Folders.delete(Path.of(n.data())));
       }
       case PAUSE -> Processes.pause(running);
-      case CUT -> islands().isolate(nodes, this::cut);
-      case CUT_OUT -> islands().isolate(nodes, network()::drop);
-      case CUT_IN -> islands().isolate(nodes, (inside, outside) -> network().drop(outside, inside));
+      case CUT -> islands(nodes).isolate(this::cut);
+      case CUT_OUT -> islands(nodes).isolate(network()::drop);
+      case CUT_IN -> islands(nodes).isolate((inside, outside) -> network().drop(outside, inside));
       case CUT_SWITCHES -> cut(Islands.hosts(nodes), network().switchAddresses());
       case DELAY -> nodes.forEach(node -> network().link(node).delay(severity.delay()));
       case LOSE -> nodes.forEach(node -> network().link(node).lose(severity.lossPercent()));
@@ -107,7 +107,7 @@ public final class Chaos {
     }
     note("mend", nodes);
     if (cluster.spec().partitionable()) {
-      network().heal(Islands.hosts(islands().cuttable(nodes)));
+      network().heal(Islands.hosts(islands(nodes).nodes()));
       nodes.stream().filter(Node::isController).forEach(node -> network().link(node).mend());
     }
     Processes.signal("CONT", nodes);
@@ -161,8 +161,8 @@ public final class Chaos {
     network().drop(otherSide, side);
   }
 
-  private Islands islands() {
-    return new Islands(cluster);
+  private Islands islands(List<Node> nodes) {
+    return Islands.of(cluster, nodes);
   }
 
   private void requireCuttable(Fault fault, List<Node> nodes) {
@@ -172,7 +172,7 @@ public final class Chaos {
     }
     boolean isolates = fault.cuts() && fault != Fault.CUT_SWITCHES;
     if (isolates
-        ? islands().cuttable(nodes).size() < nodes.size()
+        ? islands(nodes).nodes().size() < nodes.size()
         : !nodes.stream().allMatch(Node::isController)) {
       throw new IllegalArgumentException(
           "only a controller's link can be cut, delayed or made lossy, and a whole zone cut off;"

@@ -1,51 +1,57 @@
 package dev.tern.launcher;
 
-import java.util.HashSet;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * How nodes are cut off. Each is alone, unless all of its zone's controllers are cut off with it:
- * then they stay in touch with each other. A zone's switches share an address, so they can be cut
- * off only all together, and with those controllers.
+ * How some nodes are cut off. A whole zone stays in touch within, and any other controller is alone.
+ * A zone's switches share an address, so they can be cut off only with all of it.
+ *
+ * @param zones the nodes of each zone that is wholly among them
+ * @param alone the other controllers
  */
-record Islands(LocalCluster cluster) {
-  private static final List<String> EVERYONE = List.of("all");
+record Islands(LocalCluster cluster, List<List<Node>> zones, List<Node> alone) {
+  static Islands of(LocalCluster cluster, List<Node> nodes) {
+    Set<String> chosen = names(nodes.stream());
+    List<List<Node>> zones =
+        cluster.nodes().stream()
+            .filter(node -> node.zone() != null)
+            .collect(groupingBy(node -> String.valueOf(node.zone())))
+            .values()
+            .stream()
+            .filter(zone -> chosen.containsAll(names(zone.stream())))
+            .toList();
+    Set<String> inZones = names(zones.stream().flatMap(List::stream));
+    return new Islands(
+        cluster,
+        zones,
+        nodes.stream().filter(node -> node.isController() && !inZones.contains(node.name())).toList());
+  }
+
+  private static Set<String> names(Stream<Node> nodes) {
+    return nodes.map(Node::name).collect(toSet());
+  }
 
   static List<String> hosts(List<Node> nodes) {
     return nodes.stream().map(Node::host).distinct().toList();
   }
 
-  /** Those of the nodes that can be cut off with the rest. */
-  List<Node> cuttable(List<Node> nodes) {
-    Predicate<Node> inWholeZone = inWholeZone(nodes, cluster.nodes());
-    return nodes.stream().filter(inWholeZone.or(Node::isController)).toList();
+  List<Node> nodes() {
+    return Stream.concat(zones.stream().flatMap(List::stream), alone.stream()).toList();
   }
 
-  /** Gives the addresses of each island, and those outside it. */
-  void isolate(List<Node> nodes, BiConsumer<List<String>, List<String>> cut) {
-    Predicate<Node> together = inWholeZone(nodes, cluster.controllers());
-    for (String zone : nodes.stream().filter(together).map(Node::zone).distinct().toList()) {
-      List<String> inside =
-          hosts(nodes.stream().filter(node -> Objects.equals(node.zone(), zone)).toList());
-      var everyone = cluster.layout().namespaces().addresses(cluster.controllers());
-      cut.accept(inside, everyone.filter(address -> !inside.contains(address)).toList());
+  /** Gives the addresses on each island, and those outside it. */
+  void isolate(BiConsumer<List<String>, List<String>> cut) {
+    for (List<Node> zone : zones) {
+      List<String> inside = hosts(zone);
+      Stream<String> all = cluster.layout().namespaces().addresses(cluster.controllers());
+      cut.accept(inside, all.filter(address -> !inside.contains(address)).toList());
     }
-    cut.accept(hosts(nodes.stream().filter(together.negate()).toList()), EVERYONE);
-  }
-
-  /** Whether a node has a zone, of which no other among {@code all} is left out. */
-  private static Predicate<Node> inWholeZone(List<Node> chosen, List<Node> all) {
-    Set<String> names = new HashSet<>(chosen.stream().map(Node::name).toList());
-    var partial = new HashSet<String>();
-    for (Node node : all) {
-      if (node.zone() != null && !names.contains(node.name())) {
-        partial.add(node.zone());
-      }
-    }
-    return node -> node.zone() != null && !partial.contains(node.zone());
+    cut.accept(hosts(alone), List.of("all"));
   }
 }
