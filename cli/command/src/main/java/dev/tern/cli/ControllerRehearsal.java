@@ -14,6 +14,7 @@ import dev.tern.launcher.Folders;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Ports;
 import dev.tern.launcher.Processes;
+import dev.tern.launcher.Sites;
 import dev.tern.launcher.SwitchRange;
 import dev.tern.launcher.Waiting;
 import dev.tern.load.Load;
@@ -77,7 +78,12 @@ public final class ControllerRehearsal {
     HeapTarget.start();
     ControllerCommand.describeProcess();
     var range =
-        new SwitchRange(0, SWITCHES, HOST, basePort + CONTROLLER_PORTS, dir.resolve("switches"));
+        new SwitchRange(
+            0,
+            SWITCHES,
+            Sites.one(HOST, null),
+            basePort + CONTROLLER_PORTS,
+            dir.resolve("switches"));
     List<Node> switches = range.start();
     try (var _ = new Cleanup(() -> Processes.kill(switches))) {
       try (var plain = new Controllers(describe(null));

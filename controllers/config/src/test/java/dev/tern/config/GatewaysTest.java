@@ -46,6 +46,53 @@ class GatewaysTest {
     assertThat(driver.field("router acme/edge", "gateway_switch")).isEqualTo("hv-2");
   }
 
+  private List<String> gateways() {
+    return IntStream.range(0, 24)
+        .mapToObj(i -> driver.field("router t" + i + "/out", "gateway_switch"))
+        .toList();
+  }
+
+  @Test
+  void aTenantsNextGatewayIsInAnotherZoneWhileOneWorksThere() {
+    for (String name : List.of("a1", "a2", "b1")) {
+      int number = Integer.parseInt(name, 16);
+      driver.accept(
+          "put switch %s {address: 'tcp:%1$s:1', datapath_id: '%016x', tunnel_ip: '192.0.2.%2$d', zone: '%s'}"
+              .formatted(name, number, name.equals("a2") ? "A" : name.substring(0, 1)));
+    }
+    driver.accept("patch external_network public {switches: ['a1', 'a2', 'b1']}");
+    driver.accept(ops(24, i -> "put tenant t" + i));
+    driver.accept(ops(24, i -> "put router t" + i + "/out {external_network: 'public'}"));
+    List<String> atHome = gateways();
+    assertThat(atHome).contains("a1", "a2", "b1");
+
+    driver.accept("patch external_network public {down_switches: ['a1']}");
+    assertThat(gateways())
+        .isEqualTo(atHome.stream().map(home -> home.replace("a1", "b1")).toList());
+    driver.accept("patch external_network public {down_switches: ['a1', 'b1']}");
+    assertThat(gateways()).containsOnly("a2");
+
+    // What is placed later must find the tenant's other addresses where it goes itself.
+    driver.accept("patch external_network public {down_switches: ['a1']}");
+    driver.accept("patch switch a2 {zone: 'b'}", "patch switch b1 {zone: 'a'}");
+    assertThat(gateways())
+        .isEqualTo(atHome.stream().map(home -> home.replace("a1", "a2")).toList());
+    driver.accept("patch external_network public {down_switches: []}");
+    assertThat(gateways()).isEqualTo(atHome);
+  }
+
+  @Test
+  void aSwitchKeepsItsZoneUntilThatIsSetToNull() {
+    String put =
+        "put switch z {address: 'tcp:z:1', datapath_id: '00000000000000ff', tunnel_ip: '192.0.2.99'%s}";
+    driver.accept(put.formatted(", zone: 'east'"));
+    driver.accept(put.formatted(""));
+    assertThat(driver.field("switch z", "zone")).isEqualTo("east");
+    assertThat(driver.refuse("patch switch z {zone: 'far east'}")).contains("is not a name");
+    driver.accept("patch switch z {zone: null}");
+    assertThat(((Switch) driver.saved("switch z")).zone()).isNull();
+  }
+
   @Test
   void onlyWhatFindsNoSeatStaysBehind() {
     driver.apply(new Command.LimitRules(Long.MAX_VALUE));

@@ -1,5 +1,6 @@
 package dev.tern.model;
 
+import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param deleted whether this is the tombstone of a deleted switch. No two switch records, live or
  *     deleted, share a datapath id
  * @param ovsdb null until the ports that it has by number are to go by their labels
+ * @param zone what it fails together with, if that is known
  */
 public record Switch(
     int key,
@@ -24,9 +26,11 @@ public record Switch(
     long createdGroup,
     long adoptFrom,
     boolean deleted,
-    @Nullable SwitchAddress ovsdb)
+    @Nullable SwitchAddress ovsdb,
+    @Nullable String zone)
     implements Resource {
   private static final int OVSDB_TAG = 1;
+  private static final int ZONE_TAG = 2;
 
   @Override
   public Kind kind() {
@@ -44,15 +48,30 @@ public record Switch(
 
   public Switch tombstone(long deletedAt, long adoptFrom) {
     return new Switch(
-        key, name, deletedAt, address, datapathId, tunnelIp, createdGroup, adoptFrom, true, ovsdb);
+        key,
+        name,
+        deletedAt,
+        address,
+        datapathId,
+        tunnelIp,
+        createdGroup,
+        adoptFrom,
+        true,
+        ovsdb,
+        zone);
+  }
+
+  /** Whether both are known to be in one zone, however it is capitalised. */
+  public boolean sharesZoneWith(Switch other) {
+    return zone != null && zone.equalsIgnoreCase(other.zone);
   }
 
   public Switch unadopted() {
     return new Switch(
-        key, name, revision, address, datapathId, tunnelIp, createdGroup, 0, deleted, ovsdb);
+        key, name, revision, address, datapathId, tunnelIp, createdGroup, 0, deleted, ovsdb, zone);
   }
 
-  private Switch withOvsdb(SwitchAddress listener) {
+  private Switch with(@Nullable SwitchAddress listener, @Nullable String inZone) {
     return new Switch(
         key,
         name,
@@ -63,7 +82,8 @@ public record Switch(
         createdGroup,
         adoptFrom,
         deleted,
-        listener);
+        listener,
+        inZone);
   }
 
   @Override
@@ -72,6 +92,9 @@ public record Switch(
     out.writeLong(createdGroup).writeLong(adoptFrom).writeBoolean(deleted);
     if (ovsdb != null) {
       ovsdb.writeTo(out.writeByte(OVSDB_TAG));
+    }
+    if (zone != null) {
+      Wire.writeString(out.writeByte(ZONE_TAG), zone);
     }
   }
 
@@ -86,11 +109,16 @@ public record Switch(
         in.readLong(),
         in.readLong(),
         in.readBoolean(),
+        null,
         null);
   }
 
   @Override
   public @Nullable Switch withAddition(int tag, ByteBuf in) {
-    return tag == OVSDB_TAG ? withOvsdb(SwitchAddress.read(in)) : null;
+    return switch (tag) {
+      case OVSDB_TAG -> with(SwitchAddress.read(in), zone);
+      case ZONE_TAG -> with(ovsdb, Wire.readString(in));
+      default -> null;
+    };
   }
 }

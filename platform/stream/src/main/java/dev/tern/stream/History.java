@@ -30,6 +30,7 @@ final class History {
   private Position base;
   private Position head;
   private long bytes;
+  private long bytesEver;
 
   History(Position base, Tuning tuning) {
     this.base = base;
@@ -40,6 +41,16 @@ final class History {
 
   Position head() {
     return head;
+  }
+
+  /** Of all groups that were added. */
+  long bytesEver() {
+    return bytesEver;
+  }
+
+  /** How many bytes it holds before it drops a group, at the present rate. */
+  long capacity() {
+    return Math.max(budgetBytes, bytes);
   }
 
   void advance(Position position) {
@@ -54,6 +65,7 @@ final class History {
     var entry = new Entry(position, output, ENTRY_BYTES + output.bytes(), nowNanos);
     entries.add(entry);
     bytes += entry.bytes;
+    bytesEver += entry.bytes;
     while (bytes > budgetBytes && entries.size() - first > 1) {
       Entry oldest = get(first);
       if (nowNanos - oldest.addedNanos < sparedNanos && bytes <= BURST_FACTOR * budgetBytes) {

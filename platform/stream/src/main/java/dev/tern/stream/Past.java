@@ -1,5 +1,6 @@
 package dev.tern.stream;
 
+import dev.tern.node.Loop;
 import dev.tern.node.Shard;
 import dev.tern.stream.SnapshotSource.Snapshot;
 import java.util.ArrayDeque;
@@ -16,14 +17,35 @@ final class Past {
   /** Each keeps alive whatever has changed since. */
   private static final int KEPT = 2;
 
-  private final History history;
-  private final Deque<Checkpoint> checkpoints = new ArrayDeque<>();
+  /** The share of the history between two, so that the older one is still within it. */
+  private static final double SPACING = 0.4;
 
-  Past(History history) {
+  private final Loop loop;
+  private final History history;
+  private final SnapshotSource source;
+  private final Deque<Checkpoint> checkpoints = new ArrayDeque<>();
+  private long askedAtBytes;
+
+  Past(Loop loop, History history, SnapshotSource source) {
+    this.loop = loop;
     this.history = history;
+    this.source = source;
+    ask();
   }
 
-  void add(Checkpoint checkpoint) {
+  /** Call when the history has grown. */
+  void keepUp() {
+    if (history.bytesEver() - askedAtBytes > SPACING * history.capacity()) {
+      ask();
+    }
+  }
+
+  private void ask() {
+    askedAtBytes = history.bytesEver();
+    source.checkpoint(checkpoint -> loop.execute(() -> add(checkpoint)));
+  }
+
+  private void add(Checkpoint checkpoint) {
     checkpoints.addLast(checkpoint);
     if (checkpoints.size() > KEPT) {
       checkpoints.removeFirst();

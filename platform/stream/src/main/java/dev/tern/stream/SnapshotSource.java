@@ -22,6 +22,12 @@ public interface SnapshotSource {
   void capture(Shard destination, Consumer<Snapshot> done);
 
   /**
+   * Called on the sender's loop, now and then. A source that gives its present state, from any
+   * thread, also has snapshots of the past.
+   */
+  default void checkpoint(Consumer<Checkpoint> done) {}
+
+  /**
    * What makes this replica stop its sender and load again, from the {@link
    * StreamSender#oldestAwaited} group. Null if it cannot.
    */

@@ -74,7 +74,7 @@ public final class StreamSender {
   public void start(Position position) {
     prompt = new History(position, tuning);
     bulk = new History(position, tuning);
-    past = new Past(prompt);
+    past = new Past(loop, prompt, snapshots);
     rewinds.started(position.group(), loop.nanoTime());
     active = new ActiveShards();
     relayed = null;
@@ -87,11 +87,6 @@ public final class StreamSender {
     bulk = null;
     past = null;
     subscribers.forEach(Subscriber::historyReplaced);
-  }
-
-  /** Lets a cold receiver begin at any group from this one on, which has been published. */
-  public void remember(Checkpoint checkpoint) {
-    Objects.requireNonNull(past).add(checkpoint);
   }
 
   @Nullable Past past() {
@@ -132,6 +127,7 @@ public final class StreamSender {
   public void publish(Position position, GroupOutput output, @Nullable GroupOutput bulkOutput) {
     long now = loop.nanoTime();
     started(Lane.PROMPT).add(position, output, now);
+    Objects.requireNonNull(past).keepUp();
     active.add(position.group(), output.keys());
     if (bulkOutput == null) {
       started(Lane.BULK).advance(position);

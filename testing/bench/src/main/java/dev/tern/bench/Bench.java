@@ -1,7 +1,6 @@
 package dev.tern.bench;
 
 import dev.tern.check.Absence;
-import java.util.Set;
 import dev.tern.check.Check;
 import dev.tern.check.CheckOptions;
 import dev.tern.check.CheckReport;
@@ -28,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;

@@ -125,7 +125,9 @@ public record BenchReport(
             : "")
         + (check.afterReturn().count() == 0
             ? ""
-            : format("its switches current %.2f s after the return; ", check.afterReturn().worstMs() / 1e3))
+            : format(
+                "its switches current %.2f s after the return; ",
+                check.afterReturn().worstMs() / 1e3))
         + (scenario == Scenario.STUTTER ? format("p90 %.2f ms; ", install.p90Ms()) : "")
         + (late() ? "BOUND BROKEN; " : "")
         + (recovery == null

@@ -1,6 +1,5 @@
 package dev.tern.bench;
 
-import java.util.Objects;
 import static java.util.stream.Collectors.partitioningBy;
 
 import dev.tern.launcher.Chaos;
@@ -15,6 +14,7 @@ import dev.tern.launcher.Targets;
 import dev.tern.node.Pause;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 

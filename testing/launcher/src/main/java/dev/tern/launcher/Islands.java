@@ -9,8 +9,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
- * How some nodes are cut off. A whole zone stays in touch within, and any other controller is alone.
- * A zone's switches share an address, so they can be cut off only with all of it.
+ * How some nodes are cut off. A whole zone stays in touch within, and any other controller is
+ * alone. A zone's switches share an address, so they can be cut off only with all of it.
  *
  * @param zones the nodes of each zone that is wholly among them
  * @param alone the other controllers
@@ -30,7 +30,9 @@ record Islands(LocalCluster cluster, List<List<Node>> zones, List<Node> alone) {
     return new Islands(
         cluster,
         zones,
-        nodes.stream().filter(node -> node.isController() && !inZones.contains(node.name())).toList());
+        nodes.stream()
+            .filter(node -> node.isController() && !inZones.contains(node.name()))
+            .toList());
   }
 
   private static Set<String> names(Stream<Node> nodes) {

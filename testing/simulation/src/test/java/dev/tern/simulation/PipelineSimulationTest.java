@@ -26,6 +26,21 @@ class PipelineSimulationTest {
   }
 
   @Test
+  void changesAreInstalledWithinTwoSecondsOfLosingAZone() {
+    Seeds.play(SEEDS / 3, seed -> Story.inZones(seed, 1024).withEachZoneLost());
+  }
+
+  @Test
+  void unevenZonesBreakNoPromiseAmongAnyFaults() {
+    Seeds.play(SEEDS / 3, seed -> Story.inZones(seed, seed % 2 == 0 ? 8 : 1024).withAnyFaults());
+  }
+
+  @Test
+  void noChassisNodeReloadsWhenBothReplicasOfALogicalShardRestart() {
+    Seeds.play(SEEDS / 3, seed -> Story.inZones(seed, 1024).withLogicalShardsRestarted());
+  }
+
+  @Test
   void theSameHoldsInANewHistoryWhoseGroupsHaveSixteenDigits() {
     Seeds.play(SEEDS / 5, seed -> new Story(seed, new CommittedLog(true)).withAnyFaults());
     Seeds.play(

@@ -5,6 +5,7 @@ import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.logical.LogicalController;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
+import dev.tern.node.Layers;
 import dev.tern.node.Member;
 import dev.tern.node.Tuning;
 import dev.tern.node.sim.SimHost;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** All three layers and their switches in one {@link SimWorld}. Each node is its own machine. */
 final class SimulatedCluster {
@@ -33,49 +33,34 @@ final class SimulatedCluster {
   final Map<String, SimHost> builders = new LinkedHashMap<>();
 
   final Map<String, SimulatedInput> inputs = new LinkedHashMap<>();
+  final Map<String, ChassisController> chassis = new LinkedHashMap<>();
   final List<ModelSwitch> switches = new ArrayList<>();
   final ClusterFile file;
 
   private final int promptRules;
 
   SimulatedCluster(SimWorld world, int logical, int chassis, int switchCount, Tuning tuning) {
-    this(world, new CommittedLog(false), logical, chassis, switchCount, tuning);
+    this(world, new CommittedLog(false), file(logical, chassis, tuning), switchCount);
   }
 
   /** Most such clusters send many of their small changes through the bulk lane. */
-  SimulatedCluster(
-      SimWorld world, CommittedLog log, int logical, int chassis, int switchCount, Tuning tuning) {
+  SimulatedCluster(SimWorld world, CommittedLog log, ClusterFile file, int switchCount) {
     int promptRules = List.of(0, 12, 24, 48, 2048).get(world.random().nextInt(5));
-    this(world, log, logical, chassis, switchCount, tuning, promptRules);
+    this(world, log, file, switchCount, promptRules);
   }
 
   SimulatedCluster(
       SimWorld world, int logical, int chassis, int switchCount, Tuning tuning, int promptRules) {
-    this(world, new CommittedLog(false), logical, chassis, switchCount, tuning, promptRules);
+    this(world, new CommittedLog(false), file(logical, chassis, tuning), switchCount, promptRules);
   }
 
   private SimulatedCluster(
-      SimWorld world,
-      CommittedLog log,
-      int logical,
-      int chassis,
-      int switchCount,
-      Tuning tuning,
-      int promptRules) {
+      SimWorld world, CommittedLog log, ClusterFile file, int switchCount, int promptRules) {
     this.log = log;
     this.promises = new Promises(log);
     this.world = world;
     this.promptRules = promptRules;
-    this.file =
-        new ClusterFile(
-            ClusterFile.FORMAT,
-            "",
-            null,
-            true,
-            layer("input", 3),
-            layer("logical", logical),
-            layer("chassis", chassis),
-            tuning);
+    this.file = file;
     for (int i = 0; i < switchCount; i++) {
       var machine = new ModelSwitch(world, new Endpoint(SWITCH_HOST, 6000 + i, false), i + 1);
       machine.afterCommit(commit -> promises.committed(machine, commit));
@@ -84,10 +69,22 @@ final class SimulatedCluster {
     file.members().forEach(member -> restart(member.name()));
   }
 
-  private static List<Member> layer(String role, int nodes) {
-    return IntStream.range(0, nodes)
-        .mapToObj(index -> new Member(role + "-" + index, role + "-" + index, CONTROLLER_PORT))
-        .toList();
+  /** Each letter is a node, and names its zone. The input controllers are in a, b and c. */
+  static ClusterFile file(String logical, String chassis, Tuning tuning) {
+    return new ClusterFile(
+        ClusterFile.FORMAT,
+        "",
+        null,
+        true,
+        Layers.inZones("input", "abc"),
+        Layers.inZones("logical", logical),
+        Layers.inZones("chassis", chassis),
+        tuning);
+  }
+
+  static ClusterFile file(int logical, int chassis, Tuning tuning) {
+    String zones = "abcdefghijklmnop";
+    return file(zones.substring(0, logical), zones.substring(0, chassis), tuning);
   }
 
   /** Starts the node, after killing any that runs under its name. */
@@ -107,7 +104,7 @@ final class SimulatedCluster {
       LogicalController.start(
           loop -> (loop.contains("bulk") ? builder : host).newLoop(loop), file, name, promptRules);
     } else {
-      ChassisController.start(host, file, name);
+      chassis.put(name, ChassisController.start(host, file, name));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.config.RandomChanges;
@@ -12,8 +13,10 @@ import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.tier.Settled;
+import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Member;
+import dev.tern.node.Replica;
 import dev.tern.node.Tuning;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -43,24 +47,50 @@ final class Story {
   }
 
   Story(long seed, CommittedLog log) {
+    this(
+        seed,
+        log,
+        random -> {
+          Tuning tuning = tuning(1 + random.nextInt(2), random.nextBoolean() ? 8 : 1024);
+          return SimulatedCluster.file(2 + random.nextInt(2), 2 + random.nextInt(3), tuning);
+        });
+  }
+
+  private Story(long seed, CommittedLog log, Function<Random, ClusterFile> shape) {
     world = new SimWorld(seed);
     random = world.random();
     changes = new RandomChanges(seed, SHAPE);
-    var tuning =
-        new Tuning(
-            Map.of(
-                "chassis_drivers",
-                1L + random.nextInt(2),
-                "chassis_audit_period_ms",
-                1000L,
-                "stream_history_kb",
-                random.nextBoolean() ? 8L : 1024L,
-                "stream_history_min_ms",
-                0L));
-    cluster =
-        new SimulatedCluster(
-            world, log, 2 + random.nextInt(2), 2 + random.nextInt(3), SHAPE.switches(), tuning);
+    cluster = new SimulatedCluster(world, log, shape.apply(random), SHAPE.switches());
     commit(1);
+  }
+
+  /** On two or three zones of any sizes, so that a logical node may run many shards. */
+  static Story inZones(long seed, long historyKb) {
+    return new Story(
+        seed,
+        new CommittedLog(false),
+        random -> SimulatedCluster.file(zones(random), zones(random), tuning(1, historyKb)));
+  }
+
+  private static String zones(Random random) {
+    var zones = new StringBuilder(List.of("ab", "ac", "bc").get(random.nextInt(3)));
+    for (int more = random.nextInt(4); more > 0; more--) {
+      zones.insert(random.nextInt(zones.length() + 1), "abc".charAt(random.nextInt(3)));
+    }
+    return zones.toString();
+  }
+
+  private static Tuning tuning(long drivers, long historyKb) {
+    return new Tuning(
+        Map.of(
+            "chassis_drivers",
+            drivers,
+            "chassis_audit_period_ms",
+            1000L,
+            "stream_history_kb",
+            historyKb,
+            "stream_history_min_ms",
+            0L));
   }
 
   /** Any faults, any number at once: no promise breaks, and all is installed once they end. */
@@ -111,10 +141,79 @@ final class Story {
       commit(1 + random.nextInt(3));
       world.run(ofNanos(random.nextLong(50_000L << random.nextInt(8))));
       if (!layers.isEmpty() && random.nextInt(8) == 0) {
-        takeAway(pick(layers.remove(random.nextInt(layers.size()))).name());
+        takeAway(List.of(pick(layers.remove(random.nextInt(layers.size()))).name()));
       }
     }
     expectInstalled(ofSeconds(10));
+  }
+
+  /** Each zone in turn fails whole, and stays away until changes are installed without it. */
+  void withEachZoneLost() {
+    for (String zone : List.of("a", "b", "c")) {
+      expectInstalled(ofSeconds(20));
+      world.run(ofSeconds(3));
+      trickle(5);
+      takeAway(
+          cluster.file.members().stream()
+              .filter(node -> zone.equals(node.zone()))
+              .map(Member::name)
+              .toList());
+      trickle(8);
+      expectInstalled(ofSeconds(2));
+      away.clear();
+      cluster.mend();
+    }
+  }
+
+  /**
+   * Both replicas of a logical shard, or all, keep restarting among changes. A chassis node may be
+   * the last to hear of it, and an input controller may be down. No chassis node ever loads again.
+   */
+  void withLogicalShardsRestarted() {
+    expectInstalled(ofSeconds(5));
+    world.run(ofSeconds(1));
+    world.afterEachStep(
+        () ->
+            cluster.chassis.forEach(
+                (name, node) -> {
+                  if (!node.status().shards().getFirst().loaded()) {
+                    fail(name + " loads again");
+                  }
+                }));
+    if (random.nextBoolean()) {
+      takeAway(List.of(pick(cluster.file.inputs()).name()));
+    }
+    for (int round = 0; round < 4; round++) {
+      List<Member> dead =
+          random.nextInt(4) == 0
+              ? cluster.file.logical()
+              : pick(cluster.file.shards(cluster.file.logical())).stream()
+                  .map(Replica::member)
+                  .toList();
+      trickle(8);
+      dead.forEach(node -> cluster.hosts.get(node.name()).kill());
+      trickle(random.nextInt(4));
+      SimHost late = cluster.hosts.get(pick(cluster.file.chassis()).name());
+      if (random.nextBoolean()) {
+        late.pause();
+      }
+      for (Member node : dead) {
+        cluster.restart(node.name());
+        world.run(ofMillis(random.nextInt(100)));
+      }
+      trickle(random.nextInt(3));
+      world.run(ofMillis(random.nextInt(500)));
+      late.resume();
+      expectInstalled(ofSeconds(5));
+      world.run(ofSeconds(3));
+    }
+  }
+
+  private void trickle(int groups) {
+    for (int group = 0; group < groups; group++) {
+      commit(1 + random.nextInt(3));
+      world.run(ofNanos(random.nextLong(50_000L << random.nextInt(11))));
+    }
   }
 
   private void expectInstalled(Duration limit) {
@@ -199,23 +298,26 @@ final class Story {
     }
   }
 
-  private void takeAway(String node) {
-    away.add(node);
+  /** Nodes that are cut off together still reach each other. */
+  private void takeAway(List<String> nodes) {
+    away.addAll(nodes);
     int how = random.nextInt(5);
-    if (how == 0) {
-      cluster.hosts.get(node).kill();
-    } else if (how == 1) {
-      cluster.hosts.get(node).pause();
-    } else {
-      var others = new ArrayList<>(cluster.hosts.keySet());
-      others.remove(node);
-      others.add(SimulatedCluster.SWITCH_HOST);
-      for (String other : others) {
-        if (how != 2) {
-          world.cutOneWay(node, other);
-        }
-        if (how != 3) {
-          world.cutOneWay(other, node);
+    var others = new ArrayList<>(cluster.hosts.keySet());
+    others.removeAll(nodes);
+    others.add(SimulatedCluster.SWITCH_HOST);
+    for (String node : nodes) {
+      if (how == 0) {
+        cluster.hosts.get(node).kill();
+      } else if (how == 1) {
+        cluster.hosts.get(node).pause();
+      } else {
+        for (String other : others) {
+          if (how != 2) {
+            world.cutOneWay(node, other);
+          }
+          if (how != 3) {
+            world.cutOneWay(other, node);
+          }
         }
       }
     }

@@ -50,6 +50,8 @@ import picocli.CommandLine.Option;
       "  cold            a logical and a chassis controller restart and load under traffic",
       "  roll            every controller restarts in turn",
       "  resize          the logical and chassis layers each gain a shard",
+      "  zone            the leader's zone suffers --fault, with its switches, and returns",
+      "  pair            both replicas of a logical shard are killed, and start again at once",
       "  random          a seeded schedule of faults",
       "  wide            the widest tenant adds and drops 500 ports every few seconds",
       "  bully           other tenants do their worst within the limits; with --targets, those",
@@ -81,7 +83,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--fault",
       paramLabel = "FAULT",
-      description = "What hits --targets in tight, bully, crowd and overload (default: kill).")
+      description =
+          "What hits --targets in zone, pair, tight, bully, crowd and overload (default: kill).")
   Fault fault = Fault.KILL;
 
   @Option(
@@ -121,6 +124,16 @@ public final class BenchCommand implements Callable<Integer> {
       load.takesRefusals = fault != Fault.KILL;
       load.retryFor = load.takesRefusals ? load.retryFor : Duration.ZERO;
       check.overloaded = true;
+    }
+    if (scenario == Scenario.ZONE) {
+      shape.zones = Objects.requireNonNullElse(shape.zones, 3);
+      // A wait for a switch that is away would hold up its tenant's later changes.
+      if (targets.isEmpty() || !targets.stream().allMatch(it -> it.endsWith(":controllers"))) {
+        load.sample = 0;
+      }
+    }
+    if (scenario == Scenario.PAIR && hold == null && fault == Fault.KILL) {
+      hold = Duration.ZERO;
     }
     if (scenario == Scenario.RATE) {
       return climb();

@@ -44,6 +44,8 @@ import picocli.CommandLine.Parameters;
       "",
       "Targets: a node's name, leader, follower, controllers, all, or a role (input, logical,",
       "chassis, switch) for one node at random; switch:100 takes 100, and logical:all takes all.",
+      "zone-1 and leader-zone take a zone's controllers and switches, and zone-1:controllers spares",
+      "the switches. logical-shard-0 and chassis-shard-0 take both replicas of a shard.",
       "",
       "Example: tern chaos kill leader logical chassis --for 10s"
     })

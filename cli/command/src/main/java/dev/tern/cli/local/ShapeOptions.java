@@ -36,6 +36,12 @@ final class ShapeOptions {
   @Nullable Integer chassis;
 
   @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Put node i of each layer, and switch i, in zone-K, where K is i modulo N.")
+  @Nullable Integer zones;
+
+  @Option(
       names = "--base-port",
       paramLabel = "P",
       description = "The first of 400 ports, plus one a switch; 0 finds a free run (up: 8400).")
@@ -74,6 +80,7 @@ final class ShapeOptions {
         3,
         3,
         3,
+        0,
         basePort,
         false,
         partitionable,
@@ -92,6 +99,7 @@ final class ShapeOptions {
         Objects.requireNonNullElse(inputs, base.inputs()),
         Objects.requireNonNullElse(logical, base.logical()),
         Objects.requireNonNullElse(chassis, base.chassis()),
+        Objects.requireNonNullElse(zones, base.zones()),
         Objects.requireNonNullElse(basePort, base.basePort()),
         tls || base.tls(),
         partitionable || base.partitionable(),

@@ -7,6 +7,7 @@ import dev.tern.daemon.Hosts;
 import dev.tern.launcher.Cleanup;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Processes;
+import dev.tern.launcher.Sites;
 import dev.tern.launcher.SwitchRange;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,6 +47,9 @@ public final class SwitchesCommand implements Callable<Integer> {
       description = "For NAME.jsonl (default: D/switches).")
   @Nullable Path logs;
 
+  @Option(names = "--zone", paramLabel = "NAME", description = "Their zone, for --register.")
+  @Nullable String zone;
+
   @Option(names = "--plaintext", description = "Allow a host off loopback, with no TLS.")
   boolean plaintext;
 
@@ -64,7 +68,8 @@ public final class SwitchesCommand implements Callable<Integer> {
               + " could program these switches; give --plaintext to allow it");
     }
     Path folder = logs == null ? client.dir.path().resolve("switches") : logs.toAbsolutePath();
-    var range = new SwitchRange(first, count, Hosts.address(host), basePort, folder);
+    var range =
+        new SwitchRange(first, count, Sites.one(Hosts.address(host), zone), basePort, folder);
     var nodes = new ArrayList<Node>();
     try (var stop = new Cleanup(() -> Processes.stop(nodes))) {
       stop.holdOff(() -> nodes.addAll(range.start()));

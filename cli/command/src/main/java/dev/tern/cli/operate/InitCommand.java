@@ -63,6 +63,13 @@ public final class InitCommand implements Runnable {
   List<String> chassis = new ArrayList<>();
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME=HOST,...",
+      description =
+          "Hosts that can fail together; repeat it for each zone (default: each host alone).")
+  List<String> zones = new ArrayList<>();
+
+  @Option(
       names = "--base-port",
       paramLabel = "P",
       description = "Each host's first port; a node takes " + Member.PORTS + " (default: 8400).")
@@ -88,6 +95,7 @@ public final class InitCommand implements Runnable {
           dir.path() + " already holds a cluster; choose another --dir");
     }
     Deployment.requireOdd(inputs.size());
+    var zoneOf = new HostZones(zones);
     String token = Deployment.newToken();
     var cluster =
         new ClusterFile(
@@ -95,11 +103,12 @@ public final class InitCommand implements Runnable {
             Sha256.hex(token),
             plaintext ? null : Deployment.TLS_FOLDER,
             plaintext,
-            members(Role.INPUT, inputs),
-            members(Role.LOGICAL, logical),
-            members(Role.CHASSIS, chassis),
+            members(Role.INPUT, inputs, zoneOf),
+            members(Role.LOGICAL, logical, zoneOf),
+            members(Role.CHASSIS, chassis, zoneOf),
             new Tuning(tuning));
     cluster.requireDistinctPorts();
+    zoneOf.requireUsedBy(cluster);
     ApiAccess api = Deployment.access(cluster, token);
     Folders.create(dir.path());
     Deployment.write(file, cluster);
@@ -107,8 +116,10 @@ public final class InitCommand implements Runnable {
     output.print(
         cluster,
         out -> {
-          var table = new TextTable("NODE", "HOST", "PORT");
-          cluster.members().forEach(node -> table.row(node.name(), node.host(), node.port()));
+          var table = new TextTable("NODE", "HOST", "PORT", "ZONE");
+          cluster
+              .members()
+              .forEach(node -> table.row(node.name(), node.host(), node.port(), node.zoneOrHost()));
           table.print(out);
           out.println("\nEvery node needs " + file + ".");
           if (!plaintext) {
@@ -119,7 +130,7 @@ public final class InitCommand implements Runnable {
         });
   }
 
-  private List<Member> members(Role role, List<String> hosts) {
+  private List<Member> members(Role role, List<String> hosts, HostZones zoneOf) {
     var members = new ArrayList<Member>();
     for (String entry : hosts) {
       var parts = HOST.matcher(entry.strip());
@@ -132,7 +143,7 @@ public final class InitCommand implements Runnable {
               ? nextPort.getOrDefault(host, basePort)
               : Integer.parseInt(parts.group(2));
       nextPort.put(host, port + Member.PORTS);
-      members.add(new Member(role + "-" + members.size(), host, port));
+      members.add(new Member(role + "-" + members.size(), host, port, zoneOf.host(host)));
     }
     return members;
   }

@@ -27,6 +27,7 @@ import dev.tern.config.store.Catalog;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.Store;
 import dev.tern.model.Cidr;
+import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -482,8 +483,23 @@ public final class Drafts {
           if ((draft.replaced || changesWhatPortsRepeat(draft, draft.before))
               && !carriesItsPorts(draft)) {
             dependants(draft);
+          } else if (draft.before instanceof Switch old
+              && !Objects.equals(old.zone(), draft.fields().get(SwitchSchema.ZONE))) {
+            reachFailedOver(draft, old);
           }
         }
+      }
+    }
+  }
+
+  /** While a gateway is down, the zones of all its network's gateways decide who stands in. */
+  private void reachFailedOver(Draft parent, Switch gateway) {
+    for (Resource resource :
+        store.after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "").toList()) {
+      if (resource instanceof ExternalNetwork network
+          && !network.downSwitches().isEmpty()
+          && network.switches().contains(gateway.key())) {
+        var _ = reach(network, parent);
       }
     }
   }

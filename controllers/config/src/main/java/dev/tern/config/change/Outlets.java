@@ -37,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A tenant has one gateway for each external network: the working switch that scores highest for
  * it. So a router and its floating IPs agree without knowing of each other, tenants spread over the
- * switches, and a switch that fails moves only its own.
+ * switches, and a switch that fails moves only its own. They go to another zone if they can, since
+ * the rest of its zone may be failing too.
  */
 public final class Outlets {
   /** In place of a tenant: external networks may overlap. */
@@ -216,10 +218,7 @@ public final class Outlets {
   }
 
   private @Nullable Binding place(Written it, ExternalNetwork network, @Nullable Outlet old) {
-    return network.switches().stream()
-        .max(
-            Comparator.comparing((Integer key) -> !network.downSwitches().contains(key))
-                .thenComparingLong(key -> Digests.HASH.hashLongLongToLong(it.tenant(), key)))
+    return gateway(it.tenant(), network)
         .map(
             key ->
                 it.resolver()
@@ -229,6 +228,28 @@ public final class Outlets {
                         key))
         .map(gateway -> seat(gateway.key(), it.tenant(), network, old == null ? null : old.at()))
         .orElse(null);
+  }
+
+  private Optional<Integer> gateway(int tenant, ExternalNetwork network) {
+    Comparator<Integer> byScore =
+        Comparator.comparingLong(key -> Digests.HASH.hashLongLongToLong(tenant, key));
+    Optional<Integer> home = network.switches().stream().max(byScore);
+    if (home.isEmpty() || !network.downSwitches().contains(home.get())) {
+      return home;
+    }
+    return network.switches().stream()
+        .max(
+            Comparator.comparing((Integer key) -> !network.downSwitches().contains(key))
+                .thenComparing(key -> key.equals(home.get()) || !shareZone(key, home.get()))
+                .thenComparing(byScore));
+  }
+
+  /** The change may have taken either out of the store, and is then refused. */
+  private boolean shareZone(int one, int other) {
+    return store.has(Kind.SWITCH, one)
+        && store.has(Kind.SWITCH, other)
+        && ((Switch) store.get(Kind.SWITCH, one))
+            .sharesZoneWith((Switch) store.get(Kind.SWITCH, other));
   }
 
   /**

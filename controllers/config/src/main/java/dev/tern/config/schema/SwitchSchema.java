@@ -39,6 +39,14 @@ public final class SwitchSchema extends Schema<Switch> {
           .kept()
           .noColumn()
           .about("The id of another cluster whose rules on this switch may be replaced.");
+  public static final Field<String> ZONE =
+      FIELDS
+          .value(26, "zone", ValueType.NAME, Switch::zone)
+          .since(FeatureLevel.REGION)
+          .kept()
+          .about(
+              "What it fails together with. A gateway's tenants fail over to another zone. Kept if"
+                  + " left out.");
 
   private static final Unique DATAPATHS = new Unique(DATAPATH_ID, HexFormat.of()::toHexDigits);
   private static final Unique TUNNEL_IPS = new Unique(TUNNEL_IP, ip -> Addresses.ip((int) ip));
@@ -72,7 +80,8 @@ public final class SwitchSchema extends Schema<Switch> {
         it.draft().continued() instanceof Switch old ? old.createdGroup() : it.resolver().group(),
         it.fields().getOr(ADOPT_FROM, 0L),
         false,
-        it.fields().get(OVSDB));
+        it.fields().get(OVSDB),
+        it.fields().get(ZONE));
   }
 
   @Override

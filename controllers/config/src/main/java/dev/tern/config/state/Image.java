@@ -150,6 +150,18 @@ public final class Image {
 
   /** The records that take a logical shard from nothing to this state. */
   public List<byte[]> records(Shard shard) {
+    return recordsAlone().apply(shard);
+  }
+
+  /** The same for any shard. It keeps nothing else of this image in memory. */
+  public Function<Shard, List<byte[]>> recordsAlone() {
+    FrozenRecords frozen = live;
+    List<Switch> deleted = deletedSwitches;
+    return shard -> records(frozen, deleted, shard);
+  }
+
+  private static List<byte[]> records(
+      FrozenRecords live, List<Switch> deletedSwitches, Shard shard) {
     List<byte[]> records = new ArrayList<>();
     live.byKind(
         shard::owns,

@@ -12,6 +12,7 @@ import dev.tern.node.FeatureLevel;
 import dev.tern.node.Loop;
 import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
+import dev.tern.stream.Checkpoint;
 import dev.tern.stream.GroupOutput;
 import dev.tern.stream.Message;
 import dev.tern.stream.Position;
@@ -165,6 +166,15 @@ public final class GroupPublisher implements SnapshotSource {
               () ->
                   done.accept(
                       new Snapshot(image.position(), image.records(destination).iterator())));
+        });
+  }
+
+  @Override
+  public void checkpoint(Consumer<Checkpoint> done) {
+    machineThread.execute(
+        () -> {
+          Image image = machine.capture();
+          done.accept(new Checkpoint(image.position(), image.recordsAlone(), background));
         });
   }
 

@@ -37,7 +37,9 @@ class SwitchHealthTest {
         () ->
             IntStream.rangeClosed(1, 4)
                 .<Resource>mapToObj(
-                    key -> new Switch(key, "hv-" + key, 1, address, key, key, 1, 0, false, null)));
+                    key ->
+                        new Switch(
+                            key, "hv-" + key, 1, address, key, key, 1, 0, false, null, null)));
   }
 
   @Test

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 /** A chassis controller is heard for the switch, which was registered in group 5. */
 class ForeignSwitchesTest {
   private static Switch adoptedFrom(long cluster) {
-    return new Switch(1, "hv", 1, new SwitchAddress(false, "h", 1), 1, 1, 5, cluster, false, null);
+    return new Switch(
+        1, "hv", 1, new SwitchAddress(false, "h", 1), 1, 1, 5, cluster, false, null, null);
   }
 
   @Test
