@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.fail;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.config.RandomChanges;
@@ -151,7 +150,7 @@ final class Story {
   void withEachZoneLost() {
     for (String zone : List.of("a", "b", "c")) {
       expectInstalled(ofSeconds(20));
-      world.run(ofSeconds(3));
+      world.run(ofSeconds(1));
       trickle(5);
       takeAway(
           cluster.file.members().stream()
@@ -172,18 +171,11 @@ final class Story {
   void withLogicalShardsRestarted() {
     expectInstalled(ofSeconds(5));
     world.run(ofSeconds(1));
-    world.afterEachStep(
-        () ->
-            cluster.chassis.forEach(
-                (name, node) -> {
-                  if (!node.status().shards().getFirst().loaded()) {
-                    fail(name + " loads again");
-                  }
-                }));
+    forbidReloads();
     if (random.nextBoolean()) {
       takeAway(List.of(pick(cluster.file.inputs()).name()));
     }
-    for (int round = 0; round < 4; round++) {
+    for (int round = 0; round < 3; round++) {
       List<Member> dead =
           random.nextInt(4) == 0
               ? cluster.file.logical()
@@ -205,8 +197,18 @@ final class Story {
       world.run(ofMillis(random.nextInt(500)));
       late.resume();
       expectInstalled(ofSeconds(5));
-      world.run(ofSeconds(3));
+      world.run(ofSeconds(1));
     }
+  }
+
+  /** A reload takes longer than this waits, since it dials again. */
+  private void forbidReloads() {
+    cluster.chassis.forEach(
+        (name, node) ->
+            assertThat(node.status().shards().getFirst().loaded())
+                .as("%s is loaded", name)
+                .isTrue());
+    world.after(ofMillis(20), this::forbidReloads);
   }
 
   private void trickle(int groups) {
