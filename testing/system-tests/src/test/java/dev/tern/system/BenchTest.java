@@ -27,6 +27,25 @@ class BenchTest {
   }
 
   @Test
+  void theOtherSwitchesGetTheirChangesWhileTheLeadersZoneIsDead() {
+    JsonNode report =
+        bench("--scenario=zone", "--duration=8s", "--hold=4s", "--logical=3", "--chassis=3");
+
+    assertThat(report.at("/events/0/nodes").valueStream().map(JsonNode::asString))
+        .anyMatch(name -> name.startsWith("input-"))
+        .anyMatch(name -> name.startsWith("hv-"));
+    assertThat(report.at("/check/switches/restarts").asInt()).isPositive();
+  }
+
+  @Test
+  void noChassisControllerReloadsWhenBothReplicasOfALogicalShardRestart() {
+    JsonNode report = bench("--scenario=pair", "--duration=8s", "--logical=2", "--chassis=2");
+
+    assertThat(report.at("/events/0/nodes")).hasSize(2);
+    assertThat(report.get("reloads").asInt()).isZero();
+  }
+
+  @Test
   void restartingEveryControllerOverTlsRewritesNoRule() {
     JsonNode report =
         bench("--scenario=restart-all", "--duration=2s", "--tls", "--logical=2", "--chassis=2");

@@ -8,7 +8,9 @@ import dev.tern.cli.Tern;
 import dev.tern.cli.common.ResourceTables;
 import dev.tern.client.ApiAccess;
 import dev.tern.daemon.ExitCode;
+import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
+import dev.tern.node.Member;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -88,6 +90,42 @@ class CommandLineTest {
     assertThat(run("init", "--dir=" + dir, "--inputs=" + inputs, "--logical=a", "--chassis=a").err)
         .contains(message);
     assertThat(dir).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "east=a | west | --zone takes NAME=HOST",
+        "east=a | west=a,b | a is in both east and west",
+        "east=a | east=a | no --zone names b",
+        "east=a | west=b,c | which runs no node",
+        "east=a | East=b | differ only in case",
+        "east=a | far west=b | must be letters"
+      })
+  void initRefusesZonesThatAreUnclear(String one, String other, String message, @TempDir Path dir) {
+    assertThat(init(dir, one, other).err).contains(message);
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void initGivesEachNodeTheZoneOfItsHost(@TempDir Path dir) {
+    assertThat(init(dir, "east = A,", "west=b").err).isEmpty();
+    assertThat(ClusterFile.read(dir.resolve(ClusterFile.USUAL_NAME)).members())
+        .extracting(Member::zone)
+        .containsExactly("east", "east", "west", "west");
+  }
+
+  private static Result init(Path dir, String zone, String other) {
+    return run(
+        "init",
+        "--dir=" + dir,
+        "--plaintext",
+        "--inputs=a",
+        "--logical=a,b",
+        "--chassis=b",
+        "--zone=" + zone,
+        "--zone=" + other);
   }
 
   @Test
