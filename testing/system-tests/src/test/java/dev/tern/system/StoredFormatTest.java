@@ -41,8 +41,8 @@ import tools.jackson.databind.node.ObjectNode;
  * expected.json is what the API then listed. From format 2 on, answers.json has the answers to some
  * idempotency keys, which lie in the snapshot's parts. Format 3 is format 2 upgraded, with every
  * kind and field added. Format 4 is format 3 restored, with the same again and two ports that are
- * up. Format 5 is format 4 restored, with every kind and field again, and so is format 6 from 5.
- * When a format changes, add a folder with tools/make-fixture, and keep the others.
+ * up. Format 5 is format 4 restored, with every kind and field again, and so is each later one from
+ * the last. When a format changes, add a folder with tools/make-fixture, and keep the others.
  */
 class StoredFormatTest {
   private static final Path RESOURCES = Cli.ROOT.resolve("testing/system-tests/src/test/resources");
@@ -63,7 +63,9 @@ class StoredFormatTest {
     "5, data",
     "5, backup",
     "6, data",
-    "6, backup"
+    "6, backup",
+    "7, data",
+    "7, backup"
   })
   void stillGivesTheSameResources(int format, String source, @TempDir Path dir) throws IOException {
     Path stored = RESOURCES.resolve("format-" + format);
@@ -203,7 +205,8 @@ class StoredFormatTest {
             .add(expected(3))
             .add(expected(4))
             .add(expected(5))
-            .add(expected(6));
+            .add(expected(6))
+            .add(expected(7));
     assertThat(stored.findValuesAsString("kind"))
         .containsAll(Stream.of(Kind.values()).map(Kind::toString).toList());
     List<String> fields =
