@@ -3,6 +3,7 @@ package dev.tern.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.node.Json;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -12,8 +13,13 @@ public record Answer(int status, byte[] body) {
     return status / 100 == 2;
   }
 
+  /** Throws if the body is no JSON object, as a proxy's own page is not. */
   public JsonNode json() {
-    return Json.MAPPER.readTree(body);
+    JsonNode object = object();
+    if (object.isMissingNode()) {
+      throw new IllegalStateException("the answer is not Tern's; its HTTP status is " + status);
+    }
+    return object;
   }
 
   public String text() {
@@ -28,8 +34,30 @@ public record Answer(int status, byte[] body) {
     return this;
   }
 
-  JsonNode problem() {
-    return text().startsWith("{") ? json() : MissingNode.getInstance();
+  /** The problem document of a refusal, or a missing node. */
+  public JsonNode problem() {
+    return ok() ? MissingNode.getInstance() : object();
+  }
+
+  /** Whether it has the form in which Tern answers a write. A proxy may answer in Tern's place. */
+  boolean isTerns() {
+    JsonNode object = object();
+    return ok()
+        ? object.isObject()
+        : object.path("status").asInt(0) == status && object.has("title") && object.has("detail");
+  }
+
+  boolean hasType(String type) {
+    return problem().path("type").asString("").equals("urn:tern:problem:" + type);
+  }
+
+  private JsonNode object() {
+    try {
+      JsonNode tree = Json.MAPPER.readTree(body);
+      return tree.isObject() ? tree : MissingNode.getInstance();
+    } catch (JacksonException _) {
+      return MissingNode.getInstance();
+    }
   }
 
   /** The cause that a problem document gives, or else the status. */

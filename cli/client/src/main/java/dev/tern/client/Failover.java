@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tern.client.Effect.Verdict;
 import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
@@ -43,7 +44,8 @@ final class Failover {
   private final HttpClient http;
   private final List<HttpRequest> copies;
   private final AtomicInteger lastAnswered;
-  private final @Nullable String writeKey;
+  private final Effect effect;
+  private final String key;
   private final BlockingQueue<Ended> ended;
   private final Map<Integer, Future<?>> open = new HashMap<>();
   private final Map<Integer, String> reasons = new TreeMap<>();
@@ -69,21 +71,23 @@ final class Failover {
       HttpClient http,
       List<HttpRequest> copies,
       AtomicInteger lastAnswered,
-      @Nullable String writeKey,
+      Effect effect,
+      String key,
       Patience patience,
       Duration silence) {
     this.silenceNanos = silence.toNanos();
     this.http = http;
     this.copies = copies;
     this.lastAnswered = lastAnswered;
-    this.writeKey = writeKey;
+    this.effect = effect;
+    this.key = key;
     this.patience = patience;
     this.deadline = startNanos + patience.time().toNanos();
     this.ended = new ArrayBlockingQueue<>(copies.size());
   }
 
   /**
-   * A 401 to a write stands only once no other try can be applied.
+   * A refusal that is {@link Verdict#UNKEPT} stands only once no other try can be applied.
    *
    * @param alsoUnkept picks other refusals for which that holds
    * @param savedEarlier counts the client's writes so far, for the message on giving up
@@ -95,8 +99,8 @@ final class Failover {
     try {
       for (long now = System.nanoTime(); now - deadline < 0; now = System.nanoTime()) {
         if (unkept != null && open.isEmpty()) {
-          // Only a 401 comes before the key is looked up.
-          if (mayHaveArrived || (repeatedKey != null && unkept.status() == 401)) {
+          boolean keyLookedUp = unkept.isTerns() && unkept.status() != 401;
+          if (mayHaveArrived || (repeatedKey != null && !keyLookedUp)) {
             break;
           }
           return unkept;
@@ -165,13 +169,14 @@ final class Failover {
       lastReason = noteFailure(attempt.failure);
     } else {
       var answer = new Answer(attempt.response.statusCode(), attempt.response.body());
-      if (writeKey != null && (answer.status() == 401 || alsoUnkept.test(answer))) {
-        unkept = answer;
-      } else if (answer.status() != 429 && answer.status() < 502) {
+      Verdict verdict =
+          effect != Effect.NONE && alsoUnkept.test(answer) ? Verdict.UNKEPT : effect.judge(answer);
+      if (verdict == Verdict.FINAL) {
         lastAnswered.set(attempt.controller);
         return answer;
       }
-      mayHaveArrived |= answer.status() >= 502 && answer.status() != 503;
+      unkept = verdict == Verdict.UNKEPT ? answer : unkept;
+      mayHaveArrived |= verdict == Verdict.IN_DOUBT;
       lastReason = answer.detail();
       OptionalLong retryAfter = retryAfterNanos(attempt.response);
       if (answer.status() == 429) {
@@ -227,13 +232,15 @@ final class Failover {
   }
 
   private UnavailableException unavailable(int savedEarlier, @Nullable String repeatedKey) {
-    boolean unknown = repeatedKey != null || (writeKey != null && leftOneInDoubt());
+    boolean unknown = repeatedKey != null || (effect != Effect.NONE && leftOneInDoubt());
     var message = new StringBuilder("no input controller could serve the request");
-    if (unknown) {
+    if (unknown && effect == Effect.STEPWISE) {
+      message.append("; some or all of it may have been done, and it is safe to ask again");
+    } else if (unknown) {
       message
           .append("; it may have been applied, under idempotency key ")
-          .append(writeKey == null ? repeatedKey : writeKey);
-    } else if (writeKey != null) {
+          .append(effect == Effect.NONE ? repeatedKey : key);
+    } else if (effect != Effect.NONE) {
       message.append("; this change was not applied");
     }
     if (savedEarlier > 0) {

@@ -24,7 +24,7 @@ public final class RefusedException extends RuntimeException {
 
   /** Whether Tern says that a resource does not exist. A proxy's 404 says nothing of that. */
   public boolean missing() {
-    return problem().path("type").asString("").equals("urn:tern:problem:not-found");
+    return answer.hasType("not-found");
   }
 
   /** The RFC 9457 problem document, or a missing node if the answer is none. */

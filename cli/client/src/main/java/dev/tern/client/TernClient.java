@@ -10,10 +10,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +41,8 @@ public final class TernClient implements AutoCloseable {
   private final AtomicInteger saved = new AtomicInteger();
   private volatile @Nullable String repeatedKey;
 
-  /** The key of the last refused write of which another try may still be applied. */
-  private volatile @Nullable String keyInDoubt;
+  /** The keys of refused writes of which another try may still be applied. */
+  private final Set<String> keysInDoubt = ConcurrentHashMap.newKeySet();
 
   public TernClient(ApiAccess access) {
     this(access, DEFAULT_PATIENCE);
@@ -115,18 +118,31 @@ public final class TernClient implements AutoCloseable {
       @Nullable Object body,
       String idempotencyKey,
       Predicate<Answer> unkept) {
-    return send(method, path, body, idempotencyKey, unkept, SILENCE);
+    Effect effect =
+        method.equals("GET") || path.contains("dry_run=true") ? Effect.NONE : Effect.ONCE;
+    return send(method, path, body, effect, idempotencyKey, unkept, SILENCE);
   }
 
-  /** A GET that is much work, so a controller gets longer to begin before another is asked. */
+  /** A write that may have taken steps whatever its error, as a change of members may. */
+  public JsonNode callStepwise(String method, String path, @Nullable Object body) {
+    return send(
+            method, path, body, Effect.STEPWISE, UUID.randomUUID().toString(), _ -> false, SILENCE)
+        .orThrow()
+        .json();
+  }
+
+  /** A GET that is much work, so each controller gets its share of the patience to begin. */
   public byte[] download(String path) {
-    return send("GET", path, null, "", _ -> false, DEFAULT_PATIENCE).orThrow().body();
+    Duration share = patience.time().dividedBy(access.api().size());
+    Duration silence = Collections.min(List.of(share, DEFAULT_PATIENCE));
+    return send("GET", path, null, Effect.NONE, "", _ -> false, silence).orThrow().body();
   }
 
   private Answer send(
       String method,
       String path,
       @Nullable Object body,
+      Effect effect,
       String idempotencyKey,
       Predicate<Answer> unkept,
       Duration silence) {
@@ -137,23 +153,22 @@ public final class TernClient implements AutoCloseable {
           case String text -> text.getBytes(UTF_8);
           default -> Json.MAPPER.writeValueAsBytes(body);
         };
-    boolean writes = !method.equals("GET");
+    boolean writes = effect != Effect.NONE;
     HttpRequest.Builder request = authorized().method(method, BodyPublishers.ofByteArray(bytes));
-    if (writes) {
+    if (!method.equals("GET")) {
       request.header("Content-Type", "application/json").header("Idempotency-Key", idempotencyKey);
     }
     List<HttpRequest> copies =
         access.api().stream().map((URI base) -> request.uri(base.resolve(path)).build()).toList();
-    var tries =
-        new Failover(http, copies, lastAnswered, writes ? idempotencyKey : null, patience, silence);
-    if (writes && idempotencyKey.equals(keyInDoubt)) {
+    var tries = new Failover(http, copies, lastAnswered, effect, idempotencyKey, patience, silence);
+    if (writes && keysInDoubt.contains(idempotencyKey)) {
       tries.followsOneInDoubt();
     }
     Answer answer = tries.run(unkept, saved, repeatedKey);
     if (writes && !answer.ok() && tries.leftOneInDoubt()) {
-      keyInDoubt = idempotencyKey;
+      keysInDoubt.add(idempotencyKey);
     }
-    if (writes && answer.ok() && !path.contains("dry_run=true")) {
+    if (writes && answer.ok()) {
       saved.incrementAndGet();
     }
     return answer;

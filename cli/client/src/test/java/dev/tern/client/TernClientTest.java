@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.tern.node.Pause;
+import dev.tern.node.http.Response;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,14 +19,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TernClientTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
   private static final Duration AMPLE = Duration.ofSeconds(60);
+  private static final Duration SECOND = Duration.ofSeconds(1);
   private static final Duration BRIEF = Duration.ofMillis(300);
 
   private final List<AutoCloseable> open = new ArrayList<>();
@@ -63,7 +67,7 @@ class TernClientTest {
 
   @Test
   void aRefusalIsFinal() throws IOException {
-    var client = client(AMPLE, answering(409, "{\"detail\":\"web is in use\"}"));
+    var client = client(AMPLE, answering(409, problem(409, "web is in use")));
 
     assertThatThrownBy(() -> client.change(List.of()))
         .isInstanceOf(RefusedException.class)
@@ -86,8 +90,7 @@ class TernClientTest {
             exchange -> {
               refused.join();
               Pause.sleep(BRIEF);
-              exchange.sendResponseHeaders(200, -1);
-              exchange.close();
+              answer(exchange, 200, "{}");
             });
     assertThat(client(AMPLE, waiting, revoked).send("POST", "/", "{}", "k").status())
         .isEqualTo(200);
@@ -110,6 +113,61 @@ class TernClientTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"503,upstream reset", "503,{}", "500,<html>", "200,<html>", "200,''", "204,''"})
+  void aProxysOwnAnswerLeavesAWriteInDoubt(int status, String page) throws IOException {
+    URI proxy = answering(status, page);
+    assertUnknown(true, () -> client(SECOND, proxy).change(List.of()));
+    assertThat(client(AMPLE, proxy, answering(200, "{\"group\":7}")).change(List.of()).has("group"))
+        .isTrue();
+  }
+
+  @Test
+  void soDoesAFaultThatTernDoesNotCallHarmless() throws IOException {
+    URI faulty = answering(500, problem(500, "an internal error"));
+    assertUnknown(true, () -> client(SECOND, faulty).change(List.of()));
+  }
+
+  @Test
+  void aRefusalThatNoKeyKeepsSaysNothingOfAnEarlierTry() throws IOException {
+    String internal = problem(500, "a fault").replace("about:blank", "urn:tern:problem:internal");
+    for (URI refusing : List.of(answering(403, "<html>"), answering(500, internal))) {
+      URI doubtful = answering(504, problem(504, "unknown"));
+      assertUnknown(true, () -> client(AMPLE, doubtful, refusing).change(List.of()));
+      assertThatThrownBy(() -> client(AMPLE, refusing).change(List.of()))
+          .isInstanceOf(RefusedException.class);
+    }
+  }
+
+  @Test
+  void aStepwiseWriteMayHaveBegunBeforeA503() throws IOException {
+    URI leaderless = answering(503, problem(503, "no leader"));
+    assertUnknown(true, () -> client(SECOND, leaderless).callStepwise("PUT", "/v1/members", "{}"));
+    assertThat(Effect.ONCE.judge(new Answer(503, problem(503, "no leader").getBytes(UTF_8))))
+        .isEqualTo(Effect.Verdict.TRY_AGAIN);
+  }
+
+  @Test
+  void aDryRunIsNeverInDoubt() throws IOException {
+    URI silent = serve(_ -> {});
+    assertUnknown(
+        false, () -> client(BRIEF, silent).call("POST", "/v1/changes?dry_run=true", "{}"));
+  }
+
+  @Test
+  void aProxysEmptyPageIsNoEmptyList() throws IOException {
+    URI proxy = answering(200, "");
+    assertThatThrownBy(() -> client(AMPLE, proxy).get("/v1/tenants"))
+        .hasMessageContaining("not Tern's");
+  }
+
+  @Test
+  void aDownloadLeavesHungControllersWithinItsPatience() throws IOException {
+    URI hung = serve(_ -> {});
+    var client = client(Duration.ofSeconds(6), hung, answering(200, "all"), hung);
+    assertThat(client.download("/v1/backup")).asString(UTF_8).isEqualTo("all");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {429, 503})
   void anObedientClientOutwaitsItsPatienceUnderOneKey(int status) throws IOException {
     long openAt = System.nanoTime() + Duration.ofSeconds(3).toNanos();
@@ -117,8 +175,7 @@ class TernClientTest {
         serve(
             exchange -> {
               exchange.getResponseHeaders().add("Retry-After", "1");
-              exchange.sendResponseHeaders(System.nanoTime() - openAt < 0 ? status : 200, -1);
-              exchange.close();
+              answer(exchange, System.nanoTime() - openAt < 0 ? status : 200, "{}");
             });
     assertThatThrownBy(() -> client(BRIEF, busy).change(List.of()))
         .isInstanceOf(UnavailableException.class);
@@ -152,10 +209,7 @@ class TernClientTest {
   void givingUpCountsTheChangesThatWereSaved() throws IOException {
     URI failing =
         serve(
-            exchange -> {
-              exchange.sendResponseHeaders(keys.stream().distinct().count() <= 3 ? 200 : 503, -1);
-              exchange.close();
-            });
+            exchange -> answer(exchange, keys.stream().distinct().count() <= 3 ? 200 : 503, "{}"));
     var client = client(Duration.ofSeconds(2), failing);
     client.call("POST", "/v1/changes?dry_run=true", "{}");
     client.change(List.of());
@@ -207,12 +261,23 @@ class TernClientTest {
   }
 
   private URI answering(int status, String body) throws IOException {
-    return serve(
-        exchange -> {
-          exchange.sendResponseHeaders(status, body.length());
-          exchange.getResponseBody().write(body.getBytes(UTF_8));
-          exchange.close();
-        });
+    return serve(exchange -> answer(exchange, status, body));
+  }
+
+  private static void answer(HttpExchange exchange, int status, String body) throws IOException {
+    exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+    exchange.getResponseBody().write(body.getBytes(UTF_8));
+    exchange.close();
+  }
+
+  private static String problem(int status, String detail) {
+    return new String(Response.problem(status, detail).body(), UTF_8);
+  }
+
+  private static void assertUnknown(boolean unknown, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            UnavailableException.class, e -> assertThat(e.outcomeUnknown()).isEqualTo(unknown));
   }
 
   private URI serve(HttpHandler handler) throws IOException {
