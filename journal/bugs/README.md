@@ -34,7 +34,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [sctp-ports-pass-as-one-flow](sctp-ports-pass-as-one-flow.md): On Open vSwitch 3.1's user-space datapath, an SCTP peer reaches all of a guest's SCTP ports
 - [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of changes of over 100 tenants held up, a second event can wait for another tenant's switch
-- [short-patience-backup-asks-one-member](short-patience-backup-asks-one-member.md): `tern backup --patience 15s` never leaves a hung member
 - [slow-sender-is-taken-for-starved](slow-sender-is-taken-for-starved.md): A chassis controller on a very narrow line can be left out of admission
 - [slow-switches-unseen-in-mid-upgrade](slow-switches-unseen-in-mid-upgrade.md): In the middle of an upgrade, admission does not see that the switches are slow
 - [stranded-claim-is-not-followed](stranded-claim-is-not-followed.md): A shared address forgets its owner if no agent can repeat the claim
@@ -75,6 +74,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [chunked-retry-outlives-its-key](chunked-retry-outlives-its-key.md): A chunked or long retry could outlive its key, and was applied again
 - [chunked-uploads-share-one-room](chunked-uploads-share-one-room.md): One tenant's chunked uploads got everyone's chunked changes refused
 - [clock-behind-repeats-history](clock-behind-repeats-history.md): With the clock five minutes behind, a second recovery repeated the lost history's numbers
+- [command-succeeds-in-vain](command-succeeds-in-vain.md): `tern adopt NAME --from`, and an `apply` that went on, exited with 0 in vain
 - [crashed-client-cannot-reconnect-from-its-port](crashed-client-cannot-reconnect-from-its-port.md): A crashed client could not connect again from the same port
 - [crossed-announcements-leave-no-owner](crossed-announcements-leave-no-owner.md): Two announcements at once left a shared address with no owner
 - [cut-driver-hides-dead-agent](cut-driver-hides-dead-agent.md): An input controller that did not hear a switch's driver showed none of that switch's trouble
@@ -137,6 +137,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [gateway-cuts-fragments-too-small](gateway-cuts-fragments-too-small.md): A gateway cut fragments too small to pass
 - [gateway-with-dead-uplink-is-not-replaced](gateway-with-dead-uplink-is-not-replaced.md): A gateway whose uplink had lost its link kept its tenants
 - [gateway-without-agent-takes-tenants-back](gateway-without-agent-takes-tenants-back.md): Tenants were moved back to a gateway that had no agent
+- [generated-patch-changes-other-fields](generated-patch-changes-other-fields.md): A generated client's patch changed fields that its caller had not named
 - [get-all-by-label-omits-tenant](get-all-by-label-omits-tenant.md): `get all -l` left out a tenant that had the label
 - [given-up-newcomer-stops-power-on](given-up-newcomer-stops-power-on.md): A newcomer that never joined stopped the cluster at a later loss of power
 - [gone-heir-holds-up-changes](gone-heir-holds-up-changes.md): A gone switch held up older changes for good, if it had been registered again
@@ -206,6 +207,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [newer-disks-are-doubted](newer-disks-are-doubted.md): Putting the newer disks back stopped the cluster again, which the manual did not say
 - [next-hop-frozen-after-ovs-restart](next-hop-frozen-after-ovs-restart.md): After `ovs-ctl restart`, a gateway never followed its next hop's MAC
 - [no-failover-while-other-gateway-is-on-probation](no-failover-while-other-gateway-is-on-probation.md): A failover took ten seconds in a rolling restart of the gateways
+- [null-guard-is-no-guard](null-guard-is-no-guard.md): A guard that was null or blank counted as no guard
 - [null-in-rule-allows-everyone](null-in-rule-allows-everyone.md): `remote_cidr: null` in the API opened a port to everyone
 - [null-names-a-tenant](null-names-a-tenant.md): `tenant: null` at the top of a file named a tenant called "null"
 - [old-change-waits-for-strangers-switch](old-change-waits-for-strangers-switch.md): A wait for an old change was thought to hang on a dead switch that never carried its tenant
@@ -241,6 +243,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [port-stays-up-while-no-chassis-is-heard](port-stays-up-while-no-chassis-is-heard.md): While no chassis controller of its shard was heard, a dead guest's port read as up
 - [port-takes-a-shared-address-mac](port-takes-a-shared-address-mac.md): A port could have a MAC that the rules keep for shared addresses
 - [power-loss-in-a-replacement-stops-the-cluster](power-loss-in-a-replacement-stops-the-cluster.md): A loss of power in the middle of a replacement stopped the cluster, though all four machines returned
+- [proxys-answer-called-not-applied](proxys-answer-called-not-applied.md): A command said that nothing was applied, or that all was, on a proxy's word
 - [prune-cannot-repeat-its-key](prune-cannot-repeat-its-key.md): The advised repeat of `--prune` exited with 1, though its change was saved
 - [prune-key-reports-unsent-deletes](prune-key-reports-unsent-deletes.md): `apply --prune` under a used key printed deletes that it never sent
 - [prune-lists-a-tenant-twice](prune-lists-a-tenant-twice.md): `apply --prune` failed if a tenant's name had a combining accent
@@ -317,6 +320,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [shared-address-misses-migrated-holder](shared-address-misses-migrated-holder.md): A shared address did not follow its first announcements if the agent missed them
 - [sharers-own-packet-spoils-its-connection](sharers-own-packet-spoils-its-connection.md): A port that listed a shared address could lose its own connection to it
 - [short-audit-fails-its-own-check](short-audit-fails-its-own-check.md): A short audit failed when no wait had run out
+- [short-patience-backup-asks-one-member](short-patience-backup-asks-one-member.md): `tern backup --patience 15s` never left a hung member
 - [shrunk-cluster-is-told-to-drop-its-disk](shrunk-cluster-is-told-to-drop-its-disk.md): A cluster that was shrunk to one member was told to move its only disk away
 - [slow-agent-judges-too-early](slow-agent-judges-too-early.md): An agent that started slowly judged a shared address too early
 - [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change

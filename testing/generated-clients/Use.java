@@ -1,4 +1,5 @@
 import com.google.gson.JsonElement;
+import com.google.gson.JsonNull;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import java.io.File;
@@ -39,6 +40,8 @@ public class Use {
     for (JsonElement call : calls) {
       try {
         check(make(List.of(new TenantsApi(client), new OperatorsApi(client)), call.getAsJsonObject()));
+        call.getAsJsonObject().getAsJsonObject("has").asMap().forEach((name, value) -> require(
+            value.equals(last.getAsJsonObject().asMap().getOrDefault(name, JsonNull.INSTANCE)), name + " differs"));
       } catch (Exception e) {
         throw new AssertionError(call + " got " + sent, e);
       }
@@ -94,8 +97,11 @@ public class Use {
     }
   }
 
-  /** The client adds empty lists, and spells times its own way. */
+  /** The client adds empty lists, prints no null, and spells times its own way. */
   private static void compare(JsonElement told, JsonElement read) {
+    if (told.isJsonNull()) {
+      return;
+    }
     require(read != null, "the client lost " + told);
     if (told.isJsonObject()) {
       told.getAsJsonObject().asMap().forEach((name, value) -> compare(value, read.getAsJsonObject().get(name)));

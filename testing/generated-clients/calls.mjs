@@ -1,5 +1,6 @@
 // Prints the calls that each client makes, and fails if the document has one that they leave out.
-// A call must succeed unless it has a status. In its path, "$x" is member x of the answer before.
+// A call must succeed unless it has a status, and its answer must hold what it "has", where null is absent.
+// In its path, "$x" is member x of the answer before.
 import {readFileSync} from 'node:fs';
 
 const document = JSON.parse(readFileSync('openapi.json'));
@@ -27,7 +28,7 @@ const calls = [
   ...resources.flatMap(({kind, plural, fields, list, path}) => [
     {id: `put${camel(kind)}`, path, body: fields},
     {id: `patch${camel(kind)}`, path, body: {labels: {a: 'b'}, description: 'é'}},
-    {id: `get${camel(kind)}`, path},
+    {id: `get${camel(kind)}`, path, has: kind === 'security_group' ? {} : fields},
     {id: `list${camel(plural)}`, path: list, query: {label: 'a=b', limit: 1}},
   ]),
   {id: 'change', body: {ops: [...each('put', it => it.fields), ...each('patch', () => ({description: 'x'}))]}, query: {wait: 'installed', timeout: '300ms'}},
@@ -38,6 +39,11 @@ const calls = [
   {id: 'deleteTenant', path: {name: tenant}, query: {cascade: true, dry_run: true}},
   {id: 'patchSecurityGroup', path: {tenant, name: 'security_group'}, body: {add_rules: [{direction: 'egress'}]}},
   {id: 'patchPort', path: port, body: {switch: 'hv-1'}, query: {wait: 'installed'}},
+  {id: 'patchTenant', path: {name: tenant}, body: {quota: {networks: 7}}},
+  {id: 'getTenant', path: {name: tenant}, has: {quota: {ports: 9, networks: 7}}},
+  {id: 'patchPort', path: port, body: {clear: ['description']}},
+  {id: 'getPort', path: port, has: {description: null, switch: 'hv-1', security_groups: ['security_group'], locked: true}},
+  {id: 'patchPort', path: port, body: {description: 'y'}, query: {wait: 'installed'}},
   {id: 'listEvents', query: {from: '$group', resources: true}},
   {id: 'searchAudit', query: {tenant}},
   {id: 'listEverywhere', query: {kind: 'port'}},
@@ -66,4 +72,4 @@ const calls = [
 const missing = Object.values(document.paths).flatMap(Object.values).map(call => call.operationId)
   .filter(id => id && !calls.some(call => call.id === id));
 if (missing.length) throw new Error(`nothing calls ${missing.join(', ')}`);
-console.log(JSON.stringify(calls.map(call => ({path: {}, query: {}, status: 200, ...call}))));
+console.log(JSON.stringify(calls.map(call => ({path: {}, query: {}, status: 200, has: {}, ...call}))));

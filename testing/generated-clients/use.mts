@@ -9,11 +9,12 @@ const calls = JSON.parse(readFileSync('calls.json', 'utf8'));
 let last;
 const filled = values => Object.fromEntries(Object.entries<any>(values)
   .map(([name, value]) => [name, value[0] === '$' ? last[value.slice(1)] : value]));
-for (const {id, path, query, body, status} of calls) {
+for (const {id, path, query, body, status, has} of calls) {
   const given = Object.entries({path: filled(path), query: filled(query)}).filter(([, it]) => Object.keys(it).length);
   const {data, error, response} = await sdk[id]({...Object.fromEntries(given), body});
   assert.equal(response?.status, status, `${id}: ${error?.message ?? JSON.stringify(error)}`);
   assert.ok(status === 200 ? data && !error : error.detail, `${id}: ${error}`);
+  for (const [name, value] of Object.entries(has)) assert.deepEqual(data[name] ?? null, value, `${id}: ${name}`);
   last = data;
 }
 console.log(`TypeScript: ${calls.length} calls`);

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tern.client.Effect.Verdict;
+import dev.tern.client.CallEffect.Verdict;
 import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
@@ -44,7 +44,7 @@ final class Failover {
   private final HttpClient http;
   private final List<HttpRequest> copies;
   private final AtomicInteger lastAnswered;
-  private final Effect effect;
+  private final CallEffect effect;
   private final String key;
   private final BlockingQueue<Ended> ended;
   private final Map<Integer, Future<?>> open = new HashMap<>();
@@ -71,7 +71,7 @@ final class Failover {
       HttpClient http,
       List<HttpRequest> copies,
       AtomicInteger lastAnswered,
-      Effect effect,
+      CallEffect effect,
       String key,
       Patience patience,
       Duration silence) {
@@ -170,7 +170,9 @@ final class Failover {
     } else {
       var answer = new Answer(attempt.response.statusCode(), attempt.response.body());
       Verdict verdict =
-          effect != Effect.NONE && alsoUnkept.test(answer) ? Verdict.UNKEPT : effect.judge(answer);
+          effect != CallEffect.NONE && alsoUnkept.test(answer)
+              ? Verdict.UNKEPT
+              : effect.judge(answer);
       if (verdict == Verdict.FINAL) {
         lastAnswered.set(attempt.controller);
         return answer;
@@ -232,15 +234,15 @@ final class Failover {
   }
 
   private UnavailableException unavailable(int savedEarlier, @Nullable String repeatedKey) {
-    boolean unknown = repeatedKey != null || (effect != Effect.NONE && leftOneInDoubt());
+    boolean unknown = repeatedKey != null || (effect != CallEffect.NONE && leftOneInDoubt());
     var message = new StringBuilder("no input controller could serve the request");
-    if (unknown && effect == Effect.STEPWISE) {
+    if (unknown && effect == CallEffect.STEPWISE) {
       message.append("; some or all of it may have been done, and it is safe to ask again");
     } else if (unknown) {
       message
           .append("; it may have been applied, under idempotency key ")
-          .append(effect == Effect.NONE ? repeatedKey : key);
-    } else if (effect != Effect.NONE) {
+          .append(effect == CallEffect.NONE ? repeatedKey : key);
+    } else if (effect != CallEffect.NONE) {
       message.append("; this change was not applied");
     }
     if (savedEarlier > 0) {

@@ -118,15 +118,21 @@ public final class TernClient implements AutoCloseable {
       @Nullable Object body,
       String idempotencyKey,
       Predicate<Answer> unkept) {
-    Effect effect =
-        method.equals("GET") || path.contains("dry_run=true") ? Effect.NONE : Effect.ONCE;
+    CallEffect effect =
+        method.equals("GET") || path.contains("dry_run=true") ? CallEffect.NONE : CallEffect.ONCE;
     return send(method, path, body, effect, idempotencyKey, unkept, SILENCE);
   }
 
   /** A write that may have taken steps whatever its error, as a change of members may. */
   public JsonNode callStepwise(String method, String path, @Nullable Object body) {
     return send(
-            method, path, body, Effect.STEPWISE, UUID.randomUUID().toString(), _ -> false, SILENCE)
+            method,
+            path,
+            body,
+            CallEffect.STEPWISE,
+            UUID.randomUUID().toString(),
+            _ -> false,
+            SILENCE)
         .orThrow()
         .json();
   }
@@ -135,14 +141,14 @@ public final class TernClient implements AutoCloseable {
   public byte[] download(String path) {
     Duration share = patience.time().dividedBy(access.api().size());
     Duration silence = Collections.min(List.of(share, DEFAULT_PATIENCE));
-    return send("GET", path, null, Effect.NONE, "", _ -> false, silence).orThrow().body();
+    return send("GET", path, null, CallEffect.NONE, "", _ -> false, silence).orThrow().body();
   }
 
   private Answer send(
       String method,
       String path,
       @Nullable Object body,
-      Effect effect,
+      CallEffect effect,
       String idempotencyKey,
       Predicate<Answer> unkept,
       Duration silence) {
@@ -153,7 +159,7 @@ public final class TernClient implements AutoCloseable {
           case String text -> text.getBytes(UTF_8);
           default -> Json.MAPPER.writeValueAsBytes(body);
         };
-    boolean writes = effect != Effect.NONE;
+    boolean writes = effect != CallEffect.NONE;
     HttpRequest.Builder request = authorized().method(method, BodyPublishers.ofByteArray(bytes));
     if (!method.equals("GET")) {
       request.header("Content-Type", "application/json").header("Idempotency-Key", idempotencyKey);

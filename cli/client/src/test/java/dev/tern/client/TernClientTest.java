@@ -142,8 +142,8 @@ class TernClientTest {
   void aStepwiseWriteMayHaveBegunBeforeA503() throws IOException {
     URI leaderless = answering(503, problem(503, "no leader"));
     assertUnknown(true, () -> client(SECOND, leaderless).callStepwise("PUT", "/v1/members", "{}"));
-    assertThat(Effect.ONCE.judge(new Answer(503, problem(503, "no leader").getBytes(UTF_8))))
-        .isEqualTo(Effect.Verdict.TRY_AGAIN);
+    assertThat(CallEffect.ONCE.judge(new Answer(503, problem(503, "no leader").getBytes(UTF_8))))
+        .isEqualTo(CallEffect.Verdict.TRY_AGAIN);
   }
 
   @Test

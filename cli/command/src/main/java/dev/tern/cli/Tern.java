@@ -4,6 +4,7 @@ import dev.tern.cli.change.AdoptCommand;
 import dev.tern.cli.change.ApplyCommand;
 import dev.tern.cli.change.DeleteCommand;
 import dev.tern.cli.change.DrainCommand;
+import dev.tern.cli.common.BlankArguments;
 import dev.tern.cli.local.BenchCommand;
 import dev.tern.cli.local.ChaosCommand;
 import dev.tern.cli.local.CheckCommand;
@@ -136,6 +137,7 @@ public final class Tern {
   }
 
   private static int run(ParseResult parsed) {
+    parsed.asCommandLineList().forEach(BlankArguments::refuse);
     int code = new CommandLine.RunLast().execute(parsed);
     CommandLine command = parsed.asCommandLineList().getLast();
     if (!command.getOut().checkError()) {

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.tern.config.command.Caller;
 import dev.tern.daemon.ExitCode;
+import dev.tern.node.http.Response;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -54,6 +55,39 @@ class DoubtfulAnswersTest {
     assertThat(run(exchange -> answer(exchange, 404, page), "delete", "-f", file()))
         .isEqualTo(ExitCode.FAILED);
     assertThat(err.toString()).contains("HTTP status 404").doesNotContain("gone already");
+  }
+
+  @Test
+  void aProxys503MayFollowTheSaving() throws IOException {
+    assertThat(
+            run(exchange -> answer(exchange, 503, "reset"), "apply", "-f", file(), "--patience=1s"))
+        .isEqualTo(ExitCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void soMayTernsOwnAtAChangeOfMembers() throws IOException {
+    String own = new String(Response.problem(503, "the leader changed").body(), UTF_8);
+    assertThat(
+            run(exchange -> answer(exchange, 503, own), "members", "set", "a,b,c", "--patience=1s"))
+        .isEqualTo(ExitCode.OUTCOME_UNKNOWN);
+    assertThat(err.toString()).contains("safe to ask again");
+  }
+
+  @Test
+  void aNamedSwitchIsNotAdoptedFromAClusterThatItDoesNotReport() throws IOException {
+    String status =
+        "{\"lagging_switches\":[{\"name\":\"hv\",\"foreign_cluster\":\"00000000000000aa\"}]}";
+    var saved = new AtomicBoolean();
+    HttpHandler api =
+        exchange -> {
+          saved.compareAndSet(false, exchange.getRequestMethod().equals("POST"));
+          answer(exchange, 200, status);
+        };
+    assertThat(run(api, "adopt", "hv", "--from=00000000000000ab"))
+        .isEqualTo(ExitCode.NOT_INSTALLED);
+    assertThat(saved).isFalse();
+    assertThat(run(api, "adopt", "hv", "--from=00000000000000aa")).isZero();
+    assertThat(saved).isTrue();
   }
 
   @Test

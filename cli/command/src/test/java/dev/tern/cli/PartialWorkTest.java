@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tern.daemon.ExitCode;
 import dev.tern.node.Json;
+import dev.tern.node.http.Response;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -91,7 +92,7 @@ class PartialWorkTest {
       if (status == 200) {
         moved.add(port);
       } else {
-        body = "{\"detail\":\"it balks\"}";
+        body = new String(Response.problem(status, "it balks").body(), UTF_8);
         exchange.getResponseHeaders().add("Retry-After", retryAfter);
       }
     }

@@ -10,6 +10,7 @@ import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.input.api.CheckedApi;
+import dev.tern.input.http.Routes;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
@@ -265,7 +266,78 @@ class TrueAnswersTest {
     var change =
         new Change(OperationParser.change(body.replace('\'', '"').getBytes(UTF_8)), "null");
     inputs.controller(0).configuration().submit(new Command.Submit(Caller.OPERATOR, change)).join();
-    api.send("POST", "/v1/changes", body, "Idempotency-Key", "null").ok();
+    JsonNode saved = api.send("POST", "/v1/changes", body, "Idempotency-Key", "null").ok();
+    assertThat(api.get("/v1/groups/" + saved.get("group")).ok().findValues("remote_cidr"))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"if_revision", "revision", "cascade"})
+  void soIsAGuardThatIsNull(String guard) {
+    String path = "/v1/tenants/" + guard;
+    api.send("PUT", path, "").ok();
+    String members = "'%s': null".formatted(guard);
+    String body = CheckedApi.body(put("tenant", guard, "'description': 'new', " + members));
+    api.send("POST", "/v1/changes?dry_run", body).expect(400);
+    assertThat(api.send("POST", "/v1/changes", body).expect(400).get("field").asString())
+        .isEqualTo(guard);
+    api.send("POST", "/v1/changes", body, "Idempotency-Key", guard).expect(400);
+    api.send("DELETE", path, "{" + members + "}").expect(400);
+    assertThat(api.get(path).ok().has("description")).isFalse();
+
+    var ops = OperationParser.change(body.replace('\'', '"').getBytes(UTF_8), _ -> {});
+    var earlier = new Command.Submit(Caller.OPERATOR, new Change(ops, guard));
+    inputs.controller(0).configuration().submit(earlier).join();
+    api.send("POST", "/v1/changes", body, "Idempotency-Key", guard).ok();
+  }
+
+  @Test
+  void aRevisionOfZeroIsAGuardToo() {
+    api.send("PUT", "/v1/tenants/zero", "{'revision': 0}").ok();
+    api.send("PUT", "/v1/tenants/zero", "{'revision': 0, 'description': 'again'}").expect(412);
+  }
+
+  @Test
+  void noParameterOfAnyCallStandsForItsDefaultWhenItIsBlank() {
+    for (Routes.Route route : inputs.controller(0).routes().all()) {
+      String path = route.path().replaceAll("\\{\\w+}", "1");
+      for (String name : route.parameters()) {
+        for (String blank :
+            name.equals(Routes.MAY_BE_BLANK) ? List.<String>of() : List.of("=", "=%20")) {
+          JsonNode problem = api.send(route.method(), path + "?" + name + blank, "").expect(400);
+          assertThat(problem.path("field").asString("")).as(path).isEqualTo(name);
+        }
+      }
+    }
+    api.get("/v1/events?cursor").expect(400);
+  }
+
+  @Test
+  void aPatchWithAListToClearClearsNothingElse() {
+    api.addTenant("listed");
+    String path = "/v1/tenants/listed/ports/p";
+    api.send(
+            "PUT",
+            path,
+            "{'subnet': 'web', 'switch': 'hv-0', 'enabled': false, 'description': 'd'}")
+        .ok();
+    String unnamed = "'switch': null, 'enabled': null, 'ip': null, 'up': null";
+    api.send("PATCH", path, "{'labels': {'a': 'b'}, 'clear': null, " + unnamed + "}").ok();
+    api.send("PATCH", path, "{'clear': ['description'], " + unnamed + "}").ok();
+    api.send("PATCH", path, "{'clear': null, " + unnamed + "}").expect(400);
+    api.send("PATCH", path, "{'clear': ['switch'], 'switch': 'hv-0'}").expect(400);
+    JsonNode port = api.get(path).ok();
+    assertThat(port.has("description")).isFalse();
+    assertThat(port.toString()).contains("\"switch\":\"hv-0\"", "\"enabled\":false", "\"a\":\"b\"");
+
+    api.send("PATCH", "/v1/tenants/listed", "{'quota': {'networks': 5, 'routers': 1}}").ok();
+    String quota = "{'quota': {'ports': 3, 'networks': null, 'clear': ['routers']}}";
+    assertThat(
+            api.send("PATCH", "/v1/tenants/listed", quota)
+                .ok()
+                .at("/resources/0/quota")
+                .propertyNames())
+        .containsExactlyInAnyOrder("ports", "networks");
   }
 
   @Test

@@ -62,10 +62,8 @@ public final class AdoptCommand implements Callable<Integer> {
       throw new IllegalArgumentException("give either switches or --all");
     }
     try (TernClient client = change.connect()) {
-      if (from == null || all) {
-        client.get("/v1/switches?limit=1"); // After a read, that node's status is current.
-        var _ = Waiting.until(change.timeout, () -> unjudged(look(client)).isEmpty());
-      }
+      client.get("/v1/switches?limit=1"); // After a read, that node's status is current.
+      var _ = Waiting.until(change.timeout, () -> unjudged(look(client)).isEmpty());
       var catalog = new ResourceFinder(client);
       Map<String, String> owners = owners(catalog);
       List<String> ofOthers = ofOtherClusters();

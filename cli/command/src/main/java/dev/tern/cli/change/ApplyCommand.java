@@ -122,11 +122,13 @@ public final class ApplyCommand implements Callable<Integer> {
             ? sender.sendInParts(manifest.ops(), pruned, given)
             : List.of(sender.sendWhole(manifest.ops(), pruned, given));
     if (answers.isEmpty()) {
-      return sender.reportNothing("apply", owners(manifest));
+      int code = sender.reportNothing("apply", owners(manifest));
+      return code == 0 ? sender.awaitPortsSavedEarlier() : code;
     }
     if (!diff) {
       boolean sent = answers.getFirst().has("resources");
-      return change.report(output, sent ? ops : List.of(), answers);
+      int code = change.report(output, sent ? ops : List.of(), answers);
+      return code == 0 ? sender.awaitPartsSavedEarlier() : code;
     }
     List<Diff> diffs = Diff.of(finder, ops, answers);
     output.print(

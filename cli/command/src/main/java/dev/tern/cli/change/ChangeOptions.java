@@ -100,7 +100,7 @@ public final class ChangeOptions {
       return answer;
     }
     Answer answer = spare(request, "&spare_running=true", this::allowed);
-    JsonNode cut = problem(answer).path("cuts_off");
+    JsonNode cut = cutsOff(answer);
     if (!cut.isEmpty()) {
       // Another port may have come up meanwhile.
       answer = spare(request, force ? "" : "&spare_enabled=true", JsonNode::isEmpty);
@@ -120,7 +120,7 @@ public final class ChangeOptions {
     List<JsonNode> refused = new ArrayList<>();
     Predicate<Answer> stops =
         answer -> {
-          JsonNode cut = problem(answer).path("cuts_off");
+          JsonNode cut = cutsOff(answer);
           if (cut.isEmpty() || mayCut.test(cut)) {
             return false;
           }
@@ -141,10 +141,8 @@ public final class ChangeOptions {
     }
   }
 
-  private static JsonNode problem(Answer answer) {
-    return answer.status() == 400 || answer.status() == 409
-        ? answer.json()
-        : MissingNode.getInstance();
+  private static JsonNode cutsOff(Answer answer) {
+    return answer.status() == 409 ? answer.problem().path("cuts_off") : MissingNode.getInstance();
   }
 
   private static IllegalStateException needsForce(JsonNode cut) {
@@ -172,6 +170,11 @@ public final class ChangeOptions {
       }
     }
     return awaitUp ? answer.put("up", areUp(api, ops, deadline)) : answer;
+  }
+
+  /** With {@code --wait-up}, waits for the ports of operations that are saved already. */
+  boolean portsComeUp(TernClient api, List<ObjectNode> ops) {
+    return !awaitUp || dryRun || areUp(api, ops, System.nanoTime() + timeout.toNanos());
   }
 
   /** Whether the ports that the operations leave come up by the deadline, and then still are. */

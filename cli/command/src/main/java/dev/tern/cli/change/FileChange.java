@@ -47,6 +47,9 @@ final class FileChange {
   /** The operations of the latest request. */
   private List<ObjectNode> sent = List.of();
 
+  /** Those of the parts that an earlier command saved under the same key. */
+  private List<ObjectNode> savedEarlier = List.of();
+
   FileChange(
       OperationFiles manifest, ChangeOptions change, OutputOptions output, TernClient client) {
     this.manifest = manifest;
@@ -157,6 +160,7 @@ final class FileChange {
       throw new IllegalArgumentException(
           "the files differ from those whose first parts were saved under this key; apply them without it");
     }
+    savedEarlier = parts.ops().subList(0, first.from());
     if (first.from() > 0) {
       output.warn(
           "the first " + first.from() + " of " + ops.size() + " operations are saved already");
@@ -182,6 +186,22 @@ final class FileChange {
     var rest = new Parts(Stream.concat(quotas.lowering().stream(), last.stream()).toList());
     sendEach(rest, quotas, 0, 0, afterAll, afterAll, answers);
     return answers;
+  }
+
+  /** Gives the exit code, which also speaks for the parts that this command did not send. */
+  int awaitPartsSavedEarlier() {
+    List<String> owners =
+        savedEarlier.stream().map(op -> ResourceFinder.nameOf(op).owner()).toList();
+    int code = new EarlierChanges(client, change, output).awaitThoseOf(owners);
+    return code == 0 ? awaitPortsSavedEarlier() : code;
+  }
+
+  int awaitPortsSavedEarlier() {
+    if (change.portsComeUp(client, savedEarlier)) {
+      return 0;
+    }
+    output.warn("not every port of the earlier parts is up");
+    return ExitCode.NOT_INSTALLED;
   }
 
   /** A dry run leaves room for what each part needs. */

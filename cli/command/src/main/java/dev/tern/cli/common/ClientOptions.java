@@ -63,9 +63,6 @@ public final class ClientOptions {
   private long nextNoticeNanos = System.nanoTime();
 
   public ApiAccess access() {
-    if (api != null && api.stream().anyMatch(address -> address.toString().isEmpty())) {
-      throw new IllegalArgumentException("--api or TERN_API has an empty address");
-    }
     boolean folderFirst = typed("--dir") && !typed("--api");
     if (api != null && token != null && !folderFirst) {
       return new ApiAccess(api, token, ca);

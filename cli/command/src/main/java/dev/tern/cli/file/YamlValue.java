@@ -3,6 +3,7 @@ package dev.tern.cli.file;
 import dev.tern.cli.common.KindName;
 import dev.tern.config.field.Form;
 import dev.tern.config.field.Limits;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Schema;
 import dev.tern.model.Kind;
 import dev.tern.node.Suggestions;
@@ -260,6 +261,9 @@ public record YamlValue(String file, int line, Node node, int depth) {
    * would mean any address, any port or no limit. Only an empty list or note is harmless.
    */
   private void checkMeant(JsonNode schema, String path) {
+    if (OperationParser.GUARDS.contains(path)) {
+      throw error(path + " has no value; give one, or leave it out");
+    }
     boolean inList = path.contains("[]");
     if (inList || (text().isEmpty() && !schema.has("items") && !FREE_TEXT.contains(path))) {
       throw error(

@@ -123,7 +123,7 @@ public final class MembersCommand {
             "name every member, old and new; fewer than three survive no failure and need --force");
       }
       try (TernClient api = client.connectForLongWork(Duration.ofMinutes(2))) {
-        JsonNode changed = api.call("PUT", PATH, Map.of("members", names));
+        JsonNode changed = api.callStepwise("PUT", PATH, Map.of("members", names));
         output.print(changed, out -> out.println("The members are " + names(changed) + "."));
       }
     }
@@ -162,7 +162,7 @@ public final class MembersCommand {
       }
       try (var api = client.connect(access.only(index), Duration.ZERO)) {
         JsonNode done =
-            api.call("POST", PATH + "/" + TernClient.escape(name) + "/trust-disk", null);
+            api.callStepwise("POST", PATH + "/" + TernClient.escape(name) + "/trust-disk", null);
         output.print(
             done,
             out -> {

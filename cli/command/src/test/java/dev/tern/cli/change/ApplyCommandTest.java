@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tern.cli.Tern;
 import dev.tern.daemon.ExitCode;
 import dev.tern.node.Json;
+import dev.tern.node.http.Response;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine.Model.OptionSpec;
 import tools.jackson.databind.JsonNode;
 
@@ -48,6 +51,9 @@ class ApplyCommandTest {
   private boolean losing = true;
   private Map<String, String> variables = Map.of();
   private String err;
+
+  /** The tenant whose changes are not installed. No port that is read is up. */
+  private String lagging = "none";
 
   /** The answer to a dry run, if one is expected. */
   private String tried;
@@ -157,6 +163,34 @@ class ApplyCommandTest {
     assertThat(steps()).hasSize(50_000).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--wait", "--wait-up"})
+  void aCommandThatGoesOnAlsoWaitsForThePartsBefore(String wait) throws IOException {
+    judge =
+        ops ->
+            ops.size() > 2
+                ? new Reply(413, "too many rules; split it")
+                : saved.isEmpty() ? SAVED : new Reply(413, "past the quota");
+    String file = ports(2).replace("tenant: t", "tenant: early") + ports(2);
+    assertThat(apply(file, "--in-parts")).isEqualTo(ExitCode.FAILED);
+    String key = keyIn(err, "--idempotency-key");
+
+    judge = _ -> SAVED;
+    lagging = wait.equals("--wait") ? "early" : "none";
+    assertThat(apply(file, "--in-parts", key, wait, "--timeout=1ms"))
+        .isEqualTo(ExitCode.NOT_INSTALLED);
+    lagging = "none";
+    assertThat(apply(file, "--in-parts", key, "--wait")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"if_revision: null", "revision: ~", "cascade: null", "if_revision: "})
+  void aGuardWithNoValueIsRefused(String guard) throws IOException {
+    assertThat(apply("kind: tenant\nname: t\n" + guard, "--overwrite")).isEqualTo(ExitCode.USAGE);
+    assertThat(err).contains("in.yaml:3", "has no value").doesNotContain("write null");
+    assertThat(saved).isEmpty();
+  }
+
   @Test
   void noPartNamesASecurityGroupThatALaterOneMakes() throws IOException {
     judge = ops -> ops.size() > 4 ? new Reply(413, "too many rules; split it") : SAVED;
@@ -250,18 +284,26 @@ class ApplyCommandTest {
 
   private void serve(HttpExchange exchange) throws IOException {
     Reply reply = SAVED;
+    boolean installed = true;
     boolean dry = tried != null && "dry_run=true".equals(exchange.getRequestURI().getQuery());
     if (exchange.getRequestMethod().equals("GET")) {
       read.add(exchange.getRequestURI().getPath());
     } else if (!dry) {
       JsonNode ops = Json.MAPPER.readTree(exchange.getRequestBody()).path("ops");
+      installed = !ops.toString().contains(lagging);
       String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
       reply = answers.computeIfAbsent(key, _ -> save(ops));
       reply = reply.equals(LOST) && !losing ? SAVED : reply;
     }
     byte[] body =
-        (dry ? tried : Json.MAPPER.writeValueAsString(Map.of("detail", reply.detail)))
-            .getBytes(UTF_8);
+        dry
+            ? tried.getBytes(UTF_8)
+            : Response.problem(
+                    reply.status,
+                    reply.detail,
+                    Map.of(
+                        "installed", installed, "up", exchange.getRequestMethod().equals("POST")))
+                .body();
     exchange.sendResponseHeaders(reply.status, body.length);
     exchange.getResponseBody().write(body);
     exchange.close();

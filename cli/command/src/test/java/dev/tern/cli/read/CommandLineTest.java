@@ -58,7 +58,12 @@ class CommandLineTest {
           """
           down --dir=                         | '' is not the name of a file or folder
           get ports --tenant=                 | it, or TERN_TENANT, is empty
-          get ports --api=                    | has an empty address
+          get ports --api=                    | --api is blank
+          apply -f x --dry-run=               | --dry-run is blank
+          apply -f x --wait=                  | --wait is blank
+          drain hv-0 --to=,                   | --to is blank
+          get ports --switch=                 | --switch is blank
+          get ports --ca=                     | --ca is blank
           get ports --api=127.0.0.1:8400      | is not an API address such as https://HOST:8400
           get ports --patience=0              | --patience must be more than 0
           apply -f x --idempotency-key=caf\u00e9 | is not ASCII

@@ -154,7 +154,7 @@ public final class Field<T> {
   /** Its JSON Schema. */
   ObjectNode describe(Form form) {
     ObjectNode schema = type.describe().apply(form);
-    if (form != Form.SAVED && !required) {
+    if (form.clears() && !required) {
       schema = orNull(schema);
     }
     String text = ((operatorsOnly ? "Operators only. " : "") + description).strip();

@@ -52,6 +52,8 @@ public final class FieldSet<R> {
   private final List<Listed<?>> lists = new ArrayList<>();
   private final List<BiConsumer<R, References>> referring = new ArrayList<>();
 
+  private final ObjectNode demands = Json.MAPPER.createObjectNode();
+
   private long notes;
 
   /** A plain value. It is left out where {@code value} gives null. */
@@ -165,7 +167,8 @@ public final class FieldSet<R> {
       Function<R, List<E>> values,
       Consumer<Fields> checkEach,
       Consumer<List<Fields>> checkAll) {
-    ValueType<Fields> item = ValueType.object(inner).checked(checkEach);
+    ValueType<Fields> item =
+        ValueType.object(inner).printedAs(given -> given.only(-1)).checked(checkEach);
     Field<List<Fields>> field = add(id, name, ValueType.list(item, most).checked(checkAll));
     field.inner = inner;
     lists.add(new Listed<>(field, item));
@@ -233,6 +236,11 @@ public final class FieldSet<R> {
     return entries;
   }
 
+  /** For the OpenAPI document: the schema, to be filled, that an object with the field must fit. */
+  public ObjectNode demandOf(Field<?> field) {
+    return demands.withObjectProperty(field.name());
+  }
+
   /** The JSON Schema of an object with these fields. It allows other members. */
   public ObjectNode describe(Form form) {
     ObjectNode schema = Json.MAPPER.createObjectNode().put("type", "object");
@@ -243,7 +251,15 @@ public final class FieldSet<R> {
       }
       if (field.required && form != Form.PATCH) {
         schema.withArrayProperty("required").add(field.name());
+      } else if (field.required) {
+        ClearLists.describeRequired(schema, field.name());
       }
+    }
+    if (form.clears()) {
+      ClearLists.describe(properties.putObject(ClearLists.MEMBER), members);
+    }
+    if (form != Form.SAVED && !demands.isEmpty()) {
+      schema.withObjectProperty("dependentSchemas").setAll(demands.deepCopy());
     }
     return schema;
   }

@@ -1,8 +1,15 @@
 package dev.tern.config.field;
 
-/** Where a kind's fields appear. A write may give null for any that is not required. */
+/** Where a kind's fields appear. */
 public enum Form {
   SAVED,
   PUT,
-  PATCH
+  PATCH,
+  /** In a list that is written. It is replaced whole, so a null would clear nothing. */
+  ITEM;
+
+  /** Whether a null clears a field that is not required. */
+  public boolean clears() {
+    return this == PUT || this == PATCH;
+  }
 }

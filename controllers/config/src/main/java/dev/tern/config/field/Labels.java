@@ -157,7 +157,10 @@ public record Labels(SortedMap<String, @Nullable String> values) {
 
   private static ObjectNode describe(Form form) {
     ObjectNode schema = Json.MAPPER.createObjectNode().put("type", "object");
+    schema.put("maxProperties", Limits.LABELS);
+    schema.putObject("propertyNames").put("pattern", "^" + KEY + "$");
     ObjectNode value = schema.putObject("additionalProperties");
+    value.put("maxLength", Limits.LABELS_LENGTH - 1).put("pattern", "^[^,]*$");
     if (form == Form.SAVED) {
       value.put("type", "string");
     } else {

@@ -23,6 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -44,6 +45,8 @@ public record ValueType<T>(
   /** One of the values of a {@link #choice}, with its id in the log. */
   public record Word<E extends Enum<E>>(int id, E value, int level) implements StoredId {}
 
+  private static final String OCTETS = "[0-9]{1,3}([.][0-9]{1,3}){3}";
+
   public static final ValueType<String> NAME =
       text(Literals::name, name -> name, Wire::writeString, Wire::readString)
           .described(_ -> keyword("$ref", "#/components/schemas/Name"));
@@ -51,26 +54,29 @@ public record ValueType<T>(
       text(Literals::ifaceId, id -> id, ValueType::writeId, ValueType::readId)
           .with("pattern", "^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,127}$");
   public static final ValueType<String> DESCRIPTION =
-      text(Literals::description, text -> text, Wire::writeString, Wire::readString);
+      text(Literals::description, text -> text, Wire::writeString, Wire::readString)
+          .described(_ -> keyword("type", "string").put("maxLength", Limits.DESCRIPTION_LENGTH));
   public static final ValueType<Integer> IP =
       text(Literals::hostIp, Addresses::ip, ByteBuf::writeInt, ByteBuf::readInt)
           .with("format", "ipv4");
   public static final ValueType<Long> MAC =
-      text(Literals::portMac, Addresses::mac, Wire::writeVarLong, Wire::readVarLong);
+      text(Literals::portMac, Addresses::mac, Wire::writeVarLong, Wire::readVarLong)
+          .with("pattern", "^[0-9a-fA-F]{2}([:-][0-9a-fA-F]{2}){5}$");
   public static final ValueType<Long> HEX_ID =
       text(Literals::hexId, HexFormat.of()::toHexDigits, ByteBuf::writeLong, ByteBuf::readLong)
           .with("pattern", "^[0-9a-fA-F]{16}$");
   public static final ValueType<SwitchAddress> LISTENER =
       text(
-          Literals::listener,
-          SwitchAddress::toString,
-          (out, to) ->
-              Wire.writeString(out.writeBoolean(to.tls()).writeShort(to.port()), to.host()),
-          in -> {
-            boolean tls = in.readBoolean();
-            int port = in.readUnsignedShort();
-            return new SwitchAddress(tls, Wire.readString(in), port);
-          });
+              Literals::listener,
+              SwitchAddress::toString,
+              (out, to) ->
+                  Wire.writeString(out.writeBoolean(to.tls()).writeShort(to.port()), to.host()),
+              in -> {
+                boolean tls = in.readBoolean();
+                int port = in.readUnsignedShort();
+                return new SwitchAddress(tls, Wire.readString(in), port);
+              })
+          .with("pattern", "^(tcp|ssl):[A-Za-z0-9_][A-Za-z0-9_.-]*:[0-9]{1,5}$");
   public static final ValueType<Boolean> FLAG =
       new ValueType<>(
           ValueType::flag,
@@ -85,22 +91,24 @@ public record ValueType<T>(
   /** One machine's address is written without a prefix. */
   public static final ValueType<Cidr> IP_OR_RANGE =
       text(
-          text ->
-              text.contains("/")
-                  ? Literals.cidr(text)
-                  : new Cidr(Literals.hostIp(text), Integer.SIZE),
-          range ->
-              range.prefix() == Integer.SIZE && Literals.isHost(range.base())
-                  ? Addresses.ip(range.base())
-                  : range.toString(),
-          (out, range) -> range.writeTo(out),
-          Cidr::read);
+              text ->
+                  text.contains("/")
+                      ? Literals.cidr(text)
+                      : new Cidr(Literals.hostIp(text), Integer.SIZE),
+              range ->
+                  range.prefix() == Integer.SIZE && Literals.isHost(range.base())
+                      ? Addresses.ip(range.base())
+                      : range.toString(),
+              (out, range) -> range.writeTo(out),
+              Cidr::read)
+          .with("pattern", "^" + OCTETS + "(/[0-9]{1,2})?$");
 
   public static ValueType<Cidr> range(Function<String, Cidr> parse) {
     return text(parse, Cidr::toString, (out, cidr) -> cidr.writeTo(out), Cidr::read)
         .described(
             _ ->
                 keyword("type", "string")
+                    .put("pattern", "^" + OCTETS + "/[0-9]{1,2}$")
                     .set("examples", Json.MAPPER.createArrayNode().add("10.0.1.0/24")));
   }
 
@@ -143,7 +151,7 @@ public record ValueType<T>(
         form ->
             keyword("type", "array")
                 .put("maxItems", most)
-                .set("items", item.describe.apply(form == Form.PATCH ? Form.PUT : form)),
+                .set("items", item.describe.apply(form == Form.SAVED ? form : Form.ITEM)),
         values -> values.stream().mapToInt(item.level).max().orElse(FeatureLevel.FIRST));
   }
 
@@ -170,6 +178,16 @@ public record ValueType<T>(
           return value;
         },
         print,
+        encode,
+        decode,
+        describe,
+        level);
+  }
+
+  ValueType<T> printedAs(UnaryOperator<T> shown) {
+    return new ValueType<>(
+        parse,
+        (json, value) -> print.accept(json, shown.apply(value)),
         encode,
         decode,
         describe,

@@ -2,6 +2,7 @@ package dev.tern.config.parse;
 
 import static dev.tern.config.field.Refusal.invalid;
 
+import dev.tern.config.field.ClearLists;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.Limits;
@@ -19,6 +20,7 @@ import dev.tern.node.Suggestions;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +40,26 @@ public final class OperationParser {
   private static final List<String> ENVELOPE =
       List.of("op", "kind", "tenant", "name", "if_revision", "cascade", "revision");
 
+  /** The members that say whether, or how far, an operation goes ahead. */
+  public static final List<String> GUARDS = List.of("if_revision", "revision", "cascade");
+
   private OperationParser() {}
 
-  /** Reads {@code {"ops": [...]}}, with only one operation's tree in memory at a time. */
+  private static void refuse(Refusal refusal) {
+    throw refusal;
+  }
+
   public static List<Operation> change(byte[] bytes) {
+    return change(bytes, OperationParser::refuse);
+  }
+
+  /**
+   * Reads {@code {"ops": [...]}}, with only one operation's tree in memory at a time.
+   *
+   * @param nullGuard is given the refusal of each guard that is null. If it returns, the guard is
+   *     left out, as an earlier release saved such a request
+   */
+  public static List<Operation> change(byte[] bytes, Consumer<Refusal> nullGuard) {
     return JsonBody.read(
         bytes,
         body -> {
@@ -55,7 +73,9 @@ public final class OperationParser {
             }
             ops =
                 body.nextToken() == JsonToken.START_ARRAY
-                    ? operations(() -> body.nextToken() == JsonToken.END_ARRAY ? null : body.tree())
+                    ? operations(
+                        () -> body.nextToken() == JsonToken.END_ARRAY ? null : body.tree(),
+                        nullGuard)
                     : operations(body.tree());
           }
           return ops == null ? operations(MissingNode.getInstance()) : ops;
@@ -68,10 +88,11 @@ public final class OperationParser {
       throw ValueType.mismatch("a list of operations", list).in("ops");
     }
     Iterator<JsonNode> items = list.iterator();
-    return operations(() -> items.hasNext() ? items.next() : null);
+    return operations(() -> items.hasNext() ? items.next() : null, OperationParser::refuse);
   }
 
-  private static List<Operation> operations(Supplier<@Nullable JsonNode> next) {
+  private static List<Operation> operations(
+      Supplier<@Nullable JsonNode> next, Consumer<Refusal> nullGuard) {
     List<Operation> ops = new ArrayList<>();
     while (ops.size() <= Limits.OPERATIONS_PER_CHANGE) {
       JsonNode node;
@@ -86,7 +107,7 @@ public final class OperationParser {
       if (node == null) {
         return ops;
       }
-      ops.add(operation(ops.size(), node));
+      ops.add(operation(ops.size(), node, nullGuard));
     }
     throw new Refusal(
             Code.TOO_LARGE,
@@ -102,6 +123,17 @@ public final class OperationParser {
    */
   public static Operation single(
       Verb verb, Kind kind, @Nullable String tenant, String name, JsonNode body) {
+    return single(verb, kind, tenant, name, body, OperationParser::refuse);
+  }
+
+  /** The same, with a {@code nullGuard} as for a {@link #change(byte[], Consumer) change}. */
+  public static Operation single(
+      Verb verb,
+      Kind kind,
+      @Nullable String tenant,
+      String name,
+      JsonNode body,
+      Consumer<Refusal> nullGuard) {
     if (!(body instanceof ObjectNode object)) {
       throw ValueType.mismatch("an object", body);
     }
@@ -111,7 +143,7 @@ public final class OperationParser {
     if (tenant != null && kind.inTenant()) {
       fromUrl(object, "tenant", tenant);
     }
-    return operation(0, object);
+    return operation(0, object, nullGuard);
   }
 
   /**
@@ -133,7 +165,7 @@ public final class OperationParser {
     body.put(field, value);
   }
 
-  private static Operation operation(int index, JsonNode node) {
+  private static Operation operation(int index, JsonNode node, Consumer<Refusal> nullGuard) {
     ResourceName target = null;
     try {
       if (!node.isObject()) {
@@ -147,7 +179,8 @@ public final class OperationParser {
       target = target(node);
       List<Field<?>> members =
           verb == Verb.DELETE ? List.of() : Schema.of(target.kind()).fields.members();
-      Fields fields = Fields.parse(node, members, ENVELOPE);
+      Fields fields =
+          Fields.parse(ClearLists.spelledOut(node, members, ENVELOPE), members, ENVELOPE);
       for (Field<?> field : members) {
         if (field.required && (verb == Verb.PUT || fields.clears(field))) {
           fields.require(field);
@@ -156,22 +189,37 @@ public final class OperationParser {
           throw invalid("goes only in a patch").in(field);
         }
       }
-      long ifRevision =
-          node.hasNonNull("if_revision")
-              ? required(node, "if_revision", value -> ValueType.whole(value, 0, Long.MAX_VALUE))
-              : Operation.ANY_REVISION;
+      for (String guard : GUARDS) {
+        if (node.path(guard).isNull()) {
+          nullGuard.accept(
+              invalid("is null; give a value, or leave it out").in(guard).at(index, target));
+        }
+      }
       boolean cascade = node.hasNonNull("cascade") && required(node, "cascade", ValueType::flag);
       if (cascade && (verb != Verb.DELETE || !target.kind().cascades())) {
         throw invalid("applies only to the delete of a tenant or a switch").in("cascade");
       }
-      long readAt =
-          ifRevision == Operation.ANY_REVISION && node.hasNonNull("revision")
-              ? required(node, "revision", value -> ValueType.whole(value, 0, Long.MAX_VALUE))
-              : 0;
-      return new Operation(verb, target, ifRevision, readAt, cascade, fields);
+      long ifRevision = revision(node, "if_revision");
+      long readAt = revision(node, "revision");
+      // Only what does not exist is at revision 0.
+      return ifRevision == Operation.ANY_REVISION && readAt > 0
+          ? new Operation(verb, target, ifRevision, readAt, cascade, fields)
+          : new Operation(
+              verb,
+              target,
+              ifRevision == Operation.ANY_REVISION ? readAt : ifRevision,
+              0,
+              cascade,
+              fields);
     } catch (Refusal refusal) {
       throw refusal.at(index, target);
     }
+  }
+
+  private static long revision(JsonNode node, String guard) {
+    return node.hasNonNull(guard)
+        ? required(node, guard, value -> ValueType.whole(value, 0, Long.MAX_VALUE))
+        : Operation.ANY_REVISION;
   }
 
   private static ResourceName target(JsonNode node) {

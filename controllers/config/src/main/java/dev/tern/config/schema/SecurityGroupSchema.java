@@ -22,6 +22,8 @@ import dev.tern.model.SecurityGroup.Rule;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A security group in the API. */
 public final class SecurityGroupSchema extends Schema<SecurityGroup> {
@@ -80,6 +82,22 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
 
   private SecurityGroupSchema() {
     super(SecurityGroup.class, FIELDS);
+    demandProtocol(PORT_MIN, Protocol::hasPorts);
+    demandProtocol(PORT_MAX, Protocol::hasPorts);
+    demandProtocol(ICMP_TYPE, Protocol.ICMP::equals);
+    RULE.demandOf(ICMP_CODE).putArray("required").add(ICMP_TYPE.name());
+    RULE.demandOf(REMOTE_CIDR).putObject("not").putArray("required").add(REMOTE_GROUP.name());
+  }
+
+  private static void demandProtocol(Field<?> of, Predicate<Protocol> fits) {
+    ObjectNode demand = RULE.demandOf(of);
+    demand.putArray("required").add(PROTOCOL.name());
+    var allowed = demand.putObject("properties").putObject(PROTOCOL.name()).putArray("enum");
+    Protocol.NAMES.keySet().stream()
+        .sorted()
+        .map(Protocol::new)
+        .filter(fits)
+        .forEach(protocol -> allowed.add(protocol.toString()).add(protocol.number()));
   }
 
   @Override

@@ -71,7 +71,20 @@ final class ApiDocument {
       additions.addCalls(kind);
     }
     widenIntegers(document);
+    refuseBlanks(document);
     return document;
+  }
+
+  private static void refuseBlanks(JsonNode part) {
+    if (part.path("in").isString()
+        && part.get("schema") instanceof ObjectNode schema
+        && schema.path("type").asString("").equals("string")
+        && !schema.has("enum")
+        && !schema.has("format")
+        && !part.path("name").asString("").equals(Routes.MAY_BE_BLANK)) {
+      schema.put("minLength", 1);
+    }
+    part.forEach(ApiDocument::refuseBlanks);
   }
 
   /** Without a format, generated clients keep a number in 32 bits. */
@@ -99,10 +112,13 @@ final class ApiDocument {
           .add(kind.toString());
     }
     Schema<?> schema = Schema.of(kind);
-    schemas.set(type + "Fields", schema.describe(Form.PUT));
+    schemas.set(type + "Fields", body(kind, schema.describe(Form.PUT)));
     schemas.set(
         type + "Patch",
-        schema.describe(Form.PATCH).put("description", "A JSON merge patch: null clears a field."));
+        body(kind, schema.describe(Form.PATCH))
+            .put(
+                "description",
+                "A JSON merge patch: null clears a field, unless there is a member clear."));
 
     ObjectNode saved = named(kind, schema.describe(Form.SAVED));
     require(saved, "revision", node().put("type", "integer"));
@@ -123,23 +139,38 @@ final class ApiDocument {
                 case DELETE -> node().put("type", "object");
               });
       require(operation, "op", word(verb.toString()));
-      ObjectNode properties = operation.withObjectProperty("properties");
-      properties
-          .putObject("if_revision")
-          .put("type", "integer")
-          .put("minimum", 0)
-          .put("description", "The revision that the resource must have; 0 if it must not exist.");
-      properties
-          .putObject("revision")
-          .put("type", "integer")
-          .put(
-              "description",
-              "The revision that was read. If the resource has another by now, an operation that would alter or delete it gets a 412.");
+      ObjectNode properties = addGuards(operation);
       if (verb == Verb.DELETE && kind.cascades()) {
         properties.putObject("cascade").put("type", "boolean");
       }
       addChoice("Operation", camel(verb.toString()) + type + "Operation", operation);
     }
+  }
+
+  /**
+   * At a resource's own URL, the members that name it are optional, so a read can be written back.
+   */
+  private static ObjectNode body(Kind kind, ObjectNode fields) {
+    addGuards(fields).setAll(named(kind, node()).withObjectProperty("properties"));
+    return fields.put("additionalProperties", false);
+  }
+
+  /** Gives the schema's properties. */
+  private static ObjectNode addGuards(ObjectNode schema) {
+    ObjectNode properties = schema.withObjectProperty("properties");
+    properties
+        .putObject("if_revision")
+        .put("type", "integer")
+        .put("minimum", 0)
+        .put("description", "The revision that the resource must have; 0 if it must not exist.");
+    properties
+        .putObject("revision")
+        .put("type", "integer")
+        .put("minimum", 0)
+        .put(
+            "description",
+            "The revision that was read. If the resource has another by now, an operation that would alter or delete it gets a 412.");
+    return properties;
   }
 
   private void addChoice(String union, String name, ObjectNode schema) {

@@ -75,7 +75,7 @@ public record Call(
     return key;
   }
 
-  /** Absent is false, and present without a value is true. */
+  /** Absent is false, and the name alone is true. */
   public boolean flag(String name) {
     String text = request.parameter(name);
     return text != null

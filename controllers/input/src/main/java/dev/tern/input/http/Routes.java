@@ -18,6 +18,16 @@ import java.util.concurrent.CompletableFuture;
  * a misspelt {@code dry_run} never applies a change. Each route belongs in {@code openapi.json}.
  */
 public final class Routes {
+  /**
+   * Every name comes after the empty one. Any other parameter that is blank is refused, since an
+   * unset variable must not stand for a default.
+   */
+  public static final String MAY_BE_BLANK = "after";
+
+  /** These need no value, if they have no equals sign either. */
+  private static final Set<String> FLAGS =
+      Set.of("cascade", "dry_run", "resources", "spare_enabled", "spare_running");
+
   private static final Set<String> FOR_COMPUTE =
       Set.of(
           "GET /v1/events",
@@ -178,6 +188,13 @@ public final class Routes {
       if (!route.parameters.contains(name)) {
         String known = route.parameters.isEmpty() ? "none" : String.join(", ", route.parameters);
         throw Call.invalid("query", "a parameter that this call takes (" + known + ")", name);
+      }
+      boolean blank =
+          given.getValue().isEmpty()
+              ? !FLAGS.contains(name)
+              : given.getValue().stream().anyMatch(String::isBlank);
+      if (blank && !name.equals(MAY_BE_BLANK)) {
+        throw Call.invalid(name, "a value", "");
       }
       if (!name.equals("label") && Set.copyOf(given.getValue()).size() > 1) {
         throw Call.invalid(name, "one value", String.join(", ", given.getValue()));

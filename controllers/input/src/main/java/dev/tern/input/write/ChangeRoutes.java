@@ -7,6 +7,7 @@ import dev.tern.config.command.Change;
 import dev.tern.config.command.Cost;
 import dev.tern.config.command.Result;
 import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
 import dev.tern.config.parse.NullsInRules;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Operation;
@@ -31,10 +32,13 @@ import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import dev.tern.node.http.Response;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,12 +72,15 @@ public record ChangeRoutes(
         routes.add(
             verb.name() + " " + Routes.item(kind) + OPTIONS + "&if_revision" + cascade,
             !kind.forOperators(),
-            call -> change(call, body -> List.of(single(call, verb, kind, body))));
+            call ->
+                change(
+                    call, (body, nullGuard) -> List.of(single(call, verb, kind, body, nullGuard))));
       }
     }
   }
 
-  private static Operation single(Call call, Verb verb, Kind kind, byte[] bytes) {
+  private static Operation single(
+      Call call, Verb verb, Kind kind, byte[] bytes, Consumer<Refusal> nullGuard) {
     JsonNode given = OperationParser.read(bytes);
     JsonNode body = given.isMissingNode() ? Json.MAPPER.createObjectNode() : given;
     if (body instanceof ObjectNode fields) {
@@ -85,7 +92,8 @@ public record ChangeRoutes(
         fromUrl(fields, "cascade", fields.booleanNode(call.flag("cascade")));
       }
     }
-    return OperationParser.single(verb, kind, call.variable("tenant"), call.variable("name"), body);
+    return OperationParser.single(
+        verb, kind, call.variable("tenant"), call.variable("name"), body, nullGuard);
   }
 
   private static void fromUrl(ObjectNode body, String field, JsonNode value) {
@@ -105,7 +113,8 @@ public record ChangeRoutes(
     return unreadNanos > Deadlines.UNREAD ? ApiException.waitedTooLong().response() : null;
   }
 
-  private CompletableFuture<Response> change(Call call, Function<byte[], List<Operation>> parser) {
+  private CompletableFuture<Response> change(
+      Call call, BiFunction<byte[], Consumer<Refusal>, List<Operation>> parser) {
     boolean dryRun = call.flag("dry_run");
     Response refusal = dryRun ? null : screen(call);
     if (refusal != null) {
@@ -114,15 +123,20 @@ public record ChangeRoutes(
     byte[] body = call.request().takeBody();
     Function<byte[], CompletableFuture<Response>> rest =
         bytes -> {
-          List<Operation> asked = parser.apply(bytes);
+          List<Refusal> nullGuards = new ArrayList<>(0);
+          List<Operation> asked = parser.apply(bytes, nullGuards::add);
+          Optional<Problem> unmeant =
+              nullGuards.isEmpty()
+                  ? NullsInRules.widening(asked)
+                  : Optional.of(nullGuards.getFirst().problem());
           call.access().checkWrites(asked);
           // A member that has yet to see the level rise must not drop a guard on that account.
           return configuration.levels().fit(asked).equals(asked)
-              ? carryOut(call, asked, dryRun)
+              ? carryOut(call, asked, unmeant, dryRun)
               : configuration
                   .caughtUp()
                   .thenComposeAsync(
-                      _ -> carryOut(call, configuration.levels().fit(asked), dryRun),
+                      _ -> carryOut(call, configuration.levels().fit(asked), unmeant, dryRun),
                       workers.bulk(call));
         };
     return body.length <= SHORT_BODY_BYTES
@@ -130,13 +144,17 @@ public record ChangeRoutes(
         : completedFuture(body).thenComposeAsync(rest, workers.bulk(call));
   }
 
-  private CompletableFuture<Response> carryOut(Call call, List<Operation> ops, boolean dryRun) {
+  /**
+   * @param refusal for a null that its sender cannot have meant, which an earlier release took
+   */
+  private CompletableFuture<Response> carryOut(
+      Call call, List<Operation> ops, Optional<Problem> refusal, boolean dryRun) {
     if (dryRun) {
-      return NullsInRules.widening(ops)
+      return refusal
           .map(problem -> completedFuture(Responses.problem(problem)))
           .orElseGet(() -> trials().answer(call, ops));
     }
-    return save(call, ops);
+    return save(call, ops, refusal);
   }
 
   private CompletableFuture<Result> submit(Call call, Change change) {
@@ -182,7 +200,8 @@ public record ChangeRoutes(
   }
 
   /** Every parameter is read before the change is submitted: a 400 must mean "not applied". */
-  private CompletableFuture<Response> save(Call call, List<Operation> ops) {
+  private CompletableFuture<Response> save(
+      Call call, List<Operation> ops, Optional<Problem> refusal) {
     boolean up = call.waitsForUp("installed");
     boolean wait = up || call.waitsForInstall();
     if (up) {
@@ -193,7 +212,6 @@ public record ChangeRoutes(
     long arrived = call.request().arrivedNanos();
     long parsed = System.nanoTime();
     long appliedBefore = configuration.group();
-    Optional<Problem> refusal = NullsInRules.widening(ops);
     CompletableFuture<Result> result =
         refusal.isPresent()
             ? refuse(call, change, refusal.get())

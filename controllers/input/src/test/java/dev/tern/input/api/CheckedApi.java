@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.networknt.schema.SchemaLocation;
 import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SchemaRegistryConfig;
 import com.networknt.schema.dialect.Dialects;
 import dev.tern.node.Json;
 import java.net.URI;
@@ -30,7 +31,12 @@ public record CheckedApi(URI base, String token) {
   static final JsonNode DOCUMENT = Json.MAPPER.readTree(DOCUMENT_TEXT);
   private static final SchemaRegistry SCHEMAS =
       SchemaRegistry.withDialect(
-          Dialects.getOpenApi31(), builder -> builder.schemas(Map.of(DOCUMENT_ID, DOCUMENT_TEXT)));
+          Dialects.getOpenApi31(),
+          builder ->
+              builder
+                  .schemas(Map.of(DOCUMENT_ID, DOCUMENT_TEXT))
+                  .schemaRegistryConfig(
+                      SchemaRegistryConfig.builder().formatAssertionsEnabled(true).build()));
   private static final HttpClient HTTP =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
@@ -141,6 +147,14 @@ public record CheckedApi(URI base, String token) {
         "/paths/%s/%s/responses/200"
             .formatted(template.replace("/", "~1"), method.toLowerCase(Locale.ROOT));
     return DOCUMENT.at(at).path("$ref").asString("#" + at).substring(1);
+  }
+
+  /** Whether the value fits a part of the document. */
+  public static boolean fits(JsonNode schema, JsonNode value) {
+    return SCHEMAS
+        .getSchema(schema.toString().replace("\"#/", "\"" + DOCUMENT_ID + "#/"))
+        .validate(value)
+        .isEmpty();
   }
 
   /** Whether the JSON fits one of the document's schemas. */

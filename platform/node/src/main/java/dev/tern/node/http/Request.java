@@ -44,7 +44,7 @@ public record Request(
   /** The last value given for a query parameter. */
   public @Nullable String parameter(String name) {
     List<String> values = query.get(name);
-    return values == null ? null : values.getLast();
+    return values == null ? null : values.isEmpty() ? "" : values.getLast();
   }
 
   /** Whether it is a GET or a HEAD, which a handler answers alike. */

@@ -10,7 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A request's URL, decoded. It is UTF-8, whether or not the client escaped it. */
+/**
+ * A request's URL, decoded. It is UTF-8, whether or not the client escaped it. A parameter with no
+ * equals sign has no values.
+ */
 record Target(String path, Map<String, List<String>> query) {
   /**
    * Throws {@link IllegalArgumentException} with a message for the client.
@@ -33,7 +36,12 @@ record Target(String path, Map<String, List<String>> query) {
     }
     Map<String, List<String>> query = new LinkedHashMap<>();
     given.forEach(
-        (name, values) -> query.put(text(name), values.stream().map(Target::text).toList()));
+        (name, values) -> {
+          boolean bare =
+              values.stream().allMatch(String::isEmpty)
+                  && !("&" + parts.rawQuery()).contains("&" + name + "=");
+          query.put(text(name), bare ? List.of() : values.stream().map(Target::text).toList());
+        });
     return new Target(text(path), query);
   }
 

@@ -1,7 +1,7 @@
 package dev.tern.client;
 
 /** What a request may do to the cluster, and so what an answer says of its other tries. */
-enum Effect {
+enum CallEffect {
   /** A read or a dry run. */
   NONE,
   /** A write that is applied whole and once, under its idempotency key. */
