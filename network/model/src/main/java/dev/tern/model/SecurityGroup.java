@@ -82,10 +82,7 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
         Comparator.comparingInt(Rule::portMin)
             .thenComparingInt(Rule::portMax)
             .thenComparingInt(Rule::remoteGroup)
-            .thenComparing(
-                Rule::remoteCidr,
-                Comparator.nullsFirst(
-                    Comparator.comparingInt(Cidr::base).thenComparingInt(Cidr::prefix)))
+            .thenComparing(Rule::remoteCidr, Comparator.nullsFirst(Cidr.ORDER))
             .thenComparingInt(rule -> rule.protocol.number)
             .thenComparingInt(Rule::icmpType)
             .thenComparingInt(Rule::icmpCode)

@@ -2,6 +2,8 @@ package dev.tern.pipeline;
 
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
+import dev.tern.model.IpAddress;
+import dev.tern.openflow.Bits;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
@@ -75,7 +77,13 @@ public final class Packets {
     return Integer.toUnsignedLong(ip);
   }
 
+  /** The field must be of the range's family. */
   static Match within(Match match, MatchField field, Cidr range) {
-    return match.withPrefix(field, range.base(), range.prefix());
+    IpAddress first = range.first();
+    return switch (first.family()) {
+      case IPV4 -> match.withPrefix(field, first.toInt(), range.prefix());
+      case IPV6 ->
+          match.with(field, new Bits(first.high(), first.low()), Bits.prefix(range.prefix()));
+    };
   }
 }

@@ -5,6 +5,7 @@ import static dev.tern.node.Suggestions.quote;
 
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
+import dev.tern.model.IpAddress;
 import dev.tern.model.SwitchAddress;
 import io.netty.util.NetUtil;
 import java.text.Normalizer;
@@ -16,8 +17,6 @@ import java.util.regex.Pattern;
  * Reads names and addresses as people write them, or throws a {@link Refusal} that says why not.
  */
 public final class Literals {
-  private static final Pattern OCTETS =
-      Pattern.compile("(?:0|[1-9][0-9]{0,2})(?:\\.(?:0|[1-9][0-9]{0,2})){3}");
   private static final Pattern PREFIX = Pattern.compile("[0-9]|[12][0-9]|3[012]");
   private static final Pattern MAC =
       Pattern.compile("\\p{XDigit}{2}([:-])\\p{XDigit}{2}(?:\\1\\p{XDigit}{2}){4}");
@@ -119,12 +118,11 @@ public final class Literals {
 
   public static int ip(String text) {
     refuseIpv6(text, text);
-    byte[] bytes =
-        OCTETS.matcher(text).matches() ? NetUtil.createByteArrayFromIpAddressString(text) : null;
-    if (bytes == null) {
+    IpAddress ip = IpAddress.parse(text);
+    if (ip == null) {
       throw invalid(quote(text) + " is not an IPv4 address such as 10.0.0.5");
     }
-    return bytes[0] << 24 | (bytes[1] & 0xff) << 16 | (bytes[2] & 0xff) << 8 | (bytes[3] & 0xff);
+    return ip.toInt();
   }
 
   /** An address that a machine can have. */
