@@ -9,6 +9,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 
 | entry | decision |
 | --- | --- |
+| [rooms](rooms.md) | Packages by job, duties and one view of health; matches of 128 bits, one address type, and the map of registers |
 | [floor](floor.md) | The least program that does the main job, and what each design choice gains in it |
 | [ten-times](ten-times.md) | The bottlenecks at 40,000 switches, in order; pacing the heap's growth, which lost |
 | [floor-on-separate-machines](floor-on-separate-machines.md) | The same across a network; where 0.3.0 stood at ten times the size, and on 1,000 machines |

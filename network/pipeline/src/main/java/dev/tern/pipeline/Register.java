@@ -9,7 +9,10 @@ import dev.tern.openflow.Slice;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 
-/** What the pipeline keeps beside a packet. All are 0 when it enters a switch. */
+/**
+ * What the pipeline keeps beside a packet. All are 0 when it enters a switch. One that shares bits
+ * with another needs a lifetime in {@code RegisterLifetimesTest}.
+ */
 public enum Register {
   NETWORK(MatchField.REG0.all(), "The network's key"),
   ROUTER(MatchField.REG1.all(), "The router's key"),
