@@ -38,6 +38,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- False lists the warnings of all modules in one run. -->
     <lint.fails>true</lint.fails>
+    <!-- How many test classes of one module run at once. -->
+    <tern.forks>1</tern.forks>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -XepOpt:NullAway:AnnotatedPackages=dev.tern -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Spec,picocli.CommandLine.Mixin,picocli.CommandLine.Option,picocli.CommandLine.Parameters</errorprone>
   </properties>
@@ -166,6 +168,7 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <forkCount>${tern.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <tern.root>${maven.multiModuleProjectDirectory}</tern.root>
@@ -189,6 +192,24 @@
   </build>
 
   <profiles>
+    <!-- Writes no class, so that several runs can test one build at once. -->
+    <profile>
+      <id>compiled</id>
+      <properties>
+        <maven.resources.skip>true</maven.resources.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- The formatter and Error Prone on all code, and NullAway on all but the tests. -->
     <profile>
       <id>lint</id>

@@ -32,6 +32,7 @@ def parse():
     add("--seed", type=int, default=random.randrange(1_000_000), help="fixes the load and the order of faults")
     add("--scale", type=float, default=1, help="1 is 4,000 switches and 2,000 changes a second (default: 1)")
     add("--duration", type=int, default=420, help="seconds in which faults begin (default: 420)")
+    add("--whole-deck", action="store_true", help="go on until each fault has been played once")
     add("--rate", type=int, help="the load's changes a second (default: by scale)")
     add("--only", type=lambda text: text.split(","), metavar="WORDS", help="only faults whose names have these words")
     add("--upgrade-from", type=Path, metavar="TERN", help="start with this older 'tern', and first upgrade it")

@@ -73,8 +73,9 @@ def run(cluster, options, program, say):
         faults = Faults(cluster, crowd, switches[spare], rng)
         if options.upgrade_from:
             faults.play("upgrade", lambda: faults.upgrade(program))
-        deck, played = [], 0
-        while time.monotonic() < end and load.poll() is None:
+        deck, played = faults.deck(options.only), 0
+        least = len(deck) if options.whole_deck else 0
+        while played < least or (time.monotonic() < end and load.poll() is None):
             deck = deck or faults.deck(options.only)
             name, fault = deck.pop()
             played += 1

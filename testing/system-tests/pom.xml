@@ -12,11 +12,6 @@
   <artifactId>tern-system-tests</artifactId>
   <description>Tests that run the controllers as real processes.</description>
 
-  <properties>
-    <!-- How many test classes run at once. -->
-    <tern.forks>1</tern.forks>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.tern</groupId>
@@ -74,7 +69,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>${tern.forks}</forkCount>
           <!-- So that ControllerFaultTest, by far the longest, never starts last. -->
           <runOrder>alphabetical</runOrder>
         </configuration>

@@ -19,6 +19,11 @@ import java.util.stream.Collectors;
  * it may find more than packets can bring about.
  */
 final class BitFlow {
+  private static final List<MatchField> HALVES =
+      List.copyOf(EnumSet.range(MatchField.REG0, MatchField.REG15));
+  private static final List<MatchField> WHOLE =
+      List.copyOf(EnumSet.range(MatchField.XREG0, MatchField.XREG7));
+
   /**
    * What the bit holds.
    *
@@ -146,7 +151,7 @@ final class BitFlow {
   /** The register of 64 bits that holds one of 32, or else the slice's own field. */
   private static MatchField home(Slice slice) {
     int index = registerIndex(slice.field());
-    return index < 0 ? slice.field() : MatchField.valueOf("XREG" + index / 2);
+    return index < 0 ? slice.field() : WHOLE.get(index / 2);
   }
 
   private static int start(Slice slice) {
@@ -155,6 +160,6 @@ final class BitFlow {
   }
 
   private static int registerIndex(MatchField field) {
-    return field.name().startsWith("REG") ? Integer.parseInt(field.name().substring(3)) : -1;
+    return HALVES.indexOf(field);
   }
 }
