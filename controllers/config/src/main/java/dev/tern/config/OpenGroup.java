@@ -89,6 +89,7 @@ final class OpenGroup implements Transaction.Effects {
           logged != null && logged.reserveIsFull && state.levels.current() >= FeatureLevel.MENDED;
       transaction.mustSpare = logged != null && logged.sparing;
       transaction.sparesOnlyEnabled = logged != null && logged.sparesOnlyEnabled;
+      transaction.sparesBlindly = logged != null && logged.sparesBlindly;
       List<Operation> taken = transaction.run(change.ops());
       boolean asSent = taken.equals(change.ops());
       Change saved = asSent ? change : new Change(taken, change.idempotencyKey());

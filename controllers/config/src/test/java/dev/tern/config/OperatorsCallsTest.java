@@ -86,6 +86,14 @@ class OperatorsCallsTest {
   }
 
   @Test
+  void aLoggedRevocationWhoseKeyWasApartStillRevokes() {
+    var revoke = new Command.RevokeToken("", issue(null, "alice").id());
+    Driver.accepted(driver.send(Caller.OPERATOR, "key", "put tenant new"));
+    driver.apply(new Command.OnBehalf(Caller.OPERATOR, "key", revoke, true));
+    assertThat(driver.machine.grants(Resource.SYSTEM_TENANT)).isEmpty();
+  }
+
+  @Test
   void aRetriedRevocationOrForgettingGetsTheFirstAnswer() {
     var revoke = new Command.RevokeToken("", issue(null, "alice").id());
     driver.accept("delete switch hv-2");

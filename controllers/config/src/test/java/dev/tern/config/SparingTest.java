@@ -9,6 +9,7 @@ import dev.tern.config.command.Result;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.model.Port;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,22 @@ class SparingTest {
     assertThat(Driver.refused(spare(null, end))).endsWith("plugged in at the destination");
     plugIn(driver.saved("port acme/vm").bindings().getLast());
     Driver.accepted(spare(null, end));
+  }
+
+  @ParameterizedTest
+  @ValueSource(bytes = {51, 53})
+  void entriesFromBeforeTheDestinationCountedAreAppliedAsTheyWere(byte type) {
+    driver.accept("patch port acme/vm {migrating_to: 'hv-2'}");
+    assertThat(Driver.refused(replay(type, "delete port acme/vm"))).endsWith("would be deleted");
+    comeUp();
+    Driver.accepted(replay(type, "patch port acme/vm {switch: 'hv-2'}"));
+  }
+
+  private Result replay(byte type, String op) {
+    var change = new Change(OperationParser.change(Driver.body(op)), null);
+    byte[] entry = new Command.Sparing(new Command.Submit(Caller.OPERATOR, change), false).encode();
+    entry[0] = type;
+    return driver.machine.apply(0, List.of(entry)).results().getFirst();
   }
 
   @Test

@@ -25,12 +25,17 @@ public record Cutoff(String tenant, String name, String reason) {
    * @param now null if it is deleted
    * @param store holds the change's end state
    * @param running whether the guest is plugged in there
+   * @param blind takes every migrating port to be plugged in at both ends, as old entries did
    */
   static @Nullable String reason(
-      Port old, @Nullable Port now, Store store, Predicate<@Nullable Binding> running) {
+      Port old,
+      @Nullable Port now,
+      Store store,
+      Predicate<@Nullable Binding> running,
+      boolean blind) {
     Binding was = old.binding();
     Binding to = old.migratingTo();
-    boolean arrived = running.test(to);
+    boolean arrived = blind ? to != null : running.test(to);
     if (was == null || !(running.test(was) || arrived)) {
       return null;
     }

@@ -100,6 +100,9 @@ public final class Transaction {
   /** That does not hold for a port that it leaves disabled. */
   public boolean sparesOnlyEnabled;
 
+  /** See {@code Command.Sparing.BLIND_TYPE}. */
+  public boolean sparesBlindly;
+
   /**
    * By a switch's key. The log does not know which guests go unseen, so only dry runs have this.
    */
@@ -384,7 +387,7 @@ public final class Transaction {
 
   private void judge(String tenant, Resource old, @Nullable Resource now, List<Cutoff> found) {
     var was = (Port) old;
-    String reason = Cutoff.reason(was, (Port) now, store, upPorts::isTaken);
+    String reason = Cutoff.reason(was, (Port) now, store, upPorts::isTaken, sparesBlindly);
     if (reason == null && was.enabled() && sight != null) {
       reason = assumedReason(was, (Port) now, sight);
     }
@@ -400,7 +403,8 @@ public final class Transaction {
               was,
               now,
               store,
-              at -> upPorts.isTaken(at) || (at != null && of.apply(at.switchKey()) == unseen));
+              at -> upPorts.isTaken(at) || (at != null && of.apply(at.switchKey()) == unseen),
+              false);
       if (reason != null) {
         return reason + unseen.remark;
       }

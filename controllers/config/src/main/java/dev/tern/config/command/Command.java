@@ -61,6 +61,11 @@ public sealed interface Command {
     static final byte TYPE = 54;
     static final byte ENABLED_TYPE = 55;
 
+    /** Logs may hold these, which go by {@code migrating_to} alone: see {@code Cutoff.reason}. */
+    static final byte BLIND_TYPE = 51;
+
+    static final byte BLIND_ENABLED_TYPE = 53;
+
     @Override
     public void require(Levels levels) {
       levels.require(FeatureLevel.MENDED);
@@ -157,9 +162,18 @@ public sealed interface Command {
    * answer is kept under its key as a change's is.
    *
    * @param call a {@link GrantToken}, a {@link RevokeToken} or a {@link Forget}
+   * @param apart see {@link #APART_TYPE}
    */
-  record OnBehalf(Caller caller, @Nullable String idempotencyKey, Command call) implements Command {
+  record OnBehalf(Caller caller, @Nullable String idempotencyKey, Command call, boolean apart)
+      implements Command {
     static final byte TYPE = 56;
+
+    /** Logs may hold these, whose keys are apart from those of changes and of other calls. */
+    static final byte APART_TYPE = 50;
+
+    public OnBehalf(Caller caller, @Nullable String idempotencyKey, Command call) {
+      this(caller, idempotencyKey, call, false);
+    }
 
     @Override
     public int level() {
@@ -169,10 +183,12 @@ public sealed interface Command {
     /** The same for every try, though each try to issue draws another token. */
     public Answers.Key key(Access access, String key) {
       if (call instanceof GrantToken grant) {
-        return Answers.Key.of(access, key, grant.request());
+        return Answers.Key.of(access, apart ? key + "\n" : key, grant.request());
       }
       String request = HexFormat.of().formatHex(call.encode());
-      return Answers.Key.of(access, key, Sha256.of(request).getLong());
+      return apart
+          ? Answers.Key.of(access, key + "\n" + request, 0)
+          : Answers.Key.of(access, key, Sha256.of(request).getLong());
     }
   }
 
@@ -264,8 +280,8 @@ public sealed interface Command {
           switch (this) {
             case Submit(Caller caller, Change change) ->
                 Change.encode(writeSubmitter(out, caller), change);
-            case OnBehalf(Caller caller, String key, Command call) -> {
-              out.writeByte(OnBehalf.TYPE);
+            case OnBehalf(Caller caller, String key, Command call, boolean apart) -> {
+              out.writeByte(apart ? OnBehalf.APART_TYPE : OnBehalf.TYPE);
               Wire.writeString(writeSubmitter(out, caller), Objects.toString(key, ""));
               out.writeBytes(call.encode());
             }
@@ -358,13 +374,16 @@ public sealed interface Command {
       case ReportUsage.TYPE -> new ReportUsage();
       case Budget.TYPE -> new Allow(Budget.read(in));
       case Resubmit.TYPE -> new Resubmit(in.readLong(), decode(ByteBufUtil.getBytes(in)));
-      case OnBehalf.TYPE ->
+      case OnBehalf.TYPE, OnBehalf.APART_TYPE ->
           new OnBehalf(
               Objects.requireNonNull(readSubmitter(in)),
               AnswerCodec.optional(in),
-              decode(ByteBufUtil.getBytes(in)));
-      case Sparing.TYPE, Sparing.ENABLED_TYPE ->
-          new Sparing(decode(ByteBufUtil.getBytes(in)), type == Sparing.ENABLED_TYPE);
+              decode(ByteBufUtil.getBytes(in)),
+              type == OnBehalf.APART_TYPE);
+      case Sparing.TYPE, Sparing.ENABLED_TYPE, Sparing.BLIND_TYPE, Sparing.BLIND_ENABLED_TYPE ->
+          new Sparing(
+              decode(ByteBufUtil.getBytes(in)),
+              type == Sparing.ENABLED_TYPE || type == Sparing.BLIND_ENABLED_TYPE);
       case Dated.TYPE -> new Dated(in.readLong(), decode(ByteBufUtil.getBytes(in)));
       case Forget.TYPE -> new Forget(Wire.readString(in));
       case RaiseLevel.TYPE -> new RaiseLevel(in.readInt());

@@ -36,6 +36,9 @@ public final class Logged {
   /** See {@link Command.Sparing#onlyEnabled}. */
   public final boolean sparesOnlyEnabled;
 
+  /** See {@link Command.Sparing#BLIND_TYPE}. */
+  public final boolean sparesBlindly;
+
   /** Its caller has no room even for a refusal. */
   public boolean reserveIsFull;
 
@@ -60,8 +63,11 @@ public final class Logged {
     cameAt =
         bytes[in.readerIndex()] == Command.Dated.TYPE ? in.skipBytes(1).readLong() : Long.MAX_VALUE;
     byte type = bytes[in.readerIndex()];
-    sparesOnlyEnabled = type == Command.Sparing.ENABLED_TYPE;
-    sparing = sparesOnlyEnabled || type == Command.Sparing.TYPE;
+    sparesBlindly =
+        type == Command.Sparing.BLIND_TYPE || type == Command.Sparing.BLIND_ENABLED_TYPE;
+    sparesOnlyEnabled =
+        type == Command.Sparing.ENABLED_TYPE || type == Command.Sparing.BLIND_ENABLED_TYPE;
+    sparing = sparesBlindly || sparesOnlyEnabled || type == Command.Sparing.TYPE;
     int from = in.skipBytes(sparing ? 1 : 0).readerIndex();
     precondition =
         bytes[from] == Command.Conditional.TYPE ? Precondition.read(in.skipBytes(1)) : null;
