@@ -118,7 +118,8 @@ class Client:
             headers["Idempotency-Key"] = "k%d" % number
         query = ["dry_run=true"] if dry else []
         if not dry and (wait or wait is None and rng.random() < 0.4):
-            query += ["wait=installed", "timeout=" + ("12s" if wait else rng.choice(["1ms", "20ms", "300ms", "2s"]))]
+            until = "installed" if wait else rng.choice(["installed", "reachable"])
+            query += ["wait=" + until, "timeout=" + ("12s" if wait else rng.choice(["1ms", "20ms", "300ms", "2s"]))]
         if not dry and rng.random() < 0.05:
             query.append("spare_running=true")
         method, path, body = "POST", "/v1/changes", {"ops": ops}

@@ -279,7 +279,7 @@ class Judge:
                     {
                         k: [body(it) for it in v] if k == "resources" else v
                         for k, v in s["answer"].items()
-                        if k not in ("installed", "pending_switches")
+                        if k not in ("installed", "reached", "pending_switches")
                     },
                 )
 
@@ -329,6 +329,8 @@ class Judge:
                             self.check(
                                 "a wait that ran out names a switch", answer.get("pending_switches"), request["id"]
                             )
+                        if "wait=reachable" in send["path"]:
+                            self.reached(answer, send, faults, request["id"])
                 elif send["status"] != 200:
                     self.check("an error applies nothing", not revision, request["id"], answer)
             if final and (request["dry"] or final[0]["status"] != 200) and len(request["ops"]) < 20:
@@ -664,6 +666,22 @@ class Judge:
             return "remote", m[1], m[2]
         if m := re.match(r"table=1,priority=3,reg8=(\w+),reg12=\w+,reg13=\w+,eth_src=(0[6a]:\S+) ", rule):
             return "local", m[2], address(int(m[1], 16))
+
+    def reached(self, answer, send, faults, number):
+        """That the switches which it does not name have the change is judged with every other answer."""
+        self.check("installed implies reached", answer["reached"] or not answer["installed"], number)
+        if answer["reached"] and isinstance(answer.get("pending_switches"), list):
+            # Only a controller that is itself cut off or slowed down may miss a switch that no fault hits.
+            during = [f["words"] for f in faults if f["t0"] < send["t1"] and f["t1"] + 8 > send["t0"]]
+            safe = sorted(k[2] for k in self.states[1][None] if k[0] == "switch")[-3:]
+            self.check(
+                "reached leaves out only switches that are away",
+                not set(safe) & set(answer["pending_switches"])
+                or any(words[0] not in ("kill", "pause", "wipe", "resize") for words in during),
+                number,
+                answer["pending_switches"],
+                during,
+            )
 
     def named(self, state, log):
         """The name under which the machine of a log is registered, if any."""

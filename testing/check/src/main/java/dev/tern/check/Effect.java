@@ -1,5 +1,8 @@
 package dev.tern.check;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * What one group did to one tenant's rules, on the switches being checked, and when they had it.
  * The compiling thread fills in the size; the threads that read logs then report each switch.
@@ -10,6 +13,7 @@ final class Effect {
   /** Whether the tenant is a bully. Set before any log is read this far. */
   volatile boolean bullying;
 
+  private List<Reached> claims = List.of();
   private boolean metBully;
   private int switches;
   private long rules;
@@ -26,7 +30,13 @@ final class Effect {
     rules += rulesRewritten;
   }
 
-  synchronized void installedAt(long timeUs, boolean besideBully, boolean excused) {
+  /** Call before any log is read this far. */
+  synchronized void alsoTell(Reached claim) {
+    claims = Stream.concat(claims.stream(), Stream.of(claim)).toList();
+  }
+
+  synchronized void installedAt(String switchName, long timeUs, boolean besideBully, boolean excused) {
+    claims.forEach(claim -> claim.installedAt(switchName, timeUs));
     metBully |= besideBully;
     switchesDone++;
     lastInstallUs = Math.max(lastInstallUs, timeUs);

@@ -6,6 +6,7 @@ import dev.tern.node.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -16,6 +17,7 @@ import tools.jackson.databind.JsonNode;
  * @param group the group that acknowledged it, or 0
  * @param resources a hash of the resources in the acknowledgement
  * @param installedUs when an answer first said "installed", or {@link #NEVER}
+ * @param reached the first answer that left only switches out of reach, if any did
  * @param waitRanOutUs the longest that an attempt waited, only to be told "not installed"; or -1
  * @param mayBeApplied false if every attempt was definitely refused
  */
@@ -30,6 +32,7 @@ record SentChange(
     long group,
     int resources,
     long installedUs,
+    @Nullable Reached reached,
     long waitRanOutUs,
     boolean mayBeApplied) {
   static final long NEVER = Long.MAX_VALUE;
@@ -46,8 +49,9 @@ record SentChange(
     long firstSentUs = NEVER;
     long answeredUs = NEVER;
     long installedUs = NEVER;
+    Reached reached = null;
     long waitRanOutUs = -1;
-    boolean waited = exchange.path().contains("wait=installed");
+    boolean waited = exchange.path().contains("wait=");
     long group = 0;
     int resources = 0;
     boolean mayBeApplied = false;
@@ -71,6 +75,10 @@ record SentChange(
       answeredUs = Math.min(answeredUs, attempt.answeredUs());
       if (answer.path("installed").asBoolean(false)) {
         installedUs = Math.min(installedUs, attempt.answeredUs());
+      } else if (answer.path("reached").asBoolean(false)) {
+        if (reached == null || attempt.answeredUs() < reached.answeredUs) {
+          reached = new Reached(attempt.answeredUs(), answer.path("pending_switches"));
+        }
       } else if (waited) {
         waitRanOutUs = Math.max(waitRanOutUs, attempt.answeredUs() - attempt.sentUs());
       }
@@ -96,6 +104,7 @@ record SentChange(
         group,
         resources,
         installedUs,
+        reached,
         waitRanOutUs,
         mayBeApplied);
   }

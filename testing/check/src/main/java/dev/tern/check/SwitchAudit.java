@@ -118,7 +118,7 @@ final class SwitchAudit {
       expectedDigest += step.digestChange();
       expectedSize += step.sizeChange();
       bullied |= step.effect().bullying;
-      step.effect().installedAt(entry.timeUs, bullied, absence.excuses(name, entry.timeUs));
+      step.effect().installedAt(name, entry.timeUs, bullied, absence.excuses(name, entry.timeUs));
     }
     olderRules &= digest != expectedDigest;
     if (entry.to < highestVersion) {

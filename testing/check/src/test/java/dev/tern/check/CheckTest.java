@@ -205,6 +205,19 @@ class CheckTest {
   }
 
   @Test
+  void reachedIsTrueOnlyAfterTheLastSwitchThatItDoesNotName() throws IOException {
+    String reached = "\"installed\":false,\"reached\":true,\"pending_switches\":[]";
+    answer(a -> withAnswer(a, 4001, "\"installed\":false", reached));
+    assertThat(broken()).isEmpty();
+    answer(a -> withAnswer(a, 500, "", ""));
+    assertThat(broken()).containsExactly(Promise.INSTALLED);
+    answer(a -> withAnswer(a, 500, "switches\":[]", "switches\":[\"hv-0\",\"hv-1\",\"hv-2\"]"));
+    Bundle last = (Bundle) log.removeLast();
+    log.add(new Bundle(last.timeUs() + 60_000_000, last.from(), last.to(), last.del(), last.add()));
+    assertThat(broken()).as("a switch that is away may take its time").isEmpty();
+  }
+
+  @Test
   void aReadMayBeOldOnlyIfSentBeforeTheAcknowledgement() throws IOException {
     readOldPortAt(4_000_999);
     assertThat(broken()).isEmpty();

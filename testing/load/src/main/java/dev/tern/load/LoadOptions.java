@@ -39,6 +39,11 @@ public final class LoadOptions {
   public boolean waitForAll;
 
   @Option(
+      names = "--wait-reachable",
+      description = "Send every change with wait=reachable, and judge no time of a switch away.")
+  public boolean waitForReachable;
+
+  @Option(
       names = "--sample",
       paramLabel = "SHARE",
       description = "The share of changes that wait, and the share read back (default: 0.01).")

@@ -146,11 +146,12 @@ final class WorkloadPlayer {
       long patienceUs,
       Consumer<@Nullable Attempt> onOutcome) {
     boolean populating = edit.kind() == ChangeKind.POPULATE;
-    boolean wait = !populating && (options.waitForAll || sampled());
+    boolean wait = !populating && (options.waitForAll || options.waitForReachable || sampled());
+    String until = options.waitForReachable ? "reachable" : "installed";
     String readPath = sampled() ? edit.readPath() : null;
     var request =
         new PendingRequest(
-            wait ? "/v1/changes?wait=installed" : "/v1/changes",
+            wait ? "/v1/changes?wait=" + until : "/v1/changes",
             new ChangeId(source, sequence++, edit.kind(), measured).key(),
             Json.MAPPER.writeValueAsString(Map.of("ops", edit.ops())),
             edit.tenant(),
