@@ -1,6 +1,6 @@
 # A bound in bytes for resyncs
 
-**Problem.** 600 switches with about 57,000 rules each restarted empty. A chassis controller with a heap of 1 GiB, which needs a tenth of that in calm, died of it after 58 s.
+**Problem.** 600 switches that shared a tenant of 19,000 ports restarted empty. A chassis controller with a heap of 1 GiB, which needs a tenth of that in calm, died of it after 58 s.
 A resync gave its place back after half a second, so that [slow switches kept no sound one empty](bugs/slow-switches-keep-sound-one-empty.md). On busy cores every resync is slow, so their number had no bound.
 
 **A wrong guess.** The fills looked guilty, but a fill is only a list of rules that all switches share. The heap held dumps: 3.3 million listed rules, of 130 bytes each, in the last histogram before the end.

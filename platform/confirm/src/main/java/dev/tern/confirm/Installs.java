@@ -23,6 +23,7 @@ import dev.tern.confirm.tier.Divergence;
 import dev.tern.confirm.tier.Divergences;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.confirm.tier.Pending;
+import dev.tern.confirm.tier.Recollection;
 import dev.tern.confirm.tier.Settled;
 import dev.tern.confirm.tier.Tiers;
 import dev.tern.confirm.tier.Waits;
@@ -37,6 +38,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -73,6 +75,10 @@ public final class Installs {
   private LongSupplier historyBegan = () -> 0;
   private long installedOnLive;
   private @Nullable CommitPoint recalled;
+  private Recollection toRecall = Recollection.NOTHING;
+  private long confirmedHistory;
+  private boolean everTrusted;
+  private volatile boolean distrusts = true;
   private int ticksHeldByAbsent;
   private boolean anyReturned;
   private volatile long installedThrough;
@@ -117,9 +123,54 @@ public final class Installs {
     voters = inputs;
   }
 
-  /** Every switch had confirmed this group of that cluster before this process started. */
+  /** Every switch had confirmed this group of that cluster, as an earlier process or a peer saw. */
   public void recall(long cluster, long group) {
-    loop.execute(() -> recalled = new CommitPoint(cluster, group));
+    loop.execute(
+        () -> {
+          if (recalled == null || recalled.cluster() != cluster || recalled.group() < group) {
+            recalled = new CommitPoint(cluster, group);
+          }
+        });
+  }
+
+  /** Takes what an earlier process knew, once the log has come as far. */
+  public void recall(Recollection earlier) {
+    loop.execute(() -> toRecall = earlier);
+  }
+
+  /** Gives all that is known beyond {@link #installedOnAll}, for a later process to recall. */
+  public void recollect(Consumer<Recollection> answer) {
+    loop.execute(
+        () ->
+            answer.accept(
+                toRecall.isEmpty()
+                    ? tiers.recollectionWith(_ -> true).after(installedOnAll)
+                    : toRecall));
+  }
+
+  /** Whether a replica that is gone saw the switch confirm the change. Any thread may ask. */
+  public IntPredicate recalledToHave(AwaitedChange change) {
+    AwaitedChange marked = marked(change);
+    Recollection known = tiers.recollection();
+    return key -> known.vouchesFor(key, marked, Departures.UNKNOWN);
+  }
+
+  /** Whether some switch may still hold rules of a lost history. Any thread may ask. */
+  public boolean distrusts() {
+    return distrusts;
+  }
+
+  /**
+   * A peer has seen every switch confirm the history that began with this group. That ends the
+   * doubt with which this process started, but none that has come from what it heard later.
+   */
+  public void historyConfirmed(long began) {
+    loop.execute(
+        () -> {
+          confirmedHistory = began;
+          anyReturned &= everTrusted || began != historyBegan.getAsLong();
+          followLog();
+        });
   }
 
   /** Call for each group that the log applies, in order. */
@@ -275,7 +326,7 @@ public final class Installs {
 
   private AwaitedChange marked(AwaitedChange change) {
     return change.tenants().length > 0 && repeats.count(change) == change.tenants().length
-        ? new AwaitedChange(change.group(), change.tenants(), change.switches(), true)
+        ? change.asRepeat()
         : change;
   }
 
@@ -289,7 +340,7 @@ public final class Installs {
     loop.execute(
         () -> {
           followLog();
-          answer.accept(waits.installed(marked(change), 0, new ArrayList<>()));
+          answer.accept(waits.installed(marked(change)));
         });
   }
 
@@ -407,7 +458,7 @@ public final class Installs {
   private void useRecalled() {
     if (recalled != null && recalled.group() > installedOnAll) {
       ticksHeldByAbsent = tiers.onlyAbsentLack(recalled) ? ticksHeldByAbsent + 1 : 0;
-      if (ticksHeldByAbsent == ABSENT_TICKS) {
+      if (ticksHeldByAbsent >= ABSENT_TICKS) {
         installedOnLive = Math.max(installedOnLive, recalled.group());
         installedOnAll = recalled.group();
       }
@@ -418,13 +469,25 @@ public final class Installs {
     tiers.follow(log.get());
     long began = historyBegan.getAsLong();
     boolean ours = recalled != null && recalled.cluster() == tiers.log().cluster();
-    long passed = Math.max(installedOnLive, ours ? Objects.requireNonNull(recalled).group() : 0);
-    tiers.distrustBefore(passed < began || anyReturned ? began : 0);
+    long known = ours ? Objects.requireNonNull(recalled).group() : 0;
+    waits.recall(known);
+    long passed = Math.max(Math.max(installedOnLive, known), confirmedHistory);
+    boolean doubt = began != 0 && (passed < began || anyReturned);
+    tiers.distrustBefore(doubt ? began : 0);
+    everTrusted |= began != 0 && !doubt;
+    if (distrusts != doubt) {
+      distrusts = doubt;
+    }
+    if (!toRecall.isEmpty() && !toRecall.aheadOf(tiers.log())) {
+      tiers.recall(toRecall);
+      toRecall = Recollection.NOTHING;
+    }
   }
 
   private void raiseFrontier() {
     followLog();
     long confirmed = waits.raiseFrontier();
+    tiers.forgetThrough(Math.max(confirmed, historyBegan.getAsLong() - 1));
     installedThrough = tiers.anySpoiled() ? 0 : confirmed;
     installedOnAll = Math.max(installedOnAll, confirmed);
     installedOnLive = Math.max(installedOnLive, tiers.installedOnLive());

@@ -23,8 +23,6 @@ import dev.tern.confirm.tier.Settled;
 import dev.tern.confirm.uplink.InputLinks;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Framing;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
@@ -446,7 +444,6 @@ class InstallsTest {
 
   /** Every switch confirmed the new history before this member began, with an empty disk. */
   @Test
-  @KnownBug("old-restore-makes-dead-switch-hold-all")
   void aDeadSwitchThatWasEditedLongAfterARestoreHoldsUpNoOtherTenant() {
     installs.historyBeganAt(() -> 2);
     installs.revoking(9, List.of(7));
@@ -454,7 +451,10 @@ class InstallsTest {
         .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(0, 8, Lack.OPEN))
         .at(9, Map.of());
     assertThat(pending(9, 5).installed()).as("a change that cuts nothing off").isTrue();
-    KnownBugs.demand(() -> assertThat(pending(9, 7).switches()).isEmpty());
+    assertThat(pending(9, 7).switches()).as("for all that this member knows").hasSize(1);
+    installs.historyConfirmed(2);
+    world.run(ofMillis(50));
+    assertThat(pending(9, 7).installed()).isTrue();
   }
 
   @Test

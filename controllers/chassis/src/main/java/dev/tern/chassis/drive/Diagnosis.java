@@ -3,6 +3,7 @@ package dev.tern.chassis.drive;
 import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.LaggingSwitch.Condition;
+import dev.tern.confirm.report.LaggingSwitch.Contact;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,7 @@ final class Diagnosis {
       Trouble trouble,
       String detail,
       boolean speaks,
+      Contact contact,
       List<Integer> spoiled,
       @Nullable Hearsay twins) {}
 
@@ -80,7 +82,7 @@ final class Diagnosis {
     LaggingSwitch twins = trouble == Trouble.NONE ? twinsTrouble() : null;
     if (twins != null) {
       var hearsay = new Hearsay(twins.reason(), twins.foreignCluster(), twins.condition());
-      return new Finding(trouble, "", false, twins.spoiled(), hearsay);
+      return new Finding(trouble, "", false, control.contact(), twins.spoiled(), hearsay);
     } else if (trouble == Trouble.NONE && !control.backlog.lagging()) {
       return null;
     }
@@ -96,7 +98,7 @@ final class Diagnosis {
         control.trust.wrong() && trouble != Trouble.GONE
             ? control.table.tenantsSince(control.lastRead)
             : List.of();
-    return new Finding(trouble, detail, control.speaks(), spoiled, null);
+    return new Finding(trouble, detail, control.speaks(), control.contact(), spoiled, null);
   }
 
   /**
@@ -113,7 +115,7 @@ final class Diagnosis {
   }
 
   private String reason(Trouble trouble, String detail) {
-    return (control.record.deleted() ? "deleted, but " : "") + trouble.describe(detail);
+    return (control.record.deleted() ? LaggingSwitch.DELETED : "") + trouble.describe(detail);
   }
 
   private long foreignCluster() {
@@ -141,6 +143,8 @@ final class Diagnosis {
         record.deleted(),
         reported.speaks,
         reported.spoiled,
-        twins != null ? twins.condition : reported.trouble.condition());
+        twins != null ? twins.condition : reported.trouble.condition(),
+        reported.contact,
+        record.datapathId());
   }
 }

@@ -21,6 +21,7 @@ final class Dialer {
   private long redialNanos = FIRST_REDIAL_NANOS;
   private String disconnection = CONNECTING;
   private boolean displaced;
+  private boolean failed;
 
   Dialer(SwitchControl control) {
     this.control = control;
@@ -43,6 +44,7 @@ final class Dialer {
 
   Session connected() {
     displaced = false;
+    failed = false;
     return Objects.requireNonNull(session);
   }
 
@@ -55,7 +57,11 @@ final class Dialer {
     redialNanos = FIRST_REDIAL_NANOS;
   }
 
-  void redial(String reason) {
+  /**
+   * @param unanswered whether the dial was in vain, or the switch had stopped answering
+   */
+  void redial(String reason, boolean unanswered) {
+    failed = unanswered;
     earlier = session;
     session = null;
     disconnection = reason;
@@ -88,7 +94,13 @@ final class Dialer {
     redialNanos = FIRST_REDIAL_NANOS;
     disconnection = CONNECTING;
     displaced = false;
+    failed = false;
     Expiries.forget("switch " + control.record.name());
+  }
+
+  /** Whether the last connection ended for want of an answer, or never came about. */
+  boolean failed() {
+    return failed;
   }
 
   String disconnection() {

@@ -7,6 +7,7 @@ import dev.tern.chassis.session.Job;
 import dev.tern.chassis.session.Session;
 import dev.tern.chassis.session.Version;
 import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.LaggingSwitch.Contact;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -141,6 +142,21 @@ final class SwitchControl implements Session.Listener {
     return session != null && session.quietTicks() >= HUNG_TICKS;
   }
 
+  /** Whether this replica can reach it. */
+  Contact contact() {
+    if (session != null && !silent()) {
+      return Contact.REACHED;
+    }
+    boolean lost = session == null ? dialer.failed() : outOfReach(session);
+    return lost && !duty.twinsCover(sector.twin).serves() ? Contact.LOST : Contact.UNSURE;
+  }
+
+  /** A switch is also silent while it gathers a dump, or commits a large bundle. */
+  private boolean outOfReach(Session open) {
+    int rules = open.streaming() ? Math.max(table.rules, backlog.rules()) : 0;
+    return open.quietTicks() >= HUNG_TICKS + rules / Job.RULES_PER_TICK;
+  }
+
   /** Whether this replica drives the switch, and can move it forward. */
   boolean serving() {
     return speaks() && !waitsForLeader();
@@ -257,7 +273,7 @@ final class SwitchControl implements Session.Listener {
 
   @Override
   public void disconnected(String reason) {
-    dialer.redial(reason);
+    dialer.redial(reason, session == null || outOfReach(session));
     lostConnection();
   }
 

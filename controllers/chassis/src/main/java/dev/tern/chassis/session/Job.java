@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One thing to do with a switch. Each ends in an {@link Outcome}, or with the connection. */
 public sealed interface Job {
+  /** The guarantees ask a switch for 25,000 rules a second. */
+  int RULES_PER_TICK = 250;
+
   /** The memory for each rule of a fill. The rule itself is shared with other switches. */
   int WANTED_BYTES = 16;
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param driven whether the reporter is the replica that writes to it
  * @param spoiled the tenants that it carries or has gone back to, if its table is known to be
  *     wrong. Their changes are not installed, whatever it once confirmed
+ * @param datapathId 0 if the reporter is of release 0.5.0
  */
 public record LaggingSwitch(
     int key,
@@ -27,9 +28,26 @@ public record LaggingSwitch(
     boolean deleted,
     boolean driven,
     List<Integer> spoiled,
-    Condition condition) {
+    Condition condition,
+    Contact contact,
+    long datapathId) {
   /** Every release gives this reason, and writes nothing to such a switch. */
   public static final String NEWER_RULES = "holds the rules of a newer release";
+
+  /** Starts the reason of a switch that is deleted. */
+  public static final String DELETED = "deleted, but ";
+
+  /** Whether the reporter can reach the switch. */
+  public enum Contact {
+    /** The switch answers it, or the reporter is of release 0.5.0, which does not say. */
+    REACHED,
+    /** It is dialing, or an answer is late, or only its twin reaches the switch. */
+    UNSURE,
+    /** A dial has failed, or the switch has been silent for longer than any work explains. */
+    LOST
+  }
+
+  private static final List<Contact> CONTACTS = List.of(Contact.values());
 
   /** What is known of the table as it is now. */
   public enum Condition {
@@ -62,6 +80,31 @@ public record LaggingSwitch(
     }
   }
 
+  /** As release 0.5.0 reports it. */
+  public LaggingSwitch(
+      int key,
+      String name,
+      String reason,
+      List<Lack> lacks,
+      long foreignCluster,
+      boolean deleted,
+      boolean driven,
+      List<Integer> spoiled,
+      Condition condition) {
+    this(
+        key,
+        name,
+        reason,
+        lacks,
+        foreignCluster,
+        deleted,
+        driven,
+        spoiled,
+        condition,
+        Contact.REACHED,
+        0);
+  }
+
   public boolean gone() {
     return condition == Condition.GONE;
   }
@@ -73,6 +116,15 @@ public record LaggingSwitch(
       first = Math.min(first, lack.from());
     }
     return first;
+  }
+
+  /** The last group of which the reporter cannot tell whose changes the switch lacks, or 0. */
+  long blindThrough() {
+    return lacks.stream()
+        .filter(lack -> lack.tenant() == Lack.ANY_TENANT)
+        .mapToLong(Lack::through)
+        .max()
+        .orElse(0);
   }
 
   /** Whether it is working on what it lacks, so that more work would queue behind that. */
@@ -125,10 +177,10 @@ public record LaggingSwitch(
     Wire.writeList(out, spoiled, (to, tenant) -> Wire.writeVarLong(to, tenant));
     boolean mending = condition == Condition.MENDING;
     out.writeBoolean(mending || condition == Condition.DOUBTFUL).writeBoolean(gone());
-    out.writeBoolean(mending);
+    out.writeBoolean(mending).writeByte(CONTACTS.indexOf(contact)).writeLong(datapathId);
   }
 
-  /** Release 0.2.0 neither writes nor reads the last two fields. */
+  /** Older releases write and read fewer fields. */
   static LaggingSwitch read(ByteBuf in) {
     return new LaggingSwitch(
         Wire.readVarInt(in),
@@ -140,7 +192,14 @@ public record LaggingSwitch(
         in.readBoolean(),
         in.readBoolean(),
         in.isReadable() ? Wire.readList(in, Wire::readVarInt) : List.of(),
-        in.isReadable() ? readCondition(in) : Condition.DOUBTFUL);
+        in.isReadable() ? readCondition(in) : Condition.DOUBTFUL,
+        in.isReadable() ? readContact(in) : Contact.REACHED,
+        in.isReadable() ? in.readLong() : 0);
+  }
+
+  private static Contact readContact(ByteBuf in) {
+    int index = in.readUnsignedByte();
+    return index < CONTACTS.size() ? CONTACTS.get(index) : Contact.UNSURE;
   }
 
   private static Condition readCondition(ByteBuf in) {

@@ -1,5 +1,6 @@
 package dev.tern.confirm.report;
 
+import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -53,6 +54,22 @@ public record Progress(
       frontier = Math.min(frontier, groups.nextLong() - 1);
     }
     return frontier;
+  }
+
+  /** Whether only lagging switches can lack the change, where a shard stands like this. */
+  static boolean promptSwitchesHave(
+      AwaitedChange change, long head, long frontier, Int2LongMap inFlight) {
+    long group = change.group();
+    if (group <= frontier || group > head) {
+      return group <= frontier;
+    }
+    for (int tenant : change.tenants()) {
+      if (inFlight.getOrDefault(tenant, Long.MAX_VALUE) <= group) {
+        return false;
+      }
+    }
+    return change.switches().length == 0
+        || inFlight.getOrDefault(AwaitedChange.SYSTEM_TENANT, Long.MAX_VALUE) > group;
   }
 
   /** Writes a {@link Frames#PROGRESS_CHANGE} frame's body. */

@@ -302,22 +302,24 @@ public final class ReplicaView {
   }
 
   public boolean promptSwitchesHave(AwaitedChange change) {
-    if (change.group() <= promptFrontier) {
-      return true;
-    }
-    if (change.group() > head()) {
-      return false;
-    }
-    for (int tenant : change.tenants()) {
-      if (inFlight(tenant, change.group())) {
-        return false;
-      }
-    }
-    return change.switches().length == 0 || !inFlight(AwaitedChange.SYSTEM_TENANT, change.group());
+    return Progress.promptSwitchesHave(change, head(), promptFrontier, inFlight);
   }
 
-  private boolean inFlight(int tenant, long group) {
-    return inFlight.getOrDefault(tenant, Long.MAX_VALUE) <= group;
+  /** Whether the frame says that the replica has let go of what it had loaded. */
+  public boolean forgetsWith(int type, ByteBuf body) {
+    return type != Frames.LAGGING
+        && body.isReadable(Long.BYTES)
+        && body.getLong(body.readerIndex()) != cluster();
+  }
+
+  /** What it has said so far, for a reader whose log has reached the group. */
+  public Testimony testimony(Shard shard, long group) {
+    return new Testimony(
+        shard,
+        Math.min(head(), group),
+        Math.min(promptFrontier, group),
+        new Int2LongOpenHashMap(inFlight),
+        new Int2ObjectOpenHashMap<>(lagging));
   }
 
   /** The first lagging switch that the change must wait for and that passes the test. */

@@ -10,9 +10,19 @@ import java.util.List;
  * @param switches lagging switches that are known to hold it up
  * @param undecided shards that have not finished with it, or cannot be heard; any switch of theirs
  *     that carries one of its tenants may lack it
+ * @param allAway none of the {@code switches} can be reached
  */
-public record Pending(List<LaggingSwitch> switches, Shards undecided) {
+public record Pending(List<LaggingSwitch> switches, Shards undecided, boolean allAway) {
   public static final Pending NONE = new Pending(List.of(), Shards.NONE);
+
+  public Pending(List<LaggingSwitch> switches, Shards undecided) {
+    this(switches, undecided, switches.isEmpty());
+  }
+
+  /** Whether every switch that can be reached has confirmed it. */
+  public boolean reached() {
+    return allAway && undecided.isEmpty();
+  }
 
   public boolean installed() {
     return switches.isEmpty() && undecided.isEmpty();

@@ -15,8 +15,10 @@ import dev.tern.confirm.report.Arrears;
 import dev.tern.confirm.report.Frames;
 import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.LaggingSwitch.Contact;
 import dev.tern.confirm.report.ReplicaView;
 import dev.tern.confirm.report.Shards;
+import dev.tern.confirm.report.Testimony;
 import dev.tern.confirm.tier.Tier.Replicas;
 import dev.tern.confirm.tier.Tier.Voice;
 import dev.tern.node.Shard;
@@ -40,6 +42,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +73,8 @@ public final class Tiers {
   private AppliedLog log = AppliedLog.NOTHING;
   private Departures departures = Departures.UNKNOWN;
 
+  private volatile Recollection recollection = Recollection.NOTHING;
+
   /** The first group at which a report that is ahead of the log will hold. */
   private long nextValid = Long.MAX_VALUE;
 
@@ -92,6 +97,7 @@ public final class Tiers {
   /** Takes the log's state. An old one makes answers late, but never wrong. */
   public void follow(AppliedLog applied) {
     boolean other = applied.cluster() != log.cluster() || applied.group() < log.group();
+    recollection = other ? Recollection.NOTHING : recollection;
     log = applied;
     if (other || log.group() >= nextValid) {
       nextValid = Long.MAX_VALUE;
@@ -179,9 +185,12 @@ public final class Tiers {
 
   /** Takes a frame of the replica's report. */
   void read(Voice voice, int type, ByteBuf frame) {
-    voice.view().read(type, frame);
     Tier tier = requireNonNull(byShardCount.get(voice.shard().count()));
     Replicas replicas = tier.shards.get(voice.shard().index());
+    if (voice.view().forgetsWith(type, frame)) {
+      remember(replicas, voice);
+    }
+    voice.view().read(type, frame);
     refresh(tier, replicas);
     reviewTables();
     if (type != Frames.LAGGING) {
@@ -192,6 +201,7 @@ public final class Tiers {
   void remove(Voice voice) {
     Tier tier = requireNonNull(byShardCount.get(voice.shard().count()));
     Replicas replicas = tier.shards.get(voice.shard().index());
+    remember(replicas, voice);
     replicas.voices.remove(voice);
     voice.view().mentioned().forEach(tenant -> tier.index(replicas, tenant));
     refresh(tier, replicas);
@@ -199,6 +209,71 @@ public final class Tiers {
       byShardCount.remove(tier.count());
       unheard = new Tier(1);
     }
+  }
+
+  private void remember(Replicas replicas, Voice voice) {
+    if (replicas.valid.contains(voice)) {
+      recollection = recollection.with(log.cluster(), List.of(testimony(voice)));
+    }
+  }
+
+  private Testimony testimony(Voice voice) {
+    return voice.view().testimony(voice.shard(), log.group());
+  }
+
+  /** Any thread may call this. */
+  public Recollection recollection() {
+    return recollection;
+  }
+
+  /** The same with what the replicas that pass the test say now. */
+  public Recollection recollectionWith(Predicate<ReplicaView> which) {
+    return recollection.with(
+        log.cluster(),
+        all()
+            .flatMap(replicas -> replicas.valid.stream())
+            .filter(voice -> which.test(voice.view()))
+            .map(this::testimony)
+            .toList());
+  }
+
+  /** Adds what an earlier process knew, which must not be ahead of the log. */
+  public void recall(Recollection earlier) {
+    recollection = earlier.with(log.cluster(), recollection);
+  }
+
+  /** Nothing need be recalled of the groups through this one. */
+  public void forgetThrough(long group) {
+    recollection = recollection.after(group);
+  }
+
+  /** Whether the change was installed, by the word of present and earlier replicas together. */
+  boolean recalledInstalled(AwaitedChange change) {
+    return change.group() <= recollection.latest()
+        && !meetsLostRules(change)
+        && spoiling(change).isEmpty()
+        && openSuccessions().stream().noneMatch(each -> each.covers(change))
+        && recollection.shardCounts().stream()
+            .anyMatch(
+                count ->
+                    IntStream.range(0, count)
+                        .allMatch(index -> finished(new Shard(index, count), change)));
+  }
+
+  private boolean finished(Shard shard, AwaitedChange change) {
+    Tier tier = byShardCount.get(shard.count());
+    ReplicaView decided =
+        tier == null ? null : firstDecided(tier.shards.get(shard.index()), change);
+    if (decided != null) {
+      return decided.firstHoldingUp(change, key -> !vouched(key, change)) == ReplicaView.NO_SWITCH;
+    }
+    return recollection.of(shard).stream()
+        .anyMatch(
+            said ->
+                said.decides(change)
+                    && said.lagging().values().stream()
+                        .allMatch(
+                            it -> !it.holdsUp(change, departures) || vouched(it.key(), change)));
   }
 
   /** Returns whether more of the replicas count than before. */
@@ -245,7 +320,31 @@ public final class Tiers {
         return true;
       }
     }
-    return false;
+    return recollection.vouchesFor(switchKey, change, departures);
+  }
+
+  /**
+   * Whether a replica that is heard has lost the switch, and none reaches it. If none is heard,
+   * that is not known.
+   */
+  private boolean away(int switchKey) {
+    boolean lost = false;
+    for (Tier tier : tiers) {
+      for (Voice voice : tier.owner(switchKey).plausible) {
+        if (voice.view().fresh()) {
+          LaggingSwitch entry = voice.view().lagging(switchKey);
+          if (entry == null || entry.contact() == Contact.REACHED) {
+            return false;
+          }
+          lost |= entry.contact() == Contact.LOST;
+        }
+      }
+    }
+    return lost;
+  }
+
+  private boolean awaits(AwaitedChange change, int switchKey) {
+    return !change.onlyReachable() || !away(switchKey);
   }
 
   public boolean anySpoiled() {
@@ -330,7 +429,7 @@ public final class Tiers {
   }
 
   /**
-   * What holds the change up in the tier, or null if it is installed.
+   * What holds the wait up in the tier, or null if nothing does.
    *
    * @param fromShard where to start looking, as those before it had finished last time
    */
@@ -347,23 +446,27 @@ public final class Tiers {
         return found;
       }
     }
-    List<Succession> heirs = unconfirmed(tier, each -> each.covers(change));
+    List<Succession> heirs =
+        unconfirmed(tier, each -> each.covers(change) && awaits(change, each.heir()));
     if (!heirs.isEmpty()) {
       return new Obstacle(SHARD, tier.count(), tier.owner(heirs.getFirst().heir()).shard.index());
     }
     List<LaggingSwitch> spoiling = spoiling(change);
-    if (!spoiling.isEmpty()) {
-      return Obstacle.ofSwitch(spoiling.getFirst().key());
+    if (spoiling.isEmpty() && distrustedBefore == 0) {
+      return null;
     }
-    return distrustedBefore == 0
-        ? null
-        : strays(tier, change).findFirst().map(it -> Obstacle.ofSwitch(it.key())).orElse(null);
+    return Stream.concat(spoiling.stream(), strays(tier, change))
+        .filter(it -> awaits(change, it.key()))
+        .findFirst()
+        .map(it -> Obstacle.ofSwitch(it.key()))
+        .orElse(null);
   }
 
   private @Nullable Obstacle obstacle(Replicas replicas, AwaitedChange change) {
     ReplicaView decided = firstDecided(replicas, change);
     if (decided != null) {
-      int key = decided.firstHoldingUp(change, each -> !vouched(each, change));
+      int key =
+          decided.firstHoldingUp(change, each -> awaits(change, each) && !vouched(each, change));
       if (key == ReplicaView.NO_SWITCH) {
         return null;
       }
@@ -412,13 +515,13 @@ public final class Tiers {
     Shards away = tier.away();
     Pending left = away.isEmpty() ? null : pending(tier, change);
     return left != null
-            && left.switches().isEmpty()
+            && (change.onlyReachable() ? left.allAway() : left.switches().isEmpty())
             && left.undecided().indexes().stream().allMatch(away.indexes()::get)
         ? left
         : null;
   }
 
-  private Pending pending(Tier tier, AwaitedChange change) {
+  Pending pending(Tier tier, AwaitedChange change) {
     var switches = new TreeSet<>(Comparator.comparingInt(LaggingSwitch::key));
     switches.addAll(spoiling(change));
     strays(tier, change).forEach(switches::add);
@@ -447,7 +550,10 @@ public final class Tiers {
           .findFirst()
           .ifPresentOrElse(switches::add, () -> undecided.set(owner.shard.index()));
     }
-    return new Pending(List.copyOf(switches), new Shards(tier.count(), undecided));
+    return new Pending(
+        List.copyOf(switches),
+        new Shards(tier.count(), undecided),
+        switches.stream().allMatch(each -> away(each.key())));
   }
 
   /** A group through which every switch has confirmed everything, or 0. */
@@ -472,7 +578,8 @@ public final class Tiers {
   }
 
   public Shortfalls shortfalls(long installedOnLive) {
-    return new Shortfalls(installedOnLive, departures, openSuccessions());
+    return new Shortfalls(
+        installedOnLive, departures, openSuccessions(), recollectionWith(view -> !view.fresh()));
   }
 
   /** Whether every switch has confirmed the group, but for those that cannot be reached. */

@@ -44,6 +44,7 @@ public final class Waits implements Tiers.News {
     private final @Nullable Consumer<Pending> leftToAbsent;
     private Shards toldOf = Shards.NONE;
     private final List<Obstacle> obstacles = new ArrayList<>(1);
+    private boolean looked;
     private boolean answered;
 
     public Wait(
@@ -75,6 +76,7 @@ public final class Waits implements Tiers.News {
   private int tick;
   private int open;
   private long installedThrough;
+  private long recalled;
 
   /** Every switch has confirmed every group through this one, at some time. */
   public long raiseFrontier() {
@@ -87,19 +89,37 @@ public final class Waits implements Tiers.News {
     look(wait, now, open > MAX_WAITS);
   }
 
-  /** Whether the change is installed just now. If not, it lists what holds it up. */
-  public boolean installed(AwaitedChange change, int fromShard, List<Obstacle> obstacles) {
-    if (change.group() <= installedThrough && tiers.spoiling(change).isEmpty()) {
-      return true;
+  /** Every switch had confirmed this group before this process started. */
+  public void recall(long group) {
+    recalled = group;
+  }
+
+  /** Whether the change is installed just now. */
+  public boolean installed(AwaitedChange change) {
+    return outcome(change, 0, new ArrayList<>(), true) != null;
+  }
+
+  /**
+   * How a wait for the change ends, or null if it goes on. It then lists what holds it up.
+   *
+   * @param recall whether to ask the {@link Recollection} too, which costs more and seldom changes
+   */
+  private @Nullable Pending outcome(
+      AwaitedChange change, int fromShard, List<Obstacle> obstacles, boolean recall) {
+    boolean passed =
+        change.group() <= installedThrough
+            || (change.group() <= recalled && !tiers.meetsLostRules(change));
+    if (passed && tiers.spoiling(change).isEmpty()) {
+      return Pending.NONE;
     }
     for (Tier tier : tiers.each()) {
       Obstacle obstacle = tiers.obstacle(tier, change, fromShard);
       if (obstacle == null) {
-        return true;
+        return change.onlyReachable() ? tiers.pending(tier, change) : Pending.NONE;
       }
       obstacles.add(obstacle);
     }
-    return false;
+    return recall && tiers.recalledInstalled(change) ? Pending.NONE : null;
   }
 
   @Override
@@ -175,9 +195,11 @@ public final class Waits implements Tiers.News {
       fromShard = obstacle.kind() == SHARD ? (int) obstacle.at() : fromShard;
     }
     List<Obstacle> found = new ArrayList<>(1);
-    if (installed(wait.change, fromShard, found)) {
+    Pending outcome = outcome(wait.change, fromShard, found, !wait.looked);
+    wait.looked = true;
+    if (outcome != null) {
       unfile(wait);
-      finish(wait, Pending.NONE);
+      finish(wait, outcome);
     } else if (!found.equals(wait.obstacles)) {
       unfile(wait);
       for (Obstacle obstacle : found) {

@@ -31,12 +31,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Nodes of this release and of older ones say things at random. An input controller's answers must
- * equal a plain reading of everybody's last word, and no wait may outlast the word that ends it.
+ * equal a plain reading of everybody's last word, also of those that have since died or gone cold,
+ * and no wait may outlast the word of the living that ends it.
  */
 class RandomReportsTest {
   private static final long CLUSTER = 5;
@@ -52,6 +54,7 @@ class RandomReportsTest {
   private Random random;
   private long group = 10;
   private final List<Node> nodes = new ArrayList<>();
+  private final List<Replica> departed = new ArrayList<>();
 
   private final class Replica implements InputLinks.Reporter {
     final int shard;
@@ -69,14 +72,21 @@ class RandomReportsTest {
       inFlight.keySet().removeIf(_ -> random.nextBoolean());
       inFlight.put(STUCK_TENANT, 1);
       inFlight.put(random.nextInt(TENANTS), head - random.nextInt(4));
-      progress =
-          random.nextInt(20) == 0 ? Progress.COLD : new Progress(CLUSTER, head, head, inFlight, 0);
+      var before = new Replica(shard);
+      before.progress = progress;
+      before.lagging.putAll(lagging);
+      boolean cold = random.nextInt(20) == 0;
+      progress = cold ? Progress.COLD : new Progress(CLUSTER, head, head, inFlight, 0);
       int key = shard + SHARDS * random.nextInt(SWITCHES / SHARDS);
       lagging.remove(key);
       if (random.nextBoolean()) {
         List<Lack> lacks = IntStream.range(0, random.nextInt(3)).mapToObj(_ -> lack()).toList();
         var sound = LaggingSwitch.Condition.SOUND;
         lagging.put(key, new LaggingSwitch(key, "", "", lacks, 0, false, true, List.of(), sound));
+      }
+      if (cold) {
+        before.lagging.putAll(lagging); // An entry is sent ahead of the progress.
+        departed.add(before);
       }
       return key;
     }
@@ -190,12 +200,12 @@ class RandomReportsTest {
     public void closed(String reason) {}
   }
 
-  private boolean installed(AwaitedChange change) {
+  private boolean installed(AwaitedChange change, List<Replica> alsoBy) {
     return IntStream.range(0, SWITCHES)
         .allMatch(
             key ->
-                nodes.stream()
-                    .flatMap(node -> node.replicas.stream())
+                Stream.concat(
+                        nodes.stream().flatMap(node -> node.replicas.stream()), alsoBy.stream())
                     .anyMatch(it -> it.shard == key % SHARDS && it.vouchesFor(key, change)));
   }
 
@@ -222,7 +232,9 @@ class RandomReportsTest {
         nodes.add(random.nextInt(3) == 0 ? new OldNode(shard) : new NewNode(shard));
         world.run(ofMillis(20));
       } else if (random.nextInt(30) == 0) {
-        nodes.remove(random.nextInt(nodes.size())).host.kill();
+        Node dead = nodes.remove(random.nextInt(nodes.size()));
+        dead.host.kill();
+        departed.addAll(dead.replicas);
         world.run(ofMillis(20));
       }
       group += random.nextInt(4) / 3;
@@ -239,10 +251,12 @@ class RandomReportsTest {
       installs.await(change, 0, named::complete);
       installs.await(change, Long.MAX_VALUE, waits.get(change)::complete);
       world.run(ofMillis(1));
-      assertThat(asked).isCompletedWithValue(installed(change));
-      assertThat(named.resultNow().installed()).isEqualTo(installed(change));
-      installed += installed(change) ? 1 : 0;
-      waits.forEach((open, answer) -> assertThat(answer.isDone() || !installed(open)).isTrue());
+      boolean expected = installed(change, departed);
+      assertThat(asked).isCompletedWithValue(expected);
+      assertThat(named.resultNow().installed()).isEqualTo(expected);
+      installed += expected ? 1 : 0;
+      waits.forEach(
+          (open, answer) -> assertThat(answer.isDone() || !installed(open, List.of())).isTrue());
       waits.values().removeIf(CompletableFuture::isDone);
     }
     assertThat(installed).as("both answers are common").isBetween(30, 570);

@@ -1,0 +1,156 @@
+package dev.tern.chassis;
+
+import static java.time.Duration.ZERO;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.tier.Pending;
+import dev.tern.confirm.tier.Shortfalls;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is said of changes while switches stay away. Tenant 1 is on switches 1 to 3. */
+class AwaySwitchesTest {
+  private final Bed bed = new Bed(1, 4, Map.of());
+
+  @BeforeEach
+  void plugIn() {
+    for (int key = 1; key <= 3; key++) {
+      bed.plug(1, key, 1);
+    }
+    bed.converge();
+    bed.world.run(ofSeconds(2));
+  }
+
+  private Pending reachable(long group, Duration timeout) {
+    CompletableFuture<Pending> answer =
+        bed.await(new AwaitedChange(group, 1).onReachable(), timeout);
+    bed.until(answer::isDone);
+    return answer.join();
+  }
+
+  private void expectReachedBut(int away, int ofport, Duration within) {
+    long began = bed.world.nanoTime();
+    long group = bed.plug(1, 1, ofport);
+    Pending pending = reachable(group, ofSeconds(10));
+    assertThat(Duration.ofNanos(bed.world.nanoTime() - began)).isLessThan(within);
+    assertThat(pending.reached()).isTrue();
+    assertThat(pending.installed()).isFalse();
+    assertThat(pending.switches()).extracting(LaggingSwitch::key).containsExactly(away);
+    assertThat(bed.versionOf(1)).isEqualTo(group);
+    assertThat(bed.versionOf(3)).isEqualTo(group);
+  }
+
+  private void killControllers() {
+    bed.hosts.get("chassis-0").kill();
+    bed.hosts.get("chassis-1").kill();
+    bed.world.run(ofMillis(50));
+  }
+
+  private void restartControllers() {
+    killControllers();
+    bed.start("chassis-0");
+    bed.start("chassis-1");
+    bed.world.run(ofSeconds(1));
+  }
+
+  @Test
+  void withEverySwitchThereReachedIsInstalled() {
+    assertThat(reachable(bed.plug(1, 1, 2), ofSeconds(1)).installed()).isTrue();
+  }
+
+  @Test
+  void aDeadSwitchIsNotWaitedFor() {
+    bed.machine(2).kill();
+    expectReachedBut(2, 2, ofMillis(200));
+    expectReachedBut(2, 3, ofMillis(20));
+    bed.machine(2).restart();
+    bed.converge();
+    assertThat(reachable(bed.plug(1, 1, 4), ofSeconds(1)).installed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "chassis-0", "chassis-1"})
+  void aSilentSwitchIsWaitedForOnce(String silentToo) {
+    bed.machine(2).host().pause();
+    if (!silentToo.isEmpty()) {
+      bed.hosts.get(silentToo).pause();
+    }
+    expectReachedBut(2, 2, ofSeconds(2));
+    for (int ofport = 3; ofport < 100; ofport++) {
+      bed.world.run(ofMillis(200));
+      expectReachedBut(2, ofport, ofMillis(100));
+    }
+  }
+
+  @Test
+  void aSwitchThatIsSlowOrRefusesIsWaitedFor() {
+    bed.machine(2).host().delay(ofMillis(400));
+    assertThat(reachable(bed.plug(1, 1, 2), ofSeconds(10)).installed()).isTrue();
+    bed.machine(2).reject(_ -> true);
+    assertThat(reachable(bed.plug(1, 1, 3), ofSeconds(10)).reached()).isFalse();
+  }
+
+  @Test
+  void aSwitchForWhichNobodySpeaksIsNotKnownToBeAway() {
+    bed.machine(2).kill();
+    long group = bed.plug(1, 1, 2);
+    assertThat(reachable(group, ofSeconds(1)).reached()).isTrue();
+    bed.hosts.get("chassis-0").pause();
+    bed.hosts.get("chassis-1").pause();
+    bed.world.run(ofSeconds(2));
+    assertThat(reachable(group, ofSeconds(5)).reached()).isFalse();
+    killControllers();
+    assertThat(reachable(bed.plug(1, 1, 3), ofSeconds(5)).reached()).isFalse();
+  }
+
+  @Test
+  void whatWasInstalledStaysSoThoughItsTenantHasSinceComeToASwitchThatIsAway() {
+    bed.machine(4).host().pause();
+    long first = bed.plug(2, 4, 1);
+    long installed = bed.plug(1, 1, 2);
+    bed.install(installed, 1);
+    long lacked = bed.plug(1, 4, 2);
+    bed.world.run(ofSeconds(1));
+
+    killControllers();
+    assertThat(bed.waitFor(installed, 1, ZERO).installed()).isTrue();
+    assertThat(bed.status().shortfalls().confirmedThrough(1)).isEqualTo(lacked);
+    for (int round = 0; round < 40; round++) {
+      restartControllers();
+      assertThat(bed.waitFor(installed, 1, ZERO).installed()).isTrue();
+      assertThat(bed.waitFor(lacked, 1, ZERO).installed()).isFalse();
+      Shortfalls shortfalls = bed.status().shortfalls();
+      assertThat(shortfalls.lacksFrom(4)).isEqualTo(first);
+      bed.plug(3, 1, 3 + round);
+      bed.world.run(ofMillis(100));
+    }
+    bed.machine(4).host().resume();
+    bed.converge();
+    assertThat(bed.status().shortfalls().recollection().isEmpty()).isTrue();
+  }
+
+  @Test
+  void whatASwitchConfirmedBeforeItDiedStaysInstalledUntilItIsFoundEmpty() {
+    bed.machine(4).kill();
+    bed.plug(2, 4, 1);
+    long installed = bed.plug(1, 1, 2);
+    bed.install(installed, 1);
+    bed.machine(2).kill();
+    restartControllers();
+    assertThat(bed.waitFor(installed, 1, ZERO).installed()).isTrue();
+
+    bed.leaderAnswers = false;
+    bed.machine(2).restart();
+    bed.world.run(ofSeconds(2));
+    assertThat(bed.waitFor(installed, 1, ZERO).installed()).isFalse();
+  }
+}
