@@ -34,6 +34,20 @@ function write(where, text) {
   if (where.textContent !== text) where.textContent = text;
 }
 
+/** The same for a list: only the items that differ are replaced. */
+function fill(list, ...items) {
+  items.forEach((item, index) => {
+    const old = list.childNodes[index];
+    if (!old) list.append(item); else if (!old.isEqualNode(item)) update(old, item);
+  });
+  while (list.childNodes.length > items.length) list.lastChild.remove();
+}
+
+function update(old, item) {
+  if (old.nodeType === Node.ELEMENT_NODE && old.cloneNode().isEqualNode(item.cloneNode())) fill(old, ...item.childNodes);
+  else old.replaceWith(item);
+}
+
 function element(tag, className, ...children) {
   const made = Object.assign(document.createElement(tag), {className});
   made.append(...children);
@@ -65,46 +79,55 @@ function showVerdict(status) {
   const late = status.lagging_switches.length - unknown;
   const troubles = [
     !status.leader && 'No leader: changes are not being saved',
-    status.leader && !status.installing && 'Changes are saved and not installed',
+    status.leader && !status.installing && 'Changes are not being installed',
     down && `${count(down, 'controller')} not serving`,
     unknown && `nothing known of ${count(unknown, 'switch', 'switches')}`,
     late && `${count(late, 'switch', 'switches')} lagging`,
   ].filter(Boolean);
   say(!status.leader || !status.installing || unknown ? 'bad' : troubles.length ? 'warn' : 'good',
     troubles.join(' · ') || 'All controllers are serving and no switch is lagging');
-  $('source').textContent = `as ${status.node} sees it, at ${new Date().toLocaleTimeString('en-GB')}`;
+  write($('source'), `as ${status.node} sees it, at ${clock(Date.now())}`);
 }
 
 function showFigures(status, seconds) {
   const last = (own(status).healthy && seconds.at(-1)) || {};
-  $('rate').textContent = last.changes === undefined ? '–' : number(rate(seconds, seconds.length - 1));
+  write($('rate'), last.changes === undefined ? '–' : number(rate(seconds, seconds.length - 1)));
   const time = ms => ms === undefined && last.overdue ? 'over 10 s' : millis(ms);
-  $('p50').textContent = time(last.install_p50_ms);
-  $('p99').textContent = time(last.install_p99_ms);
+  write($('p50'), time(last.install_p50_ms));
+  write($('p99'), time(last.install_p99_ms));
   for (const figure of ['committed', 'installed']) {
-    $(figure).textContent = status[figure] ? (status.at_least ? '≥ ' : '') + number(status[figure]) : '–';
+    write($(figure), status[figure] ? (status.at_least ? '≥ ' : '') + number(status[figure]) : '–');
   }
   drawChart($('chart'), seconds);
 }
 
 function showLayers(status) {
   for (const role of ['input', 'logical', 'chassis']) {
-    $(role).replaceChildren(...status.nodes.filter(node => node.role === role).map(node => row(
+    fill($(role), ...status.nodes.filter(node => node.role === role).map(node => row(
       node.healthy ? 'good' : node.state === 'unreachable' ? 'bad' : 'warn', node.name, node.state,
       node.lag === undefined ? '' : `${count(node.lag, 'group')} behind`, node.detail)));
   }
 }
 
-function showSwitches(status) {
-  level = own(status).healthy || own(status).group >= status.committed;
-  $('fleet-count').textContent = level ? number(fleet.names.length) : 'not known';
-  $('none-lagging').textContent = level ? 'None.' : 'Not known.';
-  $('gone').textContent = status.gone_switches.length === 0 ? ''
-    : `Deleted, and replaced at their address: ${status.gone_switches.join(', ')}. See tern forget.`;
-  map = drawMap($('map'), fleet.names, lagging, chosen);
+/** Only a controller that answers and has caught up knows that an unlisted switch is well. */
+function showLevel(known) {
+  level = known;
+  write($('fleet-count'), level ? number(fleet.names.length) : 'not known');
+  write($('none-lagging'), level ? 'None.' : 'Not known.');
+  showMap();
   point(pointed);
+}
+
+function showMap() {
+  map = drawMap($('map'), fleet.names, lagging, chosen, level);
+}
+
+function showSwitches(status) {
+  showLevel(own(status).healthy || own(status).group >= status.committed);
+  const gone = [...status.gone_switches, ...(status.former_datapaths ?? []).map(each => `a former datapath of ${each.name}`)];
+  write($('gone'), gone.length === 0 ? '' : `Never emptied, and replaced at their address: ${gone.join(', ')}. See tern forget.`);
   const worst = [...lagging.values()].sort((a, b) => (b.lag ?? 0) - (a.lag ?? 0)).slice(0, listed);
-  $('lagging-count').textContent = lagging.size ? number(lagging.size) : '';
+  write($('lagging-count'), lagging.size ? number(lagging.size) : '');
   $('show-all').hidden = lagging.size === worst.length;
   $('show-all').textContent = `Show all ${number(lagging.size)}`;
   $('none-lagging').hidden = lagging.size > 0;
@@ -145,10 +168,11 @@ async function showChosen() {
   write($('chosen-title'), !entry ? `${name} is ${unlisted(name)}`
     : `${name}${entry.since ? ` lags since ${since(entry.since)}` : ''}: ${entry.reason}`);
   write($('chosen-tenants'), !waiting?.tenants.length ? ''
-    : `It holds up ${count(waiting.tenants.length, 'tenant')}: ${waiting.tenants.join(', ')}`);
+    : `It ${waiting.unknown ? 'may hold' : 'holds'} up ${count(waiting.tenants.length, 'tenant')}: ${waiting.tenants.join(', ')}`);
   write($('chosen-count'), !waiting ? '' : waiting.count === 0 ? `No change ${waiting.at_least ? 'is known to wait' : 'waits'} for it.`
-    : `It ${entry.unknown ? 'has not confirmed' : 'lacks'} ${waiting.at_least ? 'at least ' : ''}${count(waiting.count, 'change')}, oldest first:`);
-  $('chosen-changes').replaceChildren(...(waiting?.changes ?? []).map(change => element('li', '',
+    : `It ${waiting.unknown ? 'may lack ' : `${entry.unknown ? 'has not confirmed' : 'lacks'} ${waiting.at_least ? 'at least ' : ''}`}` +
+      `${count(waiting.count, 'change')}, oldest first:`);
+  fill($('chosen-changes'), ...(waiting?.changes ?? []).map(change => element('li', '',
     `${clock(change.time)} · group ${number(change.group)} · ${change.first}` +
     `${change.operations > 1 ? ` and ${number(change.operations - 1)} more` : ''} · by ${change.caller}`)),
   ...more(waiting?.changes.length, waiting?.count));
@@ -156,10 +180,15 @@ async function showChosen() {
 
 function showAdvice(steps, links) {
   $('advice').hidden = steps.length + links.length === 0;
-  if ($('steps').textContent !== steps.join('')) $('steps').replaceChildren(...steps.map(step => element('li', '', step)));
+  fill($('steps'), ...steps.map(step => element('li', '', step)));
   const line = links.length === 0 ? [] : ['The other input controllers serve the same page:',
     ...links.map(node => Object.assign(element('a', '', node.name), {href: node.page}))];
   if ([...$('others').children].join() !== line.slice(1).join()) $('others').replaceChildren(...line);
+}
+
+function showNoGroup(why) {
+  write($('group-title'), why);
+  ['stages', 'pending', 'operations'].forEach(id => fill($(id)));
 }
 
 async function showGroup(status) {
@@ -171,15 +200,11 @@ async function showGroup(status) {
     if (wanted === 0) throw new Error('No change has been saved yet.');
     group = await get(`/v1/groups/${wanted}`);
   } catch (error) {
-    $('group-title').textContent = error.message;
-    $('stages').replaceChildren();
-    write($('pending'), '');
-    $('operations').replaceChildren();
-    return;
+    return showNoGroup(error.message);
   }
   const operations = group.changes.flatMap(change => change.ops);
-  $('group-title').textContent = `Group ${number(group.group)}: ` +
-    `${count(group.changes.length, 'change')}, ${count(operations.length, 'operation')}`;
+  write($('group-title'), `Group ${number(group.group)}: ` +
+    `${count(group.changes.length, 'change')}, ${count(operations.length, 'operation')}`);
   const stage = (name, role) => {
     const nodes = status.nodes.filter(node => node.role === role);
     const has = index => nodes[index % nodes.length].group >= group.group;
@@ -190,13 +215,13 @@ async function showGroup(status) {
     return row(done ? 'good' : 'warn', name, '', done ? '' : `on ${past} of ${nodes.length} nodes`);
   };
   const pending = group.pending_switches ?? [];
-  $('stages').replaceChildren(
+  fill($('stages'),
     row('good', 'Saved', '', 'on a majority'), stage('Computed', 'logical'), stage('Translated', 'chassis'),
     row(group.installed ? 'good' : 'warn', 'Installed', '',
       group.installed ? 'on every affected switch' : pending.length === 0 ? 'not known'
         : `waiting for ${count(pending.length, 'switch', 'switches')}`));
   write($('pending'), pending.join(', '));
-  $('operations').replaceChildren(...operations.slice(0, LISTED_OPERATIONS).map(op =>
+  fill($('operations'), ...operations.slice(0, LISTED_OPERATIONS).map(op =>
     element('li', '', `${op.op} ${op.kind} ${op.tenant ? `${op.tenant}/` : ''}${op.name}`)),
   ...more(LISTED_OPERATIONS, operations.length));
 }
@@ -245,6 +270,9 @@ function fail(error) {
   $('board').className = 'stale';
   say('bad', error.status ? error.message : 'This input controller is not answering. Retrying.');
   showAdvice([], others);
+  showLevel(false);
+  showNoGroup('Not known.');
+  if (chosen !== undefined && !lagging.has(chosen)) showChosen();
 }
 
 async function poll() {
@@ -265,13 +293,14 @@ function point(name) {
 function choose(name) {
   chosen = name;
   point(name);
-  map = drawMap($('map'), fleet.names, lagging, chosen);
+  showMap();
   showChosen();
 }
 
 $('sign-in').onsubmit = event => {
   event.preventDefault();
   sessionStorage.token = $('token').value.replace(/[^!-~]|"/g, '');
+  if (!sessionStorage.token) return signOut('That is no token. Paste the operator token.');
   $('sign-in-error').textContent = '';
   poll();
 };

@@ -122,8 +122,8 @@ class StatusPageTruthTest {
     choose(Keys.HOME);
     cluster.chaos().inflict(Fault.KILL, cluster.select(layer + ":all"));
     try {
-      browser.awaitText("#verdict", "Changes are saved and not installed");
-      assertThat(cluster.cli("status").out()).contains("Changes are saved and not installed");
+      browser.awaitText("#verdict", "Changes are not being installed");
+      assertThat(cluster.cli("status").out()).contains("Changes are not being installed");
       String gauge = "tern_input_unserved_" + layer + "_shards";
       assertThat(
               Waiting.until(

@@ -48,9 +48,10 @@ public final class StatusCommand implements Callable<Integer> {
             .valueStream()
             .map(JsonNode::asString)
             .collect(Collectors.joining(", "));
-    out.println("Tenants that wait for it: " + (tenants.isEmpty() ? "none known" : tenants));
+    String wait = waiting.path("unknown").asBoolean(false) ? "may wait" : "wait";
+    out.println("Tenants that " + wait + " for it: " + (tenants.isEmpty() ? "none known" : tenants));
     out.println(
-        "Changes that wait for it: "
+        "Changes that " + wait + " for it: "
             + (waiting.path("at_least").asBoolean() ? "at least " : "")
             + cell(waiting, "count"));
     if (!waiting.path("changes").isEmpty()) {
@@ -88,6 +89,11 @@ public final class StatusCommand implements Callable<Integer> {
       out.printf(
           "Another datapath has the address of the deleted %s. If that one is gone for good, run 'tern forget %<s'.%n",
           gone.asString());
+    }
+    for (JsonNode former : status.path("former_datapaths")) {
+      out.printf(
+          "The former datapath %sof %s was never emptied. If it is gone for good, run 'tern forget %<s', which leaves the present one alone.%n",
+          former.has("datapath_id") ? cell(former, "datapath_id") + " " : "", cell(former, "name"));
     }
     if (lagging.isEmpty()) {
       return;

@@ -32,7 +32,7 @@ final class Advice {
     }
     if (lacksShard && !replaced && !outage) {
       advice.add(
-          "Changes are saved and not installed, since no replica of some shard is at work. The switches keep their rules meanwhile.");
+          "Changes are not being installed, since no replica of some shard is at work, and new ones may be refused with a 429. The switches keep their rules meanwhile.");
     }
     if (!silent.isEmpty()) {
       advice.add(

@@ -1,5 +1,6 @@
 package dev.tern.input.status;
 
+import java.util.Comparator;
 import dev.tern.config.command.Altered;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.store.Catalog;
@@ -39,9 +40,10 @@ public record LagRoutes(
   /**
    * @param changes the oldest
    * @param atLeast further changes may wait, besides the {@code count}
+   * @param unknown the switch may have these changes, and nobody has heard it say so
    */
   record Waiting(
-      String name, List<String> tenants, int count, boolean atLeast, List<Held> changes) {}
+      String name, List<String> tenants, int count, boolean atLeast, boolean unknown, List<Held> changes) {}
 
   /** A change, by its first operation. */
   record Held(long group, String time, String caller, String first, int operations) {}
@@ -63,7 +65,7 @@ public record LagRoutes(
     LaggingSwitch late =
         status.lagging().stream()
             .filter(each -> each.name().equals(name) && !each.gone())
-            .findAny()
+            .min(Comparator.comparing(LaggingSwitch::deleted))
             .orElse(null);
     Catalog catalog = configuration.current();
     if (late == null) {
@@ -94,11 +96,14 @@ public record LagRoutes(
                         carried.add(tenant.key());
                       }
                     }));
-    long first = status.knows(key) ? status.firstOverdue(key, carried) : status.installed() + 1;
+    Shortfalls shortfalls = status.shortfalls();
+    long first =
+        status.knows(key) ? status.firstOverdue(key, carried) : shortfalls.confirmedThrough(key) + 1;
+    GroupHistory.Run run = history.run(first, SCANNED_BYTES);
     List<SavedChange> concerning =
-        history.run(first, SCANNED_BYTES).entries().stream()
+        run.entries().stream()
             .flatMap(entry -> entry.changes().stream())
-            .filter(change -> !change.idle())
+            .filter(change -> !change.idle() && !shortfalls.had(key, change.reach().awaited()))
             .filter(
                 change ->
                     change.reach().switches().contains(key)
@@ -124,6 +129,7 @@ public record LagRoutes(
                   name,
                   names(tenants, catalog),
                   open.size(),
+                  concerning.size() == MOST_ASKED || cutShort(run, first),
                   !status.knows(key) || !open.isEmpty(),
                   open.stream().limit(LISTED_CHANGES).map(LagRoutes::held).toList());
             },
@@ -152,16 +158,16 @@ public record LagRoutes(
         }
       }
     }
-    boolean partial =
-        !late.lacks().isEmpty()
-            && (run.first() > Math.max(1, first)
-                || (!run.entries().isEmpty()
-                    && run.entries().stream().mapToLong(entry -> entry.encoded().length).sum()
-                        >= SCANNED_BYTES));
+    boolean partial = !late.lacks().isEmpty() && cutShort(run, first);
     if (partial) {
       late.lacks().forEach(lack -> tenants.add(lack.tenant()));
     }
-    return new Waiting(name, names(tenants, catalog), count, partial, held);
+    return new Waiting(name, names(tenants, catalog), count, partial, false, held);
+  }
+
+  private static boolean cutShort(GroupHistory.Run run, long first) {
+    return run.first() > Math.max(1, first)
+        || run.entries().stream().mapToLong(entry -> entry.encoded().length).sum() >= SCANNED_BYTES;
   }
 
   private static List<String> names(Set<Integer> tenants, Catalog catalog) {

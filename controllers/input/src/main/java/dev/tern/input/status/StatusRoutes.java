@@ -1,5 +1,7 @@
 package dev.tern.input.status;
 
+import dev.tern.input.status.SwitchListing.FormerDatapath;
+import dev.tern.input.status.SwitchListing.Lagging;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.tier.InstallStatus;
@@ -70,6 +72,7 @@ public record StatusRoutes(
       List<Node> nodes,
       List<Lagging> laggingSwitches,
       List<String> goneSwitches,
+      List<FormerDatapath> formerDatapaths,
       List<String> advice) {}
 
   /** One controller. Its group and its lag, in groups, are null unless they are known. */
@@ -82,19 +85,6 @@ public record StatusRoutes(
       @Nullable Long lag,
       @Nullable String detail,
       @Nullable String page) {}
-
-  /**
-   * A switch that is not known to be right. If it is {@code unknown}, its lag is a bound.
-   *
-   * @param since when the oldest change that it lacks was saved, if the history still has that
-   */
-  record Lagging(
-      String name,
-      @Nullable Long lag,
-      String reason,
-      boolean unknown,
-      @Nullable String foreignCluster,
-      @Nullable String since) {}
 
   public void addTo(Routes routes) {
     routes.forOperators("GET /v1/status", _ -> status());
@@ -264,6 +254,7 @@ public record StatusRoutes(
     List<Node> nodes = inputNodes(members, reports, from);
     cluster.logical().forEach(it -> nodes.add(node(it, "logical", reports.get(it.name()), from)));
     cluster.chassis().forEach(it -> nodes.add(node(it, "chassis", reports.get(it.name()), from)));
+    var switches = new SwitchListing(heard, configuration, state.history());
     boolean stranded = newerTierHasFailed(heard);
     boolean lacksShard = stranded || lacksShard(cluster, reports);
     boolean replaced = lacksShard && anotherTierWorks && !stranded;
@@ -278,52 +269,14 @@ public record StatusRoutes(
         state.switches(),
         state.switchesChanged(),
         nodes,
-        lagging(heard, overdue, committed, Math.max(installed, heard.installed())),
-        heard.lagging().stream().filter(LaggingSwitch::gone).map(LaggingSwitch::name).toList(),
+        switches.lagging(overdue, committed, Math.max(installed, heard.installed())),
+        switches.gone(),
+        switches.formerDatapaths(),
         Advice.on(nodes, outage, lacksShard, replaced));
   }
 
   private static long highest(List<JsonNode> reports, String field) {
     return reports.stream().mapToLong(it -> it.path(field).asLong(0)).max().orElse(0);
-  }
-
-  /**
-   * No news of a switch is good news only while its chassis shard is heard, and is not in arrears.
-   */
-  private List<Lagging> lagging(
-      InstallStatus heard, Int2LongMap overdue, @Nullable Long committed, long installed) {
-    var byKey = new TreeMap<Integer, Lagging>();
-    var unknown = "unknown: no chassis controller speaks for it";
-    configuration
-        .switches()
-        .filter(node -> !heard.knows(node.key()))
-        .forEach(
-            node ->
-                byKey.put(
-                    node.key(),
-                    new Lagging(
-                        node.name(), lag(committed, installed), unknown, true, null, null)));
-    var waiting = "waiting: it may lack a change that is still on its way";
-    if (!overdue.isEmpty()) {
-      for (Resource node : configuration.switches().toList()) {
-        if (overdue.containsKey(node.key())) {
-          Long lag = lag(committed, Math.max(installed, overdue.get(node.key()) - 1));
-          byKey.put(node.key(), new Lagging(node.name(), lag, waiting, true, null, null));
-        }
-      }
-    }
-    long written =
-        heard.reporters().stream()
-            .mapToLong(chassis -> chassis.loaded() ? chassis.written() : 0)
-            .reduce(installed, Math::max);
-    var health = new SwitchHealth(heard.lagging(), configuration::switches);
-    for (LaggingSwitch entry : heard.lagging()) {
-      String reason = health.reason(entry);
-      if (reason != null) {
-        byKey.put(entry.key(), lagging(entry, reason, committed, installed, written));
-      }
-    }
-    return List.copyOf(byKey.values());
   }
 
   private Node node(Member member, String role, @Nullable JsonNode report, @Nullable Long newest) {
@@ -340,41 +293,9 @@ public record StatusRoutes(
         stateIn(report),
         ready,
         loaded ? group : null,
-        loaded ? lag(newest, group) : null,
+        loaded ? SwitchListing.lag(configuration, newest, group) : null,
         report.path("detail").stringValue(null),
         page);
   }
 
-  /**
-   * A replica that has started since a switch went away cannot tell what that switch holds. One
-   * that finds nothing lacking speaks only for the groups that have reached the chassis layer.
-   */
-  private Lagging lagging(
-      LaggingSwitch entry, String reason, @Nullable Long committed, long installed, long written) {
-    boolean unknown = entry.firstLacking() == 0;
-    long reached = entry.lacks().isEmpty() ? written : entry.firstLacking() - 1;
-    return new Lagging(
-        entry.name(),
-        lag(committed, unknown ? installed : reached),
-        reason,
-        unknown,
-        entry.foreignCluster() == 0 ? null : HexFormat.of().toHexDigits(entry.foreignCluster()),
-        savedAt(entry.firstLacking()));
-  }
-
-  private @Nullable String savedAt(long group) {
-    GroupHistory.Entry entry = state.history().find(group);
-    return Stream.ofNullable(entry)
-        .flatMap(found -> found.changes().stream())
-        .findFirst()
-        .map(change -> Instant.ofEpochMilli(change.origin().timeMillis()).toString())
-        .orElse(null);
-  }
-
-  /** Numbers of two histories say nothing of how many groups lie between. */
-  private @Nullable Long lag(@Nullable Long newest, long reached) {
-    return newest == null || reached < configuration.historyBegan()
-        ? null
-        : Math.max(0, newest - reached);
-  }
 }

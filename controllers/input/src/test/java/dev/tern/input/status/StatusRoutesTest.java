@@ -41,6 +41,6 @@ class StatusRoutesTest {
         .isTrue();
     var node = new StatusRoutes.Node("chassis", "chassis", "stalled", false, 7L, null, null, null);
     assertThat(String.join(" ", Advice.on(List.of(node), false, true, false)))
-        .contains("saved and not installed", "Check that chassis can reach");
+        .contains("not being installed", "Check that chassis can reach");
   }
 }

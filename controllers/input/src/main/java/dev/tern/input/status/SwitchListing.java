@@ -1,0 +1,148 @@
+package dev.tern.input.status;
+
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.confirm.tier.Shortfalls;
+import dev.tern.input.health.SwitchHealth;
+import dev.tern.input.history.GroupHistory;
+import dev.tern.input.replica.Configuration;
+import dev.tern.model.Resource;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The switches' part of the status. */
+final class SwitchListing {
+  private static final String UNKNOWN = "unknown: no chassis controller speaks for it";
+  private static final String WAITING = "waiting: it may lack a change that is still on its way";
+
+  /**
+   * A switch that is not known to be right. If it is {@code unknown}, its lag is a bound.
+   *
+   * @param since when the oldest change that it lacks was saved, if that is still known
+   */
+  record Lagging(
+      String name,
+      @Nullable Long lag,
+      String reason,
+      boolean unknown,
+      @Nullable String foreignCluster,
+      @Nullable String since) {}
+
+  /** A datapath that was never emptied, of a switch that now has another at the same address. */
+  record FormerDatapath(String name, @Nullable String datapathId) {}
+
+  private final InstallStatus heard;
+  private final Shortfalls shortfalls;
+  private final Configuration configuration;
+  private final GroupHistory history;
+  private final List<? extends Resource> registered;
+  private final Set<String> names;
+
+  SwitchListing(InstallStatus heard, Configuration configuration, GroupHistory history) {
+    this.heard = heard;
+    this.shortfalls = heard.shortfalls();
+    this.configuration = configuration;
+    this.history = history;
+    registered = configuration.switches().toList();
+    names = registered.stream().map(Resource::name).collect(Collectors.toSet());
+  }
+
+  List<String> gone() {
+    return replaced().map(LaggingSwitch::name).filter(name -> !names.contains(name)).toList();
+  }
+
+  List<FormerDatapath> formerDatapaths() {
+    return replaced()
+        .filter(entry -> names.contains(entry.name()))
+        .map(entry -> new FormerDatapath(entry.name(), hex(entry.datapathId())))
+        .toList();
+  }
+
+  private Stream<LaggingSwitch> replaced() {
+    return heard.lagging().stream().filter(LaggingSwitch::gone);
+  }
+
+  /**
+   * No news of a switch is good news only while its chassis shard is heard, and is not in arrears.
+   */
+  List<Lagging> lagging(Int2LongMap overdue, @Nullable Long committed, long installed) {
+    var byKey = new TreeMap<Integer, Lagging>();
+    for (Resource node : registered) {
+      int key = node.key();
+      if (overdue.containsKey(key)) {
+        Long lag = lag(configuration, committed, Math.max(installed, overdue.get(key) - 1));
+        byKey.put(key, new Lagging(node.name(), lag, WAITING, true, null, null));
+      } else if (!heard.knows(key)) {
+        Long lag =
+            lag(configuration, committed, Math.max(installed, shortfalls.confirmedThrough(key)));
+        String since = savedAt(shortfalls.lacksFrom(key));
+        byKey.put(key, new Lagging(node.name(), lag, UNKNOWN, true, null, since));
+      }
+    }
+    long written =
+        heard.reporters().stream()
+            .mapToLong(chassis -> chassis.loaded() ? chassis.written() : 0)
+            .reduce(installed, Math::max);
+    var health = new SwitchHealth(heard.lagging(), configuration::switches);
+    for (LaggingSwitch entry : heard.lagging()) {
+      String reason = health.reason(entry);
+      if (reason != null) {
+        byKey.put(entry.key(), lagging(entry, reason, committed, installed, written));
+      }
+    }
+    return List.copyOf(byKey.values());
+  }
+
+  /**
+   * A replica that has started since a switch went away cannot tell what that switch holds, so an
+   * earlier one's word stands in. One that finds nothing lacking speaks only for the groups that
+   * have reached the chassis layer.
+   */
+  private Lagging lagging(
+      LaggingSwitch entry, String reason, @Nullable Long committed, long installed, long written) {
+    boolean unknown = entry.firstLacking() == 0;
+    long reached =
+        unknown
+            ? Math.max(installed, shortfalls.confirmedThrough(entry.key()))
+            : entry.lacks().isEmpty() ? written : entry.firstLacking() - 1;
+    return new Lagging(
+        entry.name(),
+        lag(configuration, committed, reached),
+        entry.deleted() && names.contains(entry.name()) ? ofFormerDatapath(entry, reason) : reason,
+        unknown,
+        hex(entry.foreignCluster()),
+        savedAt(unknown ? shortfalls.lacksFrom(entry.key()) : entry.firstLacking()));
+  }
+
+  private static String ofFormerDatapath(LaggingSwitch entry, String reason) {
+    String id = entry.datapathId() == 0 ? "" : " " + hex(entry.datapathId());
+    return "its former datapath%s is yet to be emptied: %s"
+        .formatted(id, reason.replace(LaggingSwitch.DELETED, ""));
+  }
+
+  private static @Nullable String hex(long id) {
+    return id == 0 ? null : HexFormat.of().toHexDigits(id);
+  }
+
+  private @Nullable String savedAt(long group) {
+    return Stream.ofNullable(history.find(group))
+        .flatMap(found -> found.changes().stream())
+        .findFirst()
+        .map(change -> Instant.ofEpochMilli(change.origin().timeMillis()).toString())
+        .orElse(null);
+  }
+
+  /** Numbers of two histories say nothing of how many groups lie between. */
+  static @Nullable Long lag(Configuration configuration, @Nullable Long newest, long reached) {
+    return newest == null || reached < configuration.historyBegan()
+        ? null
+        : Math.max(0, newest - reached);
+  }
+}
