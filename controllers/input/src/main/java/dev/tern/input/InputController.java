@@ -16,6 +16,7 @@ import dev.tern.input.duty.GatewayFailover;
 import dev.tern.input.duty.HeapReport;
 import dev.tern.input.duty.KeptProgress;
 import dev.tern.input.duty.LevelRollout;
+import dev.tern.input.duty.PeersProgress;
 import dev.tern.input.duty.VoterNews;
 import dev.tern.input.event.EventRoutes;
 import dev.tern.input.event.Followers;
@@ -32,6 +33,7 @@ import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.InstalledMark;
 import dev.tern.input.history.PendingMarks;
 import dev.tern.input.history.RecentGroups;
+import dev.tern.input.history.RecollectionFile;
 import dev.tern.input.http.OpenRequests;
 import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
@@ -201,10 +203,14 @@ public final class InputController implements AutoCloseable {
               unheard::hearsAll,
               cluster.placement(cluster.chassis()).shards());
       var mark = new InstalledMark(data.resolve("installed"), installs);
+      var recollection =
+          new RecollectionFile(data.resolve("confirmed"), installs, Thread::startVirtualThread);
+      closers.push(recollection::close);
 
       var duties = new Duties(loop);
       monitor.addTo(duties, installs, mark, workers.housekeeping());
-      new KeptProgress(state, installs, mark, marks).addTo(duties);
+      new KeptProgress(state, installs, mark, recollection, marks).addTo(duties);
+      new PeersProgress(state, configuration, installs, health).addTo(duties);
       ports.addTo(duties);
       unheard.addTo(duties, installs, workers.housekeeping());
       timeline.addTo(duties);

@@ -53,6 +53,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Installs {
 
+  public static final long NO_HISTORY = -1;
+
   private static final int ABSENT_TICKS = 300;
   private static final int MAX_RULE_QUESTIONS = 256;
   private static final long RULES_TIMEOUT_NANOS = SECONDS.toNanos(5);
@@ -78,7 +80,7 @@ public final class Installs {
   private Recollection toRecall = Recollection.NOTHING;
   private long confirmedHistory;
   private boolean everTrusted;
-  private volatile boolean distrusts = true;
+  private volatile long trustedHistory = NO_HISTORY;
   private int ticksHeldByAbsent;
   private boolean anyReturned;
   private volatile long installedThrough;
@@ -129,6 +131,7 @@ public final class Installs {
         () -> {
           if (recalled == null || recalled.cluster() != cluster || recalled.group() < group) {
             recalled = new CommitPoint(cluster, group);
+            ticksHeldByAbsent = 0;
           }
         });
   }
@@ -155,9 +158,12 @@ public final class Installs {
     return key -> known.vouchesFor(key, marked, Departures.UNKNOWN);
   }
 
-  /** Whether some switch may still hold rules of a lost history. Any thread may ask. */
-  public boolean distrusts() {
-    return distrusts;
+  /**
+   * The group with which the history began, which is 0 for the first; or {@link #NO_HISTORY} while
+   * some switch may still hold rules of a lost one. Any thread may ask.
+   */
+  public long trustedHistory() {
+    return trustedHistory;
   }
 
   /**
@@ -458,7 +464,7 @@ public final class Installs {
   private void useRecalled() {
     if (recalled != null && recalled.group() > installedOnAll) {
       ticksHeldByAbsent = tiers.onlyAbsentLack(recalled) ? ticksHeldByAbsent + 1 : 0;
-      if (ticksHeldByAbsent >= ABSENT_TICKS) {
+      if (ticksHeldByAbsent == ABSENT_TICKS) {
         installedOnLive = Math.max(installedOnLive, recalled.group());
         installedOnAll = recalled.group();
       }
@@ -475,9 +481,7 @@ public final class Installs {
     boolean doubt = began != 0 && (passed < began || anyReturned);
     tiers.distrustBefore(doubt ? began : 0);
     everTrusted |= began != 0 && !doubt;
-    if (distrusts != doubt) {
-      distrusts = doubt;
-    }
+    trustedHistory = doubt ? NO_HISTORY : began;
     if (!toRecall.isEmpty() && !toRecall.aheadOf(tiers.log())) {
       tiers.recall(toRecall);
       toRecall = Recollection.NOTHING;

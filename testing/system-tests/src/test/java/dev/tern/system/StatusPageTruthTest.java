@@ -139,6 +139,45 @@ class StatusPageTruthTest {
   }
 
   @Test
+  void aPageThatIsNotAnsweredKnowsNothingAndARefreshKeepsSelectedText() {
+    choose(Keys.HOME);
+    browser.awaitText("#chosen", "hv-0 is up to date");
+    browser.awaitText("#stages", "on every affected switch");
+    browser.driver.executeScript(
+        "getSelection().selectAllChildren(document.querySelector('#logical .name'))");
+    String shownAt = browser.text("#source");
+    assertThat(
+            Waiting.until(Duration.ofSeconds(30), () -> !browser.text("#source").equals(shownAt)))
+        .isTrue();
+    assertThat(browser.driver.executeScript("return getSelection().toString()"))
+        .isEqualTo("logical-0");
+
+    Object green = firstSquare();
+    browser.driver.executeCdpCommand("Network.enable", Map.of());
+    browser.driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of("*/v1/*")));
+    try {
+      browser.awaitText("#chosen", "hv-0 is not known");
+      assertThat(browser.text("#stages")).isEmpty();
+      assertThat(firstSquare()).isNotEqualTo(green);
+    } finally {
+      browser.driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of()));
+    }
+  }
+
+  private static Object firstSquare() {
+    return browser.driver.executeScript(
+        "return document.getElementById('map').getContext('2d').getImageData(10, 10, 1, 1).data.join()");
+  }
+
+  @Test
+  void aTokenOfBlanksGetsAMessage() {
+    browser.driver.findElement(By.id("sign-out")).click();
+    browser.enter("#token", "   ");
+    browser.awaitText("#sign-in-error", "That is no token");
+    browser.enter("#token", cluster.local().access().token());
+  }
+
+  @Test
   void itLinksToNoDeadController() {
     cluster.chaos().inflict(Fault.KILL, cluster.select("input-1", "input-2"));
     try {

@@ -45,8 +45,13 @@ public final class ChangeOptions {
   boolean await;
 
   @Option(
+      names = "--wait-reachable",
+      description = "The same, but not for switches that cannot be reached.")
+  boolean awaitReachable;
+
+  @Option(
       names = "--wait-up",
-      description = "The same, and then until every port that was written is plugged in.")
+      description = "Wait, and then until every port that was written is plugged in.")
   boolean awaitUp;
 
   @Option(
@@ -69,7 +74,15 @@ public final class ChangeOptions {
   private final Set<String> named = new HashSet<>();
 
   boolean waits() {
-    return await || awaitUp;
+    return await || awaitReachable || awaitUp;
+  }
+
+  private String until(boolean up) {
+    return awaitReachable ? (up ? "reachable,up" : "reachable") : up ? "up" : "installed";
+  }
+
+  private static boolean arrived(JsonNode answer) {
+    return answer.path("installed").asBoolean(false) || answer.path("reached").asBoolean(false);
   }
 
   TernClient connect() {
@@ -84,9 +97,7 @@ public final class ChangeOptions {
     String query =
         dryRun
             ? "dry_run=true"
-            : waits()
-                ? "wait=%s&timeout=%dms".formatted(awaitUp ? "up" : "installed", timeout.toMillis())
-                : "";
+            : waits() ? "wait=%s&timeout=%dms".formatted(until(awaitUp), timeout.toMillis()) : "";
     String sentKey = key == null ? UUID.randomUUID().toString() : key;
     BiFunction<String, Predicate<Answer>, Answer> request =
         (more, unkept) ->
@@ -161,10 +172,10 @@ public final class ChangeOptions {
     ObjectNode answer = Json.MAPPER.createObjectNode().put("group", group);
     if (waits()) {
       String path =
-          "/v1/groups/%d?wait=installed&timeout=%dms".formatted(group, timeout.toMillis());
+          "/v1/groups/%d?wait=%s&timeout=%dms".formatted(group, until(false), timeout.toMillis());
       Answer now = api.send("GET", path, null, "");
       if (now.ok()) {
-        answer.setAll(((ObjectNode) now.json()).retain("installed", "pending_switches"));
+        answer.setAll(((ObjectNode) now.json()).retain("installed", "reached", "pending_switches"));
       } else {
         answer.put("installed", installed.getAsBoolean());
       }
@@ -261,9 +272,7 @@ public final class ChangeOptions {
   }
 
   int exitCode(JsonNode answer) {
-    return waits()
-            && !dryRun
-            && !(answer.path("installed").asBoolean(false) && answer.path("up").asBoolean(true))
+    return waits() && !dryRun && !(arrived(answer) && answer.path("up").asBoolean(true))
         ? ExitCode.NOT_INSTALLED
         : 0;
   }
@@ -293,6 +302,17 @@ public final class ChangeOptions {
               : answer.path("up").asBoolean(false)
                   ? ", installed and up."
                   : " and installed, but not every port is up.");
+    }
+    if (arrived(answer)) {
+      return "%s and installed, except on %s, which cannot be reached.%s"
+          .formatted(
+              saved,
+              pending(answer.path("pending_switches")),
+              !awaitUp
+                  ? ""
+                  : answer.path("up").asBoolean(false)
+                      ? " Every port is up."
+                      : " Not every port is up.");
     }
     return waits()
         ? saved + ", but still waiting for " + pending(answer.path("pending_switches")) + "."

@@ -49,9 +49,12 @@ public final class StatusCommand implements Callable<Integer> {
             .map(JsonNode::asString)
             .collect(Collectors.joining(", "));
     String wait = waiting.path("unknown").asBoolean(false) ? "may wait" : "wait";
-    out.println("Tenants that " + wait + " for it: " + (tenants.isEmpty() ? "none known" : tenants));
     out.println(
-        "Changes that " + wait + " for it: "
+        "Tenants that " + wait + " for it: " + (tenants.isEmpty() ? "none known" : tenants));
+    out.println(
+        "Changes that "
+            + wait
+            + " for it: "
             + (waiting.path("at_least").asBoolean() ? "at least " : "")
             + cell(waiting, "count"));
     if (!waiting.path("changes").isEmpty()) {

@@ -4,18 +4,27 @@ import dev.tern.confirm.Installs;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.history.InstalledMark;
 import dev.tern.input.history.PendingMarks;
+import dev.tern.input.history.RecollectionFile;
 import dev.tern.input.replica.AppliedState;
 import java.util.concurrent.TimeUnit;
 
 /** Keeps on disk what a restart must not forget of the switches' progress. */
 public record KeptProgress(
-    AppliedState state, Installs installs, InstalledMark installed, PendingMarks pending) {
+    AppliedState state,
+    Installs installs,
+    InstalledMark installed,
+    RecollectionFile beyond,
+    PendingMarks pending) {
   public void addTo(Duties duties) {
     duties.every(TimeUnit.MILLISECONDS.toNanos(250), this::keep);
   }
 
   private void keep() {
-    installed.raise(state.cluster(), installs.installedOnAll());
+    // A restart would take the mark as proof that no switch holds rules of a lost history.
+    if (installs.trustedHistory() != Installs.NO_HISTORY) {
+      installed.raise(state.cluster(), installs.installedOnAll());
+    }
+    beyond.keep();
     pending.keep(state.cluster(), installs.installedOnAll(), installs.lastApplied());
   }
 }

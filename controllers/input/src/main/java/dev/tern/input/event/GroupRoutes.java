@@ -15,6 +15,7 @@ import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.waits.InstallWaits;
+import dev.tern.input.waits.Until;
 import dev.tern.node.http.Response;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -35,7 +36,8 @@ public record GroupRoutes(
 
   private CompletableFuture<Response> one(Call call) {
     long group = Call.parseNumber("group", call.variable("n"), 0, Long.MAX_VALUE);
-    long deadline = call.waitsForInstall() ? call.installDeadline() : System.nanoTime();
+    Until until = Until.of(call, Until.INSTALLED, Until.REACHABLE);
+    long deadline = until != Until.SAVED ? call.installDeadline() : System.nanoTime();
     // Even for a group that is here: how it stands depends on what came later, such as a forget.
     return configuration
         .caughtUp(call)
@@ -43,8 +45,9 @@ public record GroupRoutes(
             _ -> {
               List<SavedChange> changes = find(group).changes();
               Reach reach = Reach.union(group, changes.stream().map(SavedChange::reach).toList());
-              return (call.waitsForInstall()
-                      ? waits.until(call, reach, deadline, workers.bulk(), () -> unheard(group))
+              return (until != Until.SAVED
+                      ? waits.until(
+                          call, until, reach, deadline, workers.bulk(), () -> unheard(group))
                       : waits.until(reach, deadline, call.request().over()::isDone, workers.bulk()))
                   .thenApplyAsync(
                       standing ->

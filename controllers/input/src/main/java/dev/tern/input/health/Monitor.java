@@ -40,6 +40,7 @@ public final class Monitor {
    *
    * @param deaf for some chassis shard, it hears no replica that keeps up with the log
    * @param hearsPorts see {@link UnheardSwitches#hearsAll}
+   * @param trustedHistory see {@link Installs#trustedHistory}
    * @param due the last group that it had a second ago. It is null unless the node has served for
    *     that long, since the groups with which it catches up may be of any age
    */
@@ -55,6 +56,7 @@ public final class Monitor {
       @Nullable Long rulesPerChange,
       boolean deaf,
       boolean hearsPorts,
+      long trustedHistory,
       @Nullable Long due) {}
 
   /** An unbroken time of being ready and awake, and the group at its start. */
@@ -73,11 +75,13 @@ public final class Monitor {
   private final BooleanSupplier hearsPorts;
   private volatile SwitchHealth health = SwitchHealth.UNKNOWN;
   private volatile ForeignSwitches foreign = ForeignSwitches.UNKNOWN;
+  private final LagDates lagDates;
   private final int chassisShards;
   private volatile long pulseNanos;
   private volatile boolean pulseUnderWay;
   private volatile LongSupplier installed = () -> 0;
   private volatile LongSupplier recalled = () -> 0;
+  private volatile LongSupplier trustedHistory = () -> Installs.NO_HISTORY;
   private volatile boolean deaf = true;
   private volatile boolean orphans;
   private volatile @Nullable Spell spell;
@@ -104,12 +108,14 @@ public final class Monitor {
     pulseNanos = cluster.nanoTime();
     this.hearsPorts = hearsPorts;
     this.chassisShards = chassisShards;
+    lagDates = new LagDates(state.history());
   }
 
   public void addTo(Duties duties, Installs installs, InstalledMark mark, Executor worker) {
     InputMetrics.ready = this::ready;
     awaitsVerdict = installs::awaitsFirstVerdict;
     installed = installs::installedOnAll;
+    trustedHistory = installs::trustedHistory;
     recalled = () -> mark.recalled(state.cluster());
     duties.every(
         Deadlines.TICK,
@@ -138,9 +144,14 @@ public final class Monitor {
     foreign = foreign.after(status, hearing, state.group());
     deaf = !status.knowsAll();
     orphans = status.anyOrphaned();
+    lagDates.follow(status);
     health = new SwitchHealth(status.lagging(), configuration::switches);
     InputMetrics.LAGGING.set((double) health.lagging());
     InputMetrics.TROUBLED_AGENTS.set((double) health.troubled());
+  }
+
+  public LagDates lagDates() {
+    return lagDates;
   }
 
   /** As it was at most a second ago. */
@@ -193,6 +204,7 @@ public final class Monitor {
         configuration.rulesPerChange(),
         deaf,
         hearsPorts.getAsBoolean(),
+        trustedHistory.getAsLong(),
         due());
   }
 

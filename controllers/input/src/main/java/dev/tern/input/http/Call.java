@@ -11,8 +11,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,31 +98,6 @@ public record Call(
                     name,
                     "a time such as 250ms or 10s, up to " + LONGEST_WAIT.toMinutes() + "m",
                     text));
-  }
-
-  /** Whether the caller asked for {@code wait=installed}. */
-  public boolean waitsForInstall() {
-    String text = request.parameter("wait");
-    if (text != null && !text.strip().equalsIgnoreCase("installed")) {
-      throw invalid("wait", "\"installed\"", text);
-    }
-    return text != null;
-  }
-
-  /** Whether the caller asked for {@code wait=up}. Otherwise it may only ask for the other word. */
-  public boolean waitsForUp(String... other) {
-    String text = request.parameter("wait");
-    if (text == null || Stream.of(other).anyMatch(text.strip()::equalsIgnoreCase)) {
-      return false;
-    }
-    if (!text.strip().equalsIgnoreCase("up")) {
-      throw invalid(
-          "wait",
-          Stream.of(other).map(word -> "\"" + word + "\" or ").collect(Collectors.joining())
-              + "\"up\"",
-          text);
-    }
-    return true;
   }
 
   /** When a wait for the install runs out, on {@link System#nanoTime}. */

@@ -17,6 +17,7 @@ import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.waits.PortStates;
+import dev.tern.input.waits.Until;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
@@ -63,7 +64,7 @@ public record ResourceRoutes(
 
   private CompletableFuture<Response> get(Call call, Kind kind) {
     var name = new ResourceName(kind, call.variable("tenant"), call.variable("name"));
-    if (!call.waitsForUp()) {
+    if (Until.of(call, Until.UP) == Until.SAVED) {
       return get(call, name, false);
     }
     return configuration

@@ -1,6 +1,5 @@
 package dev.tern.input.status;
 
-import java.util.Comparator;
 import dev.tern.config.command.Altered;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.store.Catalog;
@@ -23,6 +22,7 @@ import dev.tern.node.http.Response;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,7 +43,12 @@ public record LagRoutes(
    * @param unknown the switch may have these changes, and nobody has heard it say so
    */
   record Waiting(
-      String name, List<String> tenants, int count, boolean atLeast, boolean unknown, List<Held> changes) {}
+      String name,
+      List<String> tenants,
+      int count,
+      boolean atLeast,
+      boolean unknown,
+      List<Held> changes) {}
 
   /** A change, by its first operation. */
   record Held(long group, String time, String caller, String first, int operations) {}
@@ -98,7 +103,9 @@ public record LagRoutes(
                     }));
     Shortfalls shortfalls = status.shortfalls();
     long first =
-        status.knows(key) ? status.firstOverdue(key, carried) : shortfalls.confirmedThrough(key) + 1;
+        status.knows(key)
+            ? status.firstOverdue(key, carried)
+            : shortfalls.confirmedThrough(key) + 1;
     GroupHistory.Run run = history.run(first, SCANNED_BYTES);
     List<SavedChange> concerning =
         run.entries().stream()

@@ -1,29 +1,25 @@
 package dev.tern.input.status;
 
-import dev.tern.input.status.SwitchListing.FormerDatapath;
-import dev.tern.input.status.SwitchListing.Lagging;
 import dev.tern.confirm.Installs;
-import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.input.admission.ChassisProgress;
 import dev.tern.input.health.Monitor;
 import dev.tern.input.health.NodeProbes;
 import dev.tern.input.health.OverdueSwitches;
-import dev.tern.input.health.SwitchHealth;
 import dev.tern.input.health.Timeline;
-import dev.tern.input.history.GroupHistory;
 import dev.tern.input.http.Deadlines;
 import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.AppliedState;
 import dev.tern.input.replica.Configuration;
+import dev.tern.input.status.SwitchListing.FormerDatapath;
+import dev.tern.input.status.SwitchListing.Lagging;
 import dev.tern.model.Resource;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
 import dev.tern.node.http.Response;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -31,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -254,7 +249,7 @@ public record StatusRoutes(
     List<Node> nodes = inputNodes(members, reports, from);
     cluster.logical().forEach(it -> nodes.add(node(it, "logical", reports.get(it.name()), from)));
     cluster.chassis().forEach(it -> nodes.add(node(it, "chassis", reports.get(it.name()), from)));
-    var switches = new SwitchListing(heard, configuration, state.history());
+    var switches = new SwitchListing(heard, configuration, monitor.lagDates());
     boolean stranded = newerTierHasFailed(heard);
     boolean lacksShard = stranded || lacksShard(cluster, reports);
     boolean replaced = lacksShard && anotherTierWorks && !stranded;
@@ -297,5 +292,4 @@ public record StatusRoutes(
         report.path("detail").stringValue(null),
         page);
   }
-
 }

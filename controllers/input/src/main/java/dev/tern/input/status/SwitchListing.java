@@ -3,14 +3,14 @@ package dev.tern.input.status;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.confirm.tier.Shortfalls;
+import dev.tern.input.health.LagDates;
 import dev.tern.input.health.SwitchHealth;
-import dev.tern.input.history.GroupHistory;
 import dev.tern.input.replica.Configuration;
 import dev.tern.model.Resource;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -41,15 +41,15 @@ final class SwitchListing {
   private final InstallStatus heard;
   private final Shortfalls shortfalls;
   private final Configuration configuration;
-  private final GroupHistory history;
+  private final LagDates dates;
   private final List<? extends Resource> registered;
   private final Set<String> names;
 
-  SwitchListing(InstallStatus heard, Configuration configuration, GroupHistory history) {
+  SwitchListing(InstallStatus heard, Configuration configuration, LagDates dates) {
     this.heard = heard;
     this.shortfalls = heard.shortfalls();
     this.configuration = configuration;
-    this.history = history;
+    this.dates = dates;
     registered = configuration.switches().toList();
     names = registered.stream().map(Resource::name).collect(Collectors.toSet());
   }
@@ -82,7 +82,7 @@ final class SwitchListing {
       } else if (!heard.knows(key)) {
         Long lag =
             lag(configuration, committed, Math.max(installed, shortfalls.confirmedThrough(key)));
-        String since = savedAt(shortfalls.lacksFrom(key));
+        String since = savedAt(key, shortfalls.lacksFrom(key));
         byKey.put(key, new Lagging(node.name(), lag, UNKNOWN, true, null, since));
       }
     }
@@ -118,7 +118,7 @@ final class SwitchListing {
         entry.deleted() && names.contains(entry.name()) ? ofFormerDatapath(entry, reason) : reason,
         unknown,
         hex(entry.foreignCluster()),
-        savedAt(unknown ? shortfalls.lacksFrom(entry.key()) : entry.firstLacking()));
+        savedAt(entry.key(), unknown ? shortfalls.lacksFrom(entry.key()) : entry.firstLacking()));
   }
 
   private static String ofFormerDatapath(LaggingSwitch entry, String reason) {
@@ -131,12 +131,8 @@ final class SwitchListing {
     return id == 0 ? null : HexFormat.of().toHexDigits(id);
   }
 
-  private @Nullable String savedAt(long group) {
-    return Stream.ofNullable(history.find(group))
-        .flatMap(found -> found.changes().stream())
-        .findFirst()
-        .map(change -> Instant.ofEpochMilli(change.origin().timeMillis()).toString())
-        .orElse(null);
+  private @Nullable String savedAt(int switchKey, long firstLacking) {
+    return Objects.toString(dates.saved(switchKey, firstLacking), null);
   }
 
   /** Numbers of two histories say nothing of how many groups lie between. */

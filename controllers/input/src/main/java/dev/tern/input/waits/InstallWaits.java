@@ -6,6 +6,7 @@ import dev.tern.config.ConfigMachine;
 import dev.tern.config.schema.Access;
 import dev.tern.config.store.Catalog;
 import dev.tern.confirm.Installs;
+import dev.tern.confirm.report.Shards;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.confirm.tier.Pending;
 import dev.tern.input.health.ClusterHealth;
@@ -43,19 +44,35 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
    * How a change stands.
    *
    * @param pending the names of switches that have not confirmed it, or null if not asked for
+   * @param reached whether none of those can be reached, or null if not asked for
    * @param up whether every port that it wrote is up, or null if not asked for
    */
   public record Standing(
-      boolean installed, @Nullable Collection<String> pending, @Nullable Boolean up) {
+      boolean installed,
+      @Nullable Collection<String> pending,
+      @Nullable Boolean reached,
+      @Nullable Boolean up) {
     static final Standing INSTALLED = new Standing(true, null);
 
     public Standing(boolean installed, @Nullable Collection<String> pending) {
-      this(installed, pending, null);
+      this(installed, pending, null, null);
+    }
+
+    Standing withUp(boolean allUp) {
+      return new Standing(installed, pending, reached, allUp);
+    }
+
+    private Standing askedFor(Until until) {
+      boolean all = installed || Boolean.TRUE.equals(reached);
+      return new Standing(installed, pending, until.onlyReachable ? all : null, up);
     }
 
     /** Writes the members of an answer. A tenant learns only how many switches are pending. */
     public void writeTo(JsonGenerator json, Access reader) {
       json.writeBooleanProperty("installed", installed);
+      if (reached != null) {
+        json.writeBooleanProperty("reached", reached);
+      }
       if (up != null) {
         json.writeBooleanProperty("up", up);
       }
@@ -82,16 +99,22 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
 
   /** Whether the change concerns no switch of the shards that have not finished with it. */
   private CompletableFuture<Boolean> concernsNone(Reach reach, Pending held, Executor worker) {
-    if (held.installed()) {
+    if (held.undecided().isEmpty()) {
       return completedFuture(true);
     }
+    var shards = new Pending(List.of(), held.undecided());
     return completedFuture(held)
         .thenComposeAsync(
             _ ->
-                carriers(configuration.current(), reach, held::undecided).isEmpty()
-                    ? standing(reach, held, worker).thenApply(Standing::installed)
+                carriers(configuration.current(), reach, mayLack(reach, shards)).isEmpty()
+                    ? standing(reach, shards, worker).thenApply(Standing::installed)
                     : completedFuture(false),
             worker);
+  }
+
+  /** The switches of undecided shards, but for those that had the change before. */
+  private IntPredicate mayLack(Reach reach, Pending held) {
+    return installs.recalledToHave(reach.awaited()).negate().and(held::undecided);
   }
 
   /**
@@ -102,7 +125,9 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
    */
   public CompletableFuture<Standing> until(
       Reach reach, long deadline, BooleanSupplier left, Executor worker) {
-    return await(reach, deadline, left, worker).thenCompose(held -> named(reach, held, worker));
+    return await(reach, Until.INSTALLED, deadline, left, worker)
+        .thenCompose(held -> named(reach, held, worker))
+        .thenApply(stands -> stands.askedFor(Until.INSTALLED));
   }
 
   /**
@@ -114,21 +139,24 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
    */
   public CompletableFuture<Standing> until(
       Call call,
+      Until until,
       Reach reach,
       long deadline,
       Executor worker,
       @Nullable Supplier<ApiException> unheard) {
     BooleanSupplier left = call.request().over()::isDone;
-    return await(reach, deadline, left, worker)
+    return await(reach, until, deadline, left, worker)
         .thenCompose(
             held -> {
               long lapsed = health.outOfTouchNanos();
-              if (held.installed() || lapsed - call.request().arrivedNanos() < 0) {
+              boolean done = until.onlyReachable ? held.reached() : held.installed();
+              if (done || lapsed - call.request().arrivedNanos() < 0) {
                 return named(reach, held, worker);
               }
-              return await(reach, lapsed + HEARING_NANOS, left, worker)
+              return await(reach, until, lapsed + HEARING_NANOS, left, worker)
                   .thenCompose(later -> namedIfKnown(reach, later, worker, unheard));
-            });
+            })
+        .thenApply(stands -> stands.askedFor(until));
   }
 
   private CompletableFuture<Standing> namedIfKnown(
@@ -147,10 +175,10 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
   }
 
   private CompletableFuture<Pending> await(
-      Reach reach, long deadline, BooleanSupplier left, Executor worker) {
+      Reach reach, Until until, long deadline, BooleanSupplier left, Executor worker) {
     var pending = new CompletableFuture<Pending>();
     installs.await(
-        reach.awaited(),
+        until.onlyReachable ? reach.awaited().onReachable() : reach.awaited(),
         Math.max(0, deadline - System.nanoTime()),
         () -> pending.isDone() || left.getAsBoolean(),
         pending::complete,
@@ -159,7 +187,7 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
                 .thenAccept(
                     none -> {
                       if (none) {
-                        pending.complete(Pending.NONE);
+                        pending.complete(new Pending(held.switches(), Shards.NONE, held.allAway()));
                       }
                     }));
     return pending;
@@ -198,7 +226,7 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
     var names = new TreeSet<String>();
     pending.switches().forEach(lagging -> names.add(lagging.name()));
     if (pending.undecided().isEmpty()) {
-      return completedFuture(new Standing(false, names));
+      return completedFuture(new Standing(false, names, pending.allAway(), null));
     }
     // In this order, a switch that a tenant leaves meanwhile is in one of the two.
     Catalog catalog = configuration.current();
@@ -206,7 +234,9 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
         .peek(ConfigMachine::leavers)
         .thenApplyAsync(
             leavers -> {
-              names.addAll(carriers(catalog, reach, pending::undecided));
+              int listed = names.size();
+              IntPredicate mayLack = mayLack(reach, pending);
+              names.addAll(carriers(catalog, reach, mayLack));
               if (installs.meetsLostRules(reach.awaited())) {
                 configuration
                     .switches()
@@ -218,9 +248,12 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
               long since = installs.mayRepeat(reach.awaited()) ? 0 : reach.group();
               leavers
                   .of(catalog, since, reach.tenants(), reach.switches())
-                  .filter(node -> pending.undecided(node.key()))
+                  .filter(node -> mayLack.test(node.key()))
                   .forEach(node -> names.add(node.name()));
-              return names.isEmpty() ? Standing.INSTALLED : new Standing(false, names);
+              boolean reached = pending.allAway() && names.size() == listed;
+              return names.isEmpty()
+                  ? Standing.INSTALLED
+                  : new Standing(false, names, reached, null);
             },
             worker);
   }

@@ -130,11 +130,7 @@ public final class PortStates {
         .thenCompose(
             ports ->
                 installing.thenComposeAsync(
-                    stands ->
-                        until(call, ports)
-                            .thenApply(
-                                up -> new Standing(stands.installed(), stands.pending(), up)),
-                    worker));
+                    stands -> until(call, ports).thenApply(stands::withUp), worker));
   }
 
   /**

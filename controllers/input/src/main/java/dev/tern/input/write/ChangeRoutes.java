@@ -28,6 +28,7 @@ import dev.tern.input.replica.Configuration;
 import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.InstallWaits.Standing;
 import dev.tern.input.waits.PortStates;
+import dev.tern.input.waits.Until;
 import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
@@ -200,11 +201,9 @@ public record ChangeRoutes(
   }
 
   /** Every parameter is read before the change is submitted: a 400 must mean "not applied". */
-  private CompletableFuture<Response> save(
-      Call call, List<Operation> ops, Optional<Problem> refusal) {
-    boolean up = call.waitsForUp("installed");
-    boolean wait = up || call.waitsForInstall();
-    if (up) {
+  private CompletableFuture<Response> save(Call call, List<Operation> ops, Optional<Problem> refusal) {
+    Until until = Until.ofChange(call);
+    if (until.up) {
       configuration.levels().require(FeatureLevel.IDENTITY);
     }
     long deadline = call.installDeadline();
@@ -225,10 +224,10 @@ public record ChangeRoutes(
           var accepted = (Result.Accepted) Responses.unlessRefused(outcome);
           Reach reach = Reach.of(accepted);
           CompletableFuture<Standing> standing =
-              wait
-                  ? waits.until(call, reach, deadline, workers.bulk(call), ifUnheard(call))
+              until != Until.SAVED
+                  ? waits.until(call, until, reach, deadline, workers.bulk(call), ifUnheard(call))
                   : standingNow(call, reach, appliedBefore);
-          if (up) {
+          if (until.up) {
             standing = ports.after(standing, call, accepted.resources(), workers.bulk(call));
           }
           return new ChangeAnswers(configuration.cluster(), ports, workers)
