@@ -21,7 +21,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-export-with-reserved-mac-is-refused](old-export-with-reserved-mac-is-refused.md): An export of 0.4.0 is refused if a port has a newly reserved MAC
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member reaches it
-- [old-restore-makes-dead-switch-hold-all](old-restore-makes-dead-switch-hold-all.md): Long after a restore, one dead switch can hold up every tenant's revocations
 - [parts-clash-past-one-change](parts-clash-past-one-change.md): `apply --in-parts` can still give away an outside address or `ofport` that a later part names
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): A GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
@@ -155,6 +154,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [in-parts-deletes-what-it-put](in-parts-deletes-what-it-put.md): `apply --in-parts` deleted a tenant and the ports that its file put, and exited with 0
 - [in-parts-gives-away-pinned-address](in-parts-gives-away-pinned-address.md): `apply --in-parts` gave one port the address that a later one named
 - [in-parts-repeat-applies-twice](in-parts-repeat-applies-twice.md): The advised repeat of `apply --in-parts` applied every part again
+- [installed-is-forgotten-at-chassis-restart](installed-is-forgotten-at-chassis-restart.md): After a restart of the chassis controllers, an installed change read as not installed
 - [interface-ids-with-one-mark](interface-ids-with-one-mark.md): Two ports could have interface ids that rules cannot tell apart
 - [internal-device-reads-as-up](internal-device-reads-as-up.md): An internal device that was set down read as up
 - [kept-answers-outgrow-a-small-heap](kept-answers-outgrow-a-small-heap.md): The room for kept answers did not shrink with the heap
@@ -170,6 +170,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [late-sharer-gets-owners-packets](late-sharer-gets-owners-packets.md): A port that joined a shared address got all of the owner's packets
 - [leader-cannot-be-replaced](leader-cannot-be-replaced.md): The manual's replacement of an input controller failed if that one led
 - [level-waits-for-replacement](level-waits-for-replacement.md): After an input controller was replaced in mid-upgrade, the feature level never rose
+- [living-switch-is-called-deleted](living-switch-is-called-deleted.md): After its datapath id was corrected, the status called a living switch deleted
 - [local-upgrade-empties-switches](local-upgrade-empties-switches.md): `tern upgrade` emptied every switch of a local cluster
 - [long-pause-applies-change-again](long-pause-applies-change-again.md): A member that was paused for 11 minutes applied a retried change again
 - [long-switch-name-fits-no-certificate](long-switch-name-fits-no-certificate.md): `tern certs` refused a long name of a switch with a library's words
@@ -216,6 +217,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-files-drop-new-members](old-files-drop-new-members.md): Two lost disks of five lost a saved change, just after the cluster had grown
 - [old-founder-stops-the-cluster](old-founder-stops-the-cluster.md): One old disk lost a saved change and stopped the majority, in a cluster that had grown from one member
 - [old-founder-takes-lower-layers-away](old-founder-takes-lower-layers-away.md): After an old image of the first member had led alone, nothing was installed any more
+- [old-restore-makes-dead-switch-hold-all](old-restore-makes-dead-switch-hold-all.md): Long after a restore, one dead switch can hold up every tenant's revocations
 - [old-table-hides-tenant-that-left](old-table-hides-tenant-that-left.md): A tenant's leaving counted as installed while its switch was known to have an old table back
 - [old-tier-hides-overload](old-tier-hides-overload.md): In the middle of an upgrade, nothing was refused under overload
 - [older-backup-carries-adoption](older-backup-carries-adoption.md): A backup of 0.4.0 or earlier carried its adoptions into the restored cluster
@@ -345,6 +347,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [status-installed-skips-unconfirmed-group](status-installed-skips-unconfirmed-group.md): The status's `installed` passed a group that a switch had not confirmed
 - [status-misses-expiring-certificates](status-misses-expiring-certificates.md): The status did not warn of a switch's expiring certificate, nor of the answering node's
 - [status-page-misleads](status-page-misleads.md): The status page called a paused or deleted switch up to date, and hid that nothing was installed
+- [status-says-refused-changes-are-saved](status-says-refused-changes-are-saved.md): Beside a dead logical shard, the status said that changes were saved, while nearly all got a 429
 - [status-wrong-after-replacing-input](status-wrong-after-replacing-input.md): After an input controller was replaced, the status advised starting the removed one
 - [stray-external-ip-is-refused-only-when-repeated](stray-external-ip-is-refused-only-when-repeated.md): An outside address that a put named was dropped or replaced, and the repeat got a 400
 - [stray-in-version-table-blocks-changes](stray-in-version-table-blocks-changes.md): A rule in the version's table that no dump can spell kept its switch from getting changes

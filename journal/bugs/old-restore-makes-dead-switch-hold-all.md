@@ -1,6 +1,6 @@
 # Long after a restore, one dead switch can hold up every tenant's revocations
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the core.
 
@@ -9,7 +9,9 @@ The same came of a hypervisor that was registered before it booted, and of a dea
 
 **Cause** By the code, a member that recalls no installed group starts by distrusting the switches. `Tiers.returned` then suspects any unreadable switch that lacks a change to itself, and that suspicion keeps the distrust on.
 
-**Tried** Nothing was built. Such a member gets the same reports from a switch that [was registered again and holds lost rules](switch-registered-again-holds-lost-rules.md), so dropping the suspicion could call a revocation installed too early.
-A safe fix needs the log to record that the new history was confirmed, which there was no time to build and try.
+**Fix** Such a member gets the same reports from a switch that [was registered again and holds lost rules](switch-registered-again-holds-lost-rules.md), so it cannot drop the suspicion by itself. It now asks the others, once.
+A peer that is ready, hears every shard and trusts the same history ends the doubt with which the member started, and no doubt that arose later. The log could have recorded the same, at the cost of a command and a section of the image.
 
-**Test** `InstallsTest.aDeadSwitchThatWasEditedLongAfterARestoreHoldsUpNoOtherTenant`, which is expected to fail.
+A member also no longer writes its `installed` file while it distrusts the switches. A restart had taken that file as proof.
+
+**Test** `InstallsTest.aDeadSwitchThatWasEditedLongAfterARestoreHoldsUpNoOtherTenant`, which now gives the member a peer's word.

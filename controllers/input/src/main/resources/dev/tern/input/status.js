@@ -286,7 +286,7 @@ async function poll() {
 function point(name) {
   pointed = name;
   const entry = lagging.get(name);
-  const state = !entry ? unlisted(name) : entry.since ? `lags since ${since(entry.since)}` : entry.reason;
+  const state = !entry ? unlisted(name) : entry.since && !entry.unknown ? `lags since ${since(entry.since)}` : entry.reason;
   write($('pointed'), name === undefined ? '' : `${name}: ${state}`);
 }
 

@@ -9,6 +9,7 @@ import dev.tern.launcher.Waiting;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -70,10 +71,31 @@ class AwaySwitchTest {
       }
       cluster.chaos().inflict(Fault.KILL, cluster.select("input:all", "chassis:all"));
       cluster.chaos().mend(cluster.select("input:all", "chassis:all"));
+      await(
+          () -> cluster.local().page(cluster.select("input-0").getFirst(), "/status").isPresent());
       await(() -> api.get(installed).status() == 200);
       await(() -> entry(api).path("reason").asString("").startsWith("not connected"));
       expectAsBefore.run();
+
+      expectFormerDatapathIsNoDeletedSwitch(api, cluster);
     }
+  }
+
+  /** Back at hv-0's address is another datapath than the former one. */
+  private static void expectFormerDatapathIsNoDeletedSwitch(CheckedApi api, TestCluster cluster) {
+    String real = api.get("/v1/switches/hv-0").ok().get("datapath_id").asString();
+    String former = "00000000000000ab";
+    for (String id : List.of(former, real)) {
+      api.change(
+              "", "{'op': 'patch', 'kind': 'switch', 'name': 'hv-0', 'datapath_id': '" + id + "'}")
+          .ok();
+    }
+    await(() -> api.get("/v1/status").ok().toString().contains("its former datapath " + former));
+    cluster.chaos().mend(cluster.select("hv-0"));
+    await(() -> api.get("/v1/status").ok().get("lagging_switches").isEmpty());
+    assertThat(cluster.cli("status").out())
+        .contains("The former datapath " + former + " of hv-0")
+        .doesNotContain("deleted");
   }
 
   private static JsonNode plug(CheckedApi api, String port, String on, String until) {

@@ -1,0 +1,33 @@
+# Switches that stay away
+
+A zone may be gone for days, with a third of all switches. Nearly every tenant has a port there.
+
+## A wait that leaves them out
+
+**Problem.** `wait=installed` then runs out for almost every change, and `wait=up` with it.
+
+| Option | |
+| --- | --- |
+| Let `installed` ignore dead switches | No: a cut-off switch still forwards by its old rules, so a revocation is not complete |
+| Let `wait=up` end once the port is up | No: a program that reads `installed` from that answer would get `false` whenever a switch reboots |
+| Excuse every switch that is listed as doubtful | No: that includes 100 ms of silence, a refused bundle and a foreign table |
+| `wait=reachable` and `wait=reachable,up`, with the chassis controllers' own verdict | Chosen |
+
+Each report of a lagging switch says whether the replica reaches it, has lost it, or is unsure. A switch is away if some replica that is heard has lost it, and none reaches it.
+The third value lets a replica that has just started dial for seconds without undoing its twin's verdict. A replica whose twin serves the switch is never more than unsure, since the input controller may not hear that twin.
+
+## Installed stays installed
+
+**Problem.** A replica that starts while a switch is away knows only that the switch may lack anything. So [old changes ceased to be installed](bugs/installed-is-forgotten-at-chassis-restart.md).
+
+| Option, none of them built but the last | |
+| --- | --- |
+| Remember each answer | Grows with every change, and other members have given other answers |
+| Log each lagging switch's group, and when each tenant came to it | Reaches every member, but puts a stream of entries and a table in the state machine, and still trails the answers |
+| Merge all reports into one list of lacks for each switch | Needs an intersection of ranges with wildcards, where a slip gives a false `installed` |
+| Keep the last report of each replica that has gone, and read it by the rule for live ones | Chosen. A paused replica's report was already read like that |
+
+A report goes once a later one tells as much, or every switch has passed it. A shard keeps 16 at most, and gives up first those of replicas that were themselves blind.
+While something lags, all of it goes to a file up to four times a second, and at most about 1 MB a second.
+
+**What is left.** A member that heard neither old replica, or that crashed with them within the file's delay, lists the absent switch as pending. That errs on the safe side. It learns from its peers only the group that all switches had confirmed.
