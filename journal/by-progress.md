@@ -70,7 +70,7 @@ A resync no longer deletes every meter. A deleted switch is let go at once, wher
 | --- | --- |
 | `RandomFaultsTest` | Edits have no routine audit again, and Forward only is checked after every flush |
 | `WrongSwitchTest` | Every kind of edit, with a paused or cut-off leader, as at `d01a660`. Three pauses now read a table three times: 0.3.0 read it never, and `d01a660` once, by its lingering monitor |
-| `BusyTwinsTest`, the busy survivor | It demanded that no table be read, which the guarantee forbids. It allows two reads a switch: the overloaded node loses its own shard too, so all 400 change hands |
+| `BusyTwinsTest`, the busy survivor | It demanded that no table be read, which the guarantee forbids. It allows two reads a switch: the overloaded node loses its own shard too, so all 400 change hands. Six seeds read 617 to 625 tables, so the limit is now 650 |
 | `FidelityTest` | A fill goes through a reservation, on both switches |
 
 ## Wrong guesses

@@ -33,7 +33,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [sctp-ports-pass-as-one-flow](sctp-ports-pass-as-one-flow.md): On Open vSwitch 3.1's user-space datapath, an SCTP peer reaches all of a guest's SCTP ports
 - [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of changes of over 100 tenants held up, a second event can wait for another tenant's switch
-- [slow-sender-is-taken-for-starved](slow-sender-is-taken-for-starved.md): A chassis controller on a very narrow line can be left out of admission
 - [slow-switches-unseen-in-mid-upgrade](slow-switches-unseen-in-mid-upgrade.md): In the middle of an upgrade, admission does not see that the switches are slow
 - [stranded-claim-is-not-followed](stranded-claim-is-not-followed.md): A shared address forgets its owner if no agent can repeat the claim
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
@@ -328,6 +327,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change
 - [slow-link-backup-fails](slow-link-backup-fails.md): `tern backup` could not succeed over a slow line
 - [slow-link-never-catches-up](slow-link-never-catches-up.md): A member on a slow link never caught up
+- [slow-sender-is-taken-for-starved](slow-sender-is-taken-for-starved.md): A chassis controller on a very narrow line can be left out of admission
 - [slow-switches-keep-sound-one-empty](slow-switches-keep-sound-one-empty.md): Four slow switches kept a sound one empty for 14 s
 - [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes outran one switch, with no 429
 - [small-export-half-applied](small-export-half-applied.md): A refused export of seven resources was saved in part

@@ -45,7 +45,9 @@ class BusyTwinsTest {
           story.bed.world.after(ofSeconds(3), story.slow::resume);
           Duration worst = story.play(ofSeconds(6), ofMillis(50)).getLast();
           assertThat(worst).isLessThan(ofSeconds(3));
-          assertThat(story.dumps()).as("two for each switch").isLessThanOrEqualTo(800);
+          assertThat(story.dumps())
+              .as("about one for each switch that it takes, and two for each of its own")
+              .isLessThanOrEqualTo(650);
           assertThat(story.bed.served("chassis-0", true)).isEqualTo(200);
           assertThat(story.bed.served("chassis-1", false)).isZero();
         });

@@ -146,6 +146,24 @@ class OverloadSignalTest {
     }
   }
 
+  /** A sender whose every step is slow stands in for the line. */
+  @Test
+  void aNodeThatGetsOneLongGroupOverANarrowLineStillCounts() {
+    bed.converge();
+    bed.world.cut("logical-1", "chassis-0");
+    bed.world.run(Duration.ofSeconds(10));
+    bed.hosts.get("logical-0").cost(Duration.ofMillis(50));
+    bed.cloud.ports.put(new Cloud.Slot(1, 9), 77);
+    bed.cloud.policies.put(77, 20_000);
+    long group = bed.commit();
+    for (int step = 0; step < 35; step++) {
+      bed.world.run(Duration.ofMillis(100));
+      assertThat(cutOff()).isEmpty();
+    }
+    assertThat(bed.status().reporters()).anyMatch(each -> each.head() < group);
+    assertThat(bed.status().reporters()).anyMatch(each -> each.head() == group);
+  }
+
   private List<String> cutOff() {
     return bed.status().reporters().stream()
         .filter(Reporter::cutOff)

@@ -102,6 +102,18 @@ public final class StreamReceiver {
     return status;
   }
 
+  /** A count that moves while the stream that is furthest behind gets records, in either lane. */
+  public long slowestGains() {
+    int slowest = 0;
+    for (int stream = 1; stream < streams.size(); stream++) {
+      if (streams.get(stream).completeThrough() < streams.get(slowest).completeThrough()) {
+        slowest = stream;
+      }
+    }
+    return streams.get(slowest).gains()
+        + (bulkLanes.isEmpty() ? 0 : bulkLanes.get(slowest).gains());
+  }
+
   /** For a {@link Relay}: whether the layer below can do with several groups at a time. */
   public void relax(boolean relaxed) {
     streams.forEach(stream -> stream.relax(relaxed));

@@ -65,6 +65,7 @@ final class Subscription {
   private int sendersEver;
   private int quietTicks;
   private int lateTicks;
+  private long gains;
   private int snapshotTicks = PATIENCE_TICKS;
   private boolean full;
   private @Nullable Standby standby;
@@ -180,6 +181,11 @@ final class Subscription {
   /** The last group that is whole, or -1 before the snapshot. */
   long completeThrough() {
     return assembler == null ? -1 : assembler.complete().group();
+  }
+
+  /** How many frames have added records to the group that was needed next. */
+  long gains() {
+    return gains;
   }
 
   /** Returns the snapshot once, when it is whole. */
@@ -345,6 +351,7 @@ final class Subscription {
         assembler.add(marker);
       } else if (part instanceof Records records && assembler.add(sender.index, records)) {
         quietTicks = 0;
+        gains++;
       }
     } finally {
       if (assembler.complete().group() > before) {

@@ -35,7 +35,8 @@ final class Effect {
     claims = Stream.concat(claims.stream(), Stream.of(claim)).toList();
   }
 
-  synchronized void installedAt(String switchName, long timeUs, boolean besideBully, boolean excused) {
+  synchronized void installedAt(
+      String switchName, long timeUs, boolean besideBully, boolean excused) {
     claims.forEach(claim -> claim.installedAt(switchName, timeUs));
     metBully |= besideBully;
     switchesDone++;

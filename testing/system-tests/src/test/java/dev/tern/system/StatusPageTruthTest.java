@@ -100,7 +100,8 @@ class StatusPageTruthTest {
       cluster.chaos().inflict(Fault.KILL, cluster.select("chassis:all"));
       browser.awaitText("#pointed", "hv-0: unknown");
       cluster.chaos().mend(cluster.select("chassis:all"));
-      browser.awaitText("#chosen", "hv-0 lags since", "not connected", "1 tenant: t0", "108 changes");
+      browser.awaitText(
+          "#chosen", "hv-0 lags since", "not connected", "1 tenant: t0", "108 changes");
     } finally {
       cluster.chaos().mend(cluster.select("hv-0", "chassis:all"));
     }

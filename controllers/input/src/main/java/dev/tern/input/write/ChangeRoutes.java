@@ -201,7 +201,8 @@ public record ChangeRoutes(
   }
 
   /** Every parameter is read before the change is submitted: a 400 must mean "not applied". */
-  private CompletableFuture<Response> save(Call call, List<Operation> ops, Optional<Problem> refusal) {
+  private CompletableFuture<Response> save(
+      Call call, List<Operation> ops, Optional<Problem> refusal) {
     Until until = Until.ofChange(call);
     if (until.up) {
       configuration.levels().require(FeatureLevel.IDENTITY);
