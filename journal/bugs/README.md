@@ -20,7 +20,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-backup-holds-every-outside-address](old-backup-holds-every-outside-address.md): After the restore of a busy 0.4.0 backup, no outside address can be given back before the adoption
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-export-with-reserved-mac-is-refused](old-export-with-reserved-mac-is-refused.md): An export of 0.4.0 is refused if a port has a newly reserved MAC
-- [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member reaches it
+- [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member or witness is in reach
 - [parts-clash-past-one-change](parts-clash-past-one-change.md): `apply --in-parts` can still give away an outside address or `ofport` that a later part names
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): A GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
@@ -29,7 +29,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
-- [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change
+- [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [sctp-ports-pass-as-one-flow](sctp-ports-pass-as-one-flow.md): On Open vSwitch 3.1's user-space datapath, an SCTP peer reaches all of a guest's SCTP ports
 - [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of changes of over 100 tenants held up, a second event can wait for another tenant's switch

@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** The revocation touched no switch, and the lower layers keep nothing across a restart.
 
-**Fix.** None is possible where no evidence is left. Every disk, process and switch is then as if the power had failed when the copies were taken, and that
+**Fix.** While one lower controller has kept running, its [receipt](../receipts.md) keeps the old copies from electing anyone (`WitnessedTest`). None is possible where no evidence is left. Every disk, process and switch is then as if the power had failed when the copies were taken, and that
 cluster must come back with its tokens. Starting a new history after each power loss would revoke saved tokens on an ordinary fault.
 
 The same goes for disks that drop all of their last synced writes: whatever Tern wrote for the change is just what they drop.

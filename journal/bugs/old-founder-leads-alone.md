@@ -1,4 +1,4 @@
-# An image of a cluster's first and only member leads alone if no later member reaches it
+# An image of a cluster's first and only member leads alone if no later member or witness is in reach
 
 Status: open
 
@@ -6,12 +6,13 @@ Status: open
 
 **How it showed.** A cluster grew from one member to three. The first machine booted from an image of before, with its old cluster file, while the other two were down. It saved a change by itself.
 
-**Cause.** Nothing on that machine names another member. Members of 0.4.0 or earlier do not say enough either.
+**Cause.** Nothing on that machine names another member.
 
-**Fix.** None is possible. It has the same bytes, and hears the same, as the only member of a cluster that never grew, which must come back from a reboot. Once it hears the
-chassis layer's evidence it stops, and the others go on without it. A cluster that has never had only one member has no such image.
+**Fix.** It now answers nobody until it has asked the lower controllers of its cluster file, and one [receipt](../receipts.md) from after the growth stops it.
 
-Nothing that the growth writes can help, since the image is older. Waiting for the lower layers would not either: they may have restarted too, and then know only
-what this machine tells them. Asking for the operator's word after each reboot of a sole member would prove nothing more, and would stop every such cluster on an ordinary fault.
+If they have all restarted or been replaced too, no fix is possible. It has the same bytes, and hears the same, as the only member of a cluster that never grew, which must come back from a reboot. Once it hears the
+switches' evidence it stops, and the others go on without it. A cluster that has never had only one member has no such image.
 
-**Test.** `OldFounderTest.itSavesNothingWhileTheOthersAreAway`, which is expected to fail.
+Nothing that the growth writes can help, since the image is older. Asking for the operator's word after each reboot of a sole member would prove nothing more, and would stop every such cluster on an ordinary fault.
+
+**Test.** `OldFounderTest.itAnswersNobodyWhileAWitnessRuns`. `itSavesNothingWhileTheOthersAreAway` has no witness, and is expected to fail.

@@ -17,6 +17,8 @@
  * NAMING starts before that growth, once each disk has the newcomer's name. A disk drops it on seeing
  * the outcome, which the gate also takes from another disk. Two disks may be lost once four members vote.
  * ZOMBIE lets one lost disk be that of a process which only hangs, and later votes and acknowledges.
+ * ROLLBACK lets that many machines resume from an image, with their gates open and their roles. A witness
+ * has a receipt for the last entry that was committed before the first does. Only that entry must then stay.
  * Each WITHOUT_... removes one safeguard.
  */
 #define ERA 16
@@ -60,6 +62,27 @@ byte awaits[MACHINES], awaitedIn, outcomeIn;
 
 /* The replaced process, and the machines that know of its successor's life. */
 byte zombie = NOBODY, zombieDisk, zombieTerm, fencing;
+
+#ifdef ROLLBACK
+/* The receipt, who has been shown it, and each machine's links that are older than its last hearing. */
+byte receipt, shown, cleared[MACHINES], rollbacks;
+byte imageDisk[MACHINES], imageTerm[MACHINES], imageTip[MACHINES];
+bool imaged;
+#define STAYS(condition) assert(receipt == 0 || (condition))
+#ifdef WITHOUT_RECEIPTS
+#define CLEARS(peer, log) true
+#else
+#define CLEARS(peer, log) (HAS(cleared[me], peer) && (!HAS(shown, me) || HOLDS(log, receipt)))
+#endif
+#else
+#define STAYS(condition) skip
+#define CLEARS(peer, log) true
+#endif
+#ifdef WITHOUT_HOLDING_ENTRIES
+#define SENDS(peer) true
+#else
+#define SENDS(peer) CLEARS(peer, tip[me])
+#endif
 
 byte entries, changes, elections, losses, restarts;
 hidden byte k, at, bound, nextNow, nextBefore, nextEra;
@@ -137,6 +160,12 @@ inline restart(m) {
   printf("%d restarts with log %d and term %d\n", m, disk[m], term[m]);
   dropRole(m);
   if :: asker == m -> endProof() :: else fi;
+#ifdef ROLLBACK
+  shown = shown & ~BIT(m); cleared[m] = 0;
+#ifndef WITHOUT_HEARING_ANEW
+  for (k : 0 .. MACHINES - 1) { cleared[k] = cleared[k] & ~BIT(m) };
+#endif
+#endif
 #ifndef WITHOUT_BALLOT
   for (k : 0 .. MACHINES - 1) { votes[k] = votes[k] & ~BIT(m) }
 #endif
@@ -160,6 +189,8 @@ inline goOn(log, inTerm) {
 #ifdef MOST
      assert(inTerm / ERA > termOf[committed] / ERA);
      brokenIn = inTerm
+#elif defined(ROLLBACK)
+     assert(receipt != 0)
 #else
      assert(false)
 #endif
@@ -321,11 +352,11 @@ inline beginProof(m, kind) {
 
 /* What this machine can do with another one. */
 #define WITH(peer) \
-  :: d_step { votes[me] != 0 && gate[peer] != SHUT && term[me] > term[peer] \
+  :: d_step { votes[me] != 0 && gate[peer] != SHUT && term[me] > term[peer] && CLEARS(peer, disk[me]) \
               && HAS(STANDS_AMONG(me) | STANDS_BEFORE(me), peer) \
               && REACHES(disk[me], least[peer]) && REACHES(disk[me], (tip[peer] != 0 -> tip[peer] : disk[peer])) -> vote(peer) } \
   :: d_step { tip[me] != 0 && peer != me && gate[peer] != SHUT && term[me] >= term[peer] && tip[peer] * (term[me] == term[peer]) == 0 \
-              && HAS(VOTERS(tip[me]), peer) -> replicate(peer) } \
+              && HAS(VOTERS(tip[me]), peer) && SENDS(peer) -> replicate(peer) } \
   :: d_step { asker == me && peer != me && !HAS(heard, peer) && turn != 0 && IS_NEXT(peer) -> hear(peer); judge(me) } \
   :: d_step { asker == me && peer != me && !HAS(heard, peer) && turn == 0 && gate[peer] != SHUT -> confirm(peer) } \
   :: d_step { tip[me] != 0 && SETTLED && changes < CHANGES && entries < ENTRIES && SIZE(current[tip[me]] ^ BIT(peer)) > 1 \
@@ -360,6 +391,7 @@ inline count(peer) {
   if
   :: QUORUM(votes[me], STANDS_AMONG(me), STANDS_BEFORE(me)) ->
      votes[me] = 0; tip[me] = disk[me];
+     STAYS(term[me] < termOf[receipt] || HOLDS(disk[me], receipt));
      if :: term[me] > termOf[committed] -> goOn(disk[me], term[me]) :: else fi
   :: else
   fi
@@ -375,6 +407,7 @@ inline acknowledge(m) {
      :: QUORUM(acks[at], current[at], former[at]) ->
         printf("%d commits %d\n", me, at);
         won[me] = at; acks[at] = 0;
+        STAYS(HOLDS(at, receipt) || HOLDS(receipt, at));
         if
         :: !HOLDS(committed, at) && term[me] >= brokenIn -> goOn(at, term[me]); committed = at
         :: else
@@ -391,6 +424,7 @@ inline replicate(peer) {
   printf("%d takes log %d from %d\n", peer, tip[me], me);
   MEET(me, peer);
   enter(peer, term[me]); votes[peer] = 0;
+  STAYS(!HOLDS(disk[peer], receipt) || HOLDS(disk[peer], tip[me]) || HOLDS(tip[me], receipt));
   disk[peer] = (HOLDS(disk[peer], tip[me]) -> disk[peer] : tip[me]);
   checkGate(peer);
   acknowledge(peer)
@@ -425,6 +459,9 @@ inline propose() {
 inline found() {
   append(0, 1, FOUNDERS, 0);
   for (k : 0 .. MACHINES - 1) { gate[k] = OPEN; term[k] = 1; disk[k] = HAS(FOUNDERS, k) }
+#ifdef ROLLBACK
+  for (k : 0 .. MACHINES - 1) { cleared[k] = BIT(MACHINES) - 1 };
+#endif
 #ifdef GROWN
   append(1, 1, 15, 7); append(2, 1, 15, 0); append(3, 1, 31, 15); append(4, 1, 31, 0);
   listed = 31; disk[0] = 5; disk[1] = 5; disk[3] = 5; disk[4] = 5;
@@ -469,6 +506,13 @@ end:
 #endif
 #ifndef MOST
   :: d_step { losses < LOSSES && disk[me] != 0 -> lose(me, 1, 1, 0) }
+#endif
+#ifdef ROLLBACK
+  :: d_step { !imaged -> imaged = true;
+              for (k : 0 .. MACHINES - 1) { imageDisk[k] = disk[k]; imageTerm[k] = term[k]; imageTip[k] = tip[k] }; skip }
+  :: d_step { imaged && rollbacks < ROLLBACK -> rollbacks++; receipt = (receipt == 0 -> committed : receipt);
+              restart(me); gate[me] = OPEN; disk[me] = imageDisk[me]; term[me] = imageTerm[me]; tip[me] = imageTip[me] }
+  :: d_step { cleared[me] != BIT(MACHINES) - 1 -> cleared[me] = BIT(MACHINES) - 1; shown = shown | (receipt != 0 -> BIT(me) : 0) }
 #endif
 #ifdef ZOMBIE
   :: d_step { losses < LOSSES && zombie == NOBODY && gate[me] == OPEN && (MACHINES == 3 || me == 4) -> replace(me) }

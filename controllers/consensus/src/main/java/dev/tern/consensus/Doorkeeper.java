@@ -48,11 +48,13 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
   private final NodeImpl node;
   private final DataFolder folder;
   private final Peers peers;
+  private final Testimony testimony;
   private final String self;
   private final List<String> listed;
   private volatile List<String> lastMembers = List.of();
   private final boolean hadLog;
   private final long startedMillis = System.currentTimeMillis();
+  private @Nullable String lackOfMost;
   private long openedNanos;
   private long era;
   private long eraIsNewUntilNanos = System.nanoTime();
@@ -63,12 +65,14 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
       NodeImpl node,
       DataFolder folder,
       Peers peers,
+      Testimony testimony,
       boolean mayFound) {
     this.self = self;
     this.listed = listed;
     this.node = node;
     this.folder = folder;
     this.peers = peers;
+    this.testimony = testimony;
     gate = new Gate(self, folder.promises(), members(), folder.noteAtStart(), mayFound, this);
     lives = new Lives(self, folder.livesAtStart(), gate, this);
     era = Eras.of(folder.promises().term());
@@ -91,7 +95,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
    * would elect itself without a message that the gate could stop.
    */
   boolean mayTimeOut() {
-    return gate.state() == Gate.State.OPEN
+    return (gate.state() == Gate.State.OPEN && !testimony.refuted())
         || !PeerNames.names(node.getCurrentConf()).equals(List.of(self));
   }
 
@@ -102,9 +106,25 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
           .formatted(self);
     }
     // A member that is catching up takes no entry of a log that is in doubt.
-    return gate.mayFollow() && doubted()
-        ? "the log has lost saved changes: %s; see trust-disk".formatted(peers.doubt().evidence())
-        : gate.waitingFor();
+    if (gate.mayFollow() && doubted()) {
+      return "the log has lost saved changes: %s; see trust-disk"
+          .formatted(peers.doubt().evidence());
+    } else if (gate.state() != Gate.State.OPEN) {
+      return gate.waitingFor();
+    } else if (lackOfMost != null) {
+      return lossOfMost(lackOfMost);
+    }
+    return testimony.awaitsFirstHearing()
+        ? self + " is asking the lower layers whether its disk is old"
+        : null;
+  }
+
+  private String lossOfMost(String evidence) {
+    List<String> absent = members().stream().filter(name -> !peers.hears(name)).toList();
+    return absent.isEmpty()
+        ? "the log has lost saved changes: %s; see trust-disk".formatted(evidence)
+        : "start %s, without which the log has lost saved changes: %s"
+            .formatted(String.join(" or ", absent), evidence);
   }
 
   /** Where old copies of all disks would have passed the gate, one witness is enough. */
@@ -134,7 +154,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
             Kind.INVALID,
             self + " is empty, and has heard of no disk to go on from; start that member");
       }
-    } else if (doubted()) {
+    } else if (doubted() || lackOfMost != null) {
       LOG.warn("an operator gives up the changes that the log has lost");
       enterNextEra();
     } else if (System.nanoTime() - eraIsNewUntilNanos > 0) {
@@ -146,7 +166,8 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
 
   /** Deposes the leader, and has the next one start a new history. The gate must not be shut. */
   void enterNextEra() {
-    Forgeries.spendVote(node, gate.eraAfter(folder.promises().term()));
+    Forgeries.spendVote(
+        node, gate.eraAfter(Math.max(folder.promises().term(), testimony.lackedTerm())));
   }
 
   private void noteEra() {
@@ -158,6 +179,9 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
 
   void tick() {
     orStop(() -> folder.saveDoubt(peers.doubt()));
+    // A member that knows of its own loss says so, and its gate makes up for it.
+    peers.noteLack(gate.state() == Gate.State.OPEN ? testimony.lack() : "");
+    lackOfMost = node.getLeaderId() == null ? peers.lackOfMost(members()) : null;
     noteEra();
     gate.saved(folder.promises().log());
     if (gate.state() != Gate.State.OPEN) {

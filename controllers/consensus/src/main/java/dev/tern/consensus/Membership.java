@@ -221,7 +221,11 @@ final class Membership {
         : new Status(RaftError.EAGAIN, "the leader did not answer");
   }
 
-  /** On the leader: takes one step. The status is OK only if none was left to take. */
+  /**
+   * On the leader: takes one step. The status is OK only if none was left to take. Call on the
+   * loop: JRaft misses that a newcomer has caught up if the first probe is answered before this
+   * returns, and probes leave through the loop.
+   */
   void step(ChangePeersRequest request, Closure done) {
     if (!node.isLeader()) {
       done.run(new Status(RaftError.EPERM, "there is no leader"));

@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every Raft message to and from JRaft passes here, on the loop, and this is where the {@link Gate}
- * is enforced. It also tells followers of each commit at once, which JRaft leaves to the next
- * heartbeat.
+ * and the {@link Testimony} are enforced. It also tells followers of each commit at once, which
+ * JRaft leaves to the next heartbeat.
  */
 final class RaftCalls {
   private static final PingRequest PING = PingRequest.newBuilder().setSendTimestamp(0).build();
@@ -49,6 +49,7 @@ final class RaftCalls {
   private final DataFolder folder;
   private final Peers peers;
   private final Gate gate;
+  private final Testimony testimony;
   private final PreVoteOrder preVotes;
   private final Supplier<LogEnd> snapshotEnd;
   private final Ballot ballot = new Ballot();
@@ -67,6 +68,7 @@ final class RaftCalls {
       DataFolder folder,
       Peers peers,
       Gate gate,
+      Testimony testimony,
       PreVoteOrder preVotes,
       Supplier<LogEnd> snapshotEnd) {
     this.snapshotEnd = snapshotEnd;
@@ -75,6 +77,7 @@ final class RaftCalls {
     this.folder = folder;
     this.peers = peers;
     this.gate = gate;
+    this.testimony = testimony;
   }
 
   void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
@@ -85,16 +88,30 @@ final class RaftCalls {
       if (!gate.mayCampaign(logOf(vote))) {
         callback.complete(null, new RemotingException("the restart gate is not open"));
       } else if (vote.getPreVote()) {
-        askPreVote(link, vote, timeoutMillis, callback);
+        askPreVote(link, vote, timeoutMillis, ifCleared(link, callback));
       } else {
-        askVote(link, vote, timeoutMillis, callback);
+        askVote(link, vote, timeoutMillis, ifCleared(link, callback));
       }
+    } else if ((request instanceof AppendEntriesRequest
+            || request instanceof InstallSnapshotRequest)
+        && !testimony.clears(link)) {
+      callback.complete(null, new RemotingException("the witnesses have not cleared this member"));
     } else if (request instanceof GetFileRequest) {
       link.call(
           request, timeoutMillis, (reply, error) -> offLoop(() -> callback.complete(reply, error)));
     } else {
       link.call(request, timeoutMillis, callback);
     }
+  }
+
+  /** A refusal is passed on in any case, since a member may learn the term from nothing else. */
+  private InvokeCallback ifCleared(PeerLink voter, InvokeCallback count) {
+    return (reply, error) -> {
+      testimony.review();
+      if (!granted(reply) || testimony.clears(voter)) {
+        count.complete(reply, error);
+      }
+    };
   }
 
   private void askPreVote(PeerLink to, RequestVoteRequest vote, long millis, InvokeCallback done) {

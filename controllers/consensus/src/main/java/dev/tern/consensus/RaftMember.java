@@ -36,6 +36,7 @@ import io.netty.buffer.ByteBuf;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -79,6 +80,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final ReadBarriers barriers;
   private final Newcomers newcomers;
   private final Membership membership;
+  private final Testimony testimony;
   private final Doorkeeper doorkeeper;
   private final RaftCalls calls;
   private final CatchUp catchUp;
@@ -86,6 +88,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final ElectionTimeout electionTimeout;
   private final RoundTrips roundTrips;
   private final Handover handover;
+  private final Stall stall;
   private final NarrowLeader narrowLeader;
 
   /** Holds the loop back until the constructor has made every part. */
@@ -121,6 +124,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     pace = GroupPace.of(cluster, loop.nanoTime());
     roundTrips = new RoundTrips(self);
     handover = new Handover(settings.tickNanos(), roundTrips::nearer, loop.nanoTime());
+    stall = new Stall(settings.tickNanos());
     try {
       schedule =
           new SnapshotSchedule(settings.snapshotAfterBytes(), new Random(), System.nanoTime());
@@ -139,6 +143,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       barriers = new ReadBarriers(loop, node, applyThread, this::historyStarted);
       newcomers = new Newcomers(node, folder, peers);
       membership = new Membership(loop, self, node, peers, newcomers, () -> leader, this::handOver);
+      testimony =
+          new Testimony(
+              self, cluster, this::onLoop, host.newLoop("receipts"), node, folder, applier, peers);
       if (!RaftNodes.start(
           node,
           settings.electionTimeoutMillis(),
@@ -151,12 +158,14 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         folder.close();
         throw new IOException("Raft cannot start from " + data + "; the log above says why");
       }
-      doorkeeper = new Doorkeeper(self, inputs, node, folder, peers, found);
+      doorkeeper = new Doorkeeper(self, inputs, node, folder, peers, testimony, found);
       catchUp =
           new CatchUp(barriers::add, loop::nanoTime, settings.electionTimeoutMillis() * 1_000_000L);
       availability = new Availability(self, doorkeeper, peers, catchUp, handover, folder, settings);
       var preVotes = new PreVoteOrder(self, settings.tickNanos(), availability::joined);
-      calls = new RaftCalls(node, folder, peers, doorkeeper.gate, preVotes, applier::snapshotEnd);
+      calls =
+          new RaftCalls(
+              node, folder, peers, doorkeeper.gate, testimony, preVotes, applier::snapshotEnd);
       built.complete(true);
     } finally {
       built.complete(false);
@@ -167,6 +176,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           peers.start(cluster, doorkeeper.lives);
           peers.noteVoters(doorkeeper.members(), false);
           peers.raise(folder.doubt());
+          testimony.start();
           loop.every(settings.tickNanos(), this::tick);
         });
   }
@@ -207,6 +217,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       return;
     }
     List<String> members = doorkeeper.members();
+    testimony.review();
     newcomers.tick(leader, applier.applied().term());
     peers.noteVoters(members, availability.joined());
     peers.noteLog(folder.promises().log());
@@ -241,6 +252,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     proposer.expire(loop.nanoTime());
     barriers.tick(loop.nanoTime());
     handOverIfSlow();
+    handOverIfStalled(members);
     relieveOlderLeader(members);
     if (sequencer != null) {
       DroppedOffers.renew(node);
@@ -262,6 +274,22 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       LOG.warn(
           "{} is far slower or farther from the rest than {}, and asks it to lead", self, heir);
       handOver(heir);
+    }
+  }
+
+  /** The sequencer is started and fed by the apply thread, so it is left out of this. */
+  private void handOverIfStalled(List<String> members) {
+    long term = folder.promises().term();
+    boolean leads = node.isLeader(false);
+    long applied = node.getLastAppliedLogIndex();
+    stall.tick(
+        Internals.committedIndex(node) > applied
+            || (leads && !new Leader(self, term).equals(leader)),
+        applied + applier.applied().index());
+    String heir = leads ? stall.heir(members) : null;
+    if (heir != null) {
+      LOG.warn("{} has stopped applying the log, and asks {} to lead", self, heir);
+      calls.askToStand(heir, term);
     }
   }
 
@@ -420,6 +448,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public boolean witnessed() {
+    return testimony.witnessed();
+  }
+
+  @Override
   public long era() {
     return Eras.of(applier.applied().term());
   }
@@ -552,12 +585,14 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     @Override
     public Pong pong(String peer) {
       boolean leads = !closed && node.isLeader(false) && doorkeeper.members().contains(peer);
-      return new Pong(leads, availability.refusal() == null ? roundTrips.delayNanos() : 0);
+      return new Pong(
+          leads, availability.refusal() == null ? roundTrips.delayNanos() : 0, stall.heldUp());
     }
 
     @Override
     public void answered(PeerLink from, long roundTripNanos, Pong pong) {
       roundTrips.answered(from.name(), roundTripNanos, pong.delayNanos());
+      stall.heard(from.name(), pong.heldUp());
       if (pong.leads()) {
         alive(from);
       }
@@ -566,10 +601,14 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     @Override
     public void relinked(String peer) {
       electionTimeout.forget(peer);
+      PeerLink link = peers.link(peer);
+      if (link != null) {
+        testimony.linked(link);
+      }
       Leader current = leader;
       if (current != null && current.name().equals(peer)) {
         proposer.follow(current);
-        if (peers.link(peer) == null) {
+        if (link == null) {
           // A crash closes the links long before its silence would be noticed.
           Internals.forgetLeaderWasHeard(node);
         }
@@ -599,6 +638,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     @Override
     public void applied(ProposedCommand command, R result) {
       proposer.applied(command, result);
+    }
+
+    @Override
+    public void changed(LogEnd entry, ByteBuffer data, long group) {
+      testimony.changed(entry, data, group, sequencer != null);
     }
 
     @Override

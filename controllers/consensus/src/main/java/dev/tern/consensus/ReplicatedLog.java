@@ -96,6 +96,9 @@ public interface ReplicatedLog<R> extends AutoCloseable {
   /** Whether there is evidence that the log has lost saved changes, and no new history yet. */
   boolean inDoubt();
 
+  /** Whether it has lately been able to leave its receipts with some lower controller. */
+  boolean witnessed();
+
   /** A number for the history that this member has applied. A new one has a higher number. */
   long era();
 

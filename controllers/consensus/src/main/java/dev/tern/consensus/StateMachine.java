@@ -99,6 +99,11 @@ public interface StateMachine<R> {
    */
   List<R> apply(long timeMillis, List<byte[]> commands);
 
+  /**
+   * The number of the last change that a client could miss. An entry that moves it gets a receipt.
+   */
+  long group();
+
   /** Captures the state quickly: commits wait meanwhile. */
   Image capture();
 

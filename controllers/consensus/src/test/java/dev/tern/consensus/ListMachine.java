@@ -45,6 +45,11 @@ final class ListMachine implements StateMachine<Integer> {
   }
 
   @Override
+  public synchronized long group() {
+    return commands.size();
+  }
+
+  @Override
   public synchronized void found(long clusterId) {
     cluster = clusterId;
   }

@@ -11,6 +11,9 @@ import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.NettyHost;
 import dev.tern.node.Tuning;
+import dev.tern.node.receipt.Receipt;
+import dev.tern.node.receipt.ReceiptKeeper;
+import dev.tern.node.receipt.WitnessLinks;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
@@ -29,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +55,9 @@ final class Members implements AutoCloseable {
   private final List<Member> former = new ArrayList<>();
   private final List<SlowLine> lines = new ArrayList<>();
   private final Set<List<String>> held = ConcurrentHashMap.newKeySet();
+  private final Map<String, NettyHost> witnesses = new TreeMap<>();
+  private final List<SlowLine> leads = new ArrayList<>();
+  private int witnessPort = 1050;
   ClusterFile cluster;
 
   Members(Path root, Map<String, Long> tuning, String... names) {
@@ -77,8 +84,8 @@ final class Members implements AutoCloseable {
         null,
         false,
         inputs,
-        List.of(new Member("logical", "127.0.0.1", 100)),
-        List.of(new Member("chassis", "127.0.0.1", 200)),
+        List.of(new Member("logical", host, witnessPort)),
+        List.of(new Member("chassis", host, 1060)),
         tuning);
   }
 
@@ -161,6 +168,45 @@ final class Members implements AutoCloseable {
       member.log.close();
       member.host.close();
     }
+  }
+
+  /** Starts "logical" or "chassis", but only as a witness. */
+  void startWitness(String name) {
+    witnesses.put(name, new NettyHost(null));
+    ReceiptKeeper.start(witnesses.get(name), cluster, name);
+  }
+
+  void stopWitness(String name) {
+    witnesses.remove(name).close();
+  }
+
+  /** Returns once a witness shows this member's receipt for all that it has applied. */
+  void awaitReceipt(String name) {
+    Set<Receipt> shown = ConcurrentHashMap.newKeySet();
+    var witness = cluster.endpoint(cluster.member("logical"), Member.Service.RECEIPTS);
+    try (var asker = new NettyHost(null)) {
+      var links =
+          new WitnessLinks(
+              asker.newLoop("asker"), () -> List.of(witness), () -> null, shown::addAll);
+      links.keepAsking(true);
+      links.hear(() -> {});
+      long group = machine(name).group();
+      await(
+          "a receipt",
+          () -> shown.stream().anyMatch(it -> it.giver().equals(name) && it.group() == group));
+    }
+  }
+
+  /** Members started from now on look for the witness where nothing listens. */
+  void hideWitness() {
+    witnessPort += 20;
+    describe(addresses.keySet().toArray(String[]::new));
+  }
+
+  /** Lays a line from there to the witness. */
+  void showWitness() throws IOException {
+    int hidden = cluster.endpoint(cluster.member("logical"), Member.Service.RECEIPTS).port();
+    leads.add(new SlowLine(host, hidden, hidden - 20, () -> 1L << 30, () -> false, () -> false));
   }
 
   /** Takes a running member out of this list, and gives its name a new address and folder. */
@@ -321,8 +367,9 @@ final class Members implements AutoCloseable {
     for (Member member : former) {
       Files.deleteIfExists(NoteFile.pathOf(member));
     }
-    for (SlowLine line : lines) {
+    for (SlowLine line : Stream.concat(lines.stream(), leads.stream()).toList()) {
       line.close();
     }
+    witnesses.values().forEach(NettyHost::close);
   }
 }

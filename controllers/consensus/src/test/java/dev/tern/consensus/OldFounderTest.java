@@ -28,6 +28,7 @@ class OldFounderTest {
   @BeforeEach
   void growAndPutBack() throws IOException {
     members = new Members(root, Map.of(), "a").found();
+    members.startWitness("logical");
     members.save("a", "before");
     members.stop("a");
     PathUtils.copyDirectory(members.data("a"), root.resolve("image"));
@@ -39,6 +40,7 @@ class OldFounderTest {
     members.log("a").changeMembers(Set.of("a", "b", "c")).join();
     members.stop("a");
     members.save("b", "after");
+    members.awaitReceipt("b");
     members.wipe("a");
     members.loseNote("a");
     Files.move(root.resolve("image"), members.data("a"));
@@ -58,6 +60,7 @@ class OldFounderTest {
 
   @Test
   void aDoubtAboutItsLogDoesNotStopTheOthers() {
+    members.stopWitness("logical");
     members.stop("b", "c");
     members.start("a");
     members.read("a");
@@ -74,8 +77,25 @@ class OldFounderTest {
   }
 
   @Test
+  void itAnswersNobodyWhileAWitnessRuns() {
+    members.stop("b", "c");
+    members.start("a");
+    members.await(
+        "the evidence",
+        () -> {
+          assertThat(members.propose("a", "alone").join()).isInstanceOf(Outcome.Refused.class);
+          return String.valueOf(members.log("a").status().waitingFor()).contains("a receipt from");
+        });
+    members.stop("a");
+    members.cluster = newFile;
+    members.start("b", "c");
+    assertThat(members.read("b")).containsExactly("before", "after");
+  }
+
+  @Test
   @KnownBug("old-founder-leads-alone")
   void itSavesNothingWhileTheOthersAreAway() {
+    members.stopWitness("logical");
     members.stop("b", "c");
     members.start("a");
     assertThat(members.read("a")).startsWith("before");

@@ -145,9 +145,14 @@ class ReplacementTest {
         first.execute(woken::join);
         members.start("a");
       } else {
-        peer.execute(() -> Pause.sleep(Duration.ofSeconds(4)));
+        var firstHangs = new CompletableFuture<Void>();
+        peer.execute(firstHangs::join);
         Pause.sleep(Duration.ofMillis(3900));
-        first.execute(woken::join);
+        first.execute(
+            () -> {
+              firstHangs.completeOnTimeout(null, 100, TimeUnit.MILLISECONDS);
+              woken.join();
+            });
         CompletableFuture.runAsync(() -> {}, peer).join();
       }
       Pause.sleep(Duration.ofMillis(300));

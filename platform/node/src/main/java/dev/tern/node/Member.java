@@ -44,7 +44,9 @@ public record Member(String name, String host, int port, @Nullable String zone) 
     /** Logical and chassis controllers: the shards of which this node is the first replica. */
     FIRST_REPLICA(1),
     /** Logical controllers: the shards of which this node is the second replica. */
-    SECOND_REPLICA(2);
+    SECOND_REPLICA(2),
+    /** Logical and chassis controllers: receipts from input controllers. */
+    RECEIPTS(3);
 
     final int offset;
 

@@ -199,7 +199,7 @@ class LogCertificatesTest {
 
               @Override
               public Pong pong(String peer) {
-                return new Pong(false, 0);
+                return new Pong(false, 0, false);
               }
 
               @Override

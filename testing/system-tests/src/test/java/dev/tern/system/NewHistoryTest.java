@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -366,9 +367,7 @@ class NewHistoryTest {
   }
 
   /** Its note goes back with its disk, and the only member that knows better is down. */
-  @Test
-  @KnownBug("rolled-back-machine-votes-away-change")
-  void aMachineThatIsRolledBackWithItsMemoryLosesNothing() throws IOException {
+  private Told rollBackWithMemory() throws IOException {
     Node rolledBack = cluster.local().node("input-1");
     Path data = Path.of(rolledBack.data());
     Path note =
@@ -382,10 +381,37 @@ class NewHistoryTest {
     Folders.delete(data);
     Files.move(dir.resolve("copy"), data);
     Files.write(note, memory);
+    return lost;
+  }
+
+  @Test
+  void aMachineThatIsRolledBackWithItsMemoryLosesNothing() throws IOException {
+    Told lost = rollBackWithMemory();
     cluster.chaos().mend(cluster.select("input-1", "input-2"));
 
     awaitProblem("the log has lost saved changes");
-    cluster.cli("members", "trust-disk", rolledBack.name(), "--force").ok();
+    cluster.chaos().mend(cluster.select("input-0"));
+    assertThat(client.get(PORT).get("revision")).isEqualTo(lost.port.get("revision"));
+    assertThat(statusWithToken()).isEqualTo(401);
+    assertThat(installed(port("next", ""), "next").path("group").asLong())
+        .isGreaterThan(lost.group);
+  }
+
+  /** Only the switch is left to tell, and it is heard once a leader serves. */
+  @Test
+  @KnownBug("rolled-back-machine-votes-away-change")
+  void aRolledBackMachineLosesNothingThoughTheLowerLayersRestart() throws IOException {
+    Told lost = rollBackWithMemory();
+    List<Node> lower =
+        cluster.local().controllers().stream().filter(node -> node.role() != Role.INPUT).toList();
+    cluster.chaos().inflict(Fault.KILL, lower);
+    cluster
+        .chaos()
+        .mend(
+            Stream.concat(cluster.select("input-1", "input-2").stream(), lower.stream()).toList());
+
+    awaitProblem("the log has lost saved changes");
+    cluster.cli("members", "trust-disk", "input-1", "--force").ok();
     assertThat(statusWithToken()).isEqualTo(401);
     assertThat(installed(port("next", ""), "next").path("group").asLong())
         .isGreaterThan(lost.group);

@@ -2,6 +2,7 @@ package dev.tern.consensus.jraft;
 
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -31,12 +32,21 @@ public final class Internals {
 
   /** The members before a change that is under way; else none. JRaft tells only a leader's. */
   public static Configuration formerMembers(NodeImpl node) {
+    return ((ConfigurationEntry) read(node, "conf")).getOldConf();
+  }
+
+  /** The node's own call gives only what its apply thread has got round to. */
+  public static long committedIndex(NodeImpl node) {
+    return ((BallotBox) read(node, "ballotBox")).getLastCommittedIndex();
+  }
+
+  private static Object read(NodeImpl node, String name) {
     try {
-      Field members = NodeImpl.class.getDeclaredField("conf");
-      members.setAccessible(true);
-      return ((ConfigurationEntry) members.get(node)).getOldConf();
+      Field field = NodeImpl.class.getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(node);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of JRaft keeps its members elsewhere", e);
+      throw new LinkageError("this version of JRaft keeps its " + name + " elsewhere", e);
     }
   }
 

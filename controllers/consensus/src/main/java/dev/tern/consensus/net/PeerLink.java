@@ -269,7 +269,11 @@ public final class PeerLink implements LinkHandler {
           if (pongs) {
             Pong pong = peers.listener.pong(name);
             send(
-                FrameType.PONG, out -> out.writeBoolean(pong.leads()).writeLong(pong.delayNanos()));
+                FrameType.PONG,
+                out ->
+                    out.writeBoolean(pong.leads())
+                        .writeLong(pong.delayNanos())
+                        .writeBoolean(pong.heldUp()));
           }
         }
       }
@@ -277,7 +281,12 @@ public final class PeerLink implements LinkHandler {
         long roundTripNanos = peers.loop.nanoTime() - pingedAtNanos.dequeueLong();
         if (hasSay) {
           peers.listener.answered(
-              this, roundTripNanos, new Pong(frame.readBoolean(), frame.readLong()));
+              this,
+              roundTripNanos,
+              new Pong(
+                  frame.readBoolean(),
+                  frame.readLong(),
+                  frame.isReadable() && frame.readBoolean()));
         }
       }
       case CALL -> {

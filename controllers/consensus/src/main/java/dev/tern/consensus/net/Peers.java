@@ -98,6 +98,7 @@ public final class Peers {
   private @Nullable ClusterFile file;
   private List<Member> listed = List.of();
   private List<Member> heard = List.of();
+  private String lack = "";
   private Roster own;
   private @Nullable Lives lives;
   private volatile Doubt doubt = Doubt.NONE;
@@ -114,7 +115,7 @@ public final class Peers {
     this.loop = loop;
     this.self = self;
     this.own =
-        new Roster(self, List.of(), List.of(), Map.of(), Doubt.NONE, growth, false, List.of());
+        new Roster(self, List.of(), List.of(), Map.of(), Doubt.NONE, growth, false, List.of(), "");
     this.process = process;
     this.clusterId = clusterId;
     this.listener = listener;
@@ -214,10 +215,36 @@ public final class Peers {
     logAsVoter = own.voters().contains(self.name()) ? end : LogEnd.EMPTY;
   }
 
+  /** Takes this member's {@link Roster#lack}, to tell the others. */
+  public void noteLack(String evidence) {
+    lack = evidence;
+  }
+
+  /**
+   * The evidence, if most of these members lack a committed entry. In a sound cluster they cannot.
+   */
+  public @Nullable String lackOfMost(List<String> members) {
+    List<String> lacks =
+        members.stream()
+            .filter(this::hears)
+            .flatMap(member -> saidBy(member).limit(1).map(Roster::lack))
+            .filter(said -> !said.isEmpty())
+            .toList();
+    return 2 * lacks.size() > members.size() ? lacks.getFirst() : null;
+  }
+
   private Roster roster(List<String> voterNames) {
     List<String> onFile = listed.stream().map(Member::name).toList();
     return new Roster(
-        self, voterNames, onFile, lives().known(), doubt, growth, lives().lacksProof(), heard);
+        self,
+        voterNames,
+        onFile,
+        lives().known(),
+        doubt,
+        growth,
+        lives().lacksProof(),
+        heard,
+        lack);
   }
 
   Lives lives() {

@@ -6,5 +6,6 @@ package dev.tern.consensus.net;
  *
  * @param leads whether the sender leads, with the receiver among its voters
  * @param delayNanos what the network would add to a change if the sender led, or 0 if unknown
+ * @param heldUp whether the sender has entries to apply, and gets nowhere
  */
-public record Pong(boolean leads, long delayNanos) {}
+public record Pong(boolean leads, long delayNanos, boolean heldUp) {}

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param listed the input controllers in its cluster file
  * @param growth what its disk has of one; null from a release that saves none
  * @param heard the peers with a say that it has a link to
+ * @param lack why it may not lead, if it has no leader and a receipt refutes it; else empty
  */
 public record Roster(
     Member speaker,
@@ -24,7 +25,8 @@ public record Roster(
     Doubt doubt,
     @Nullable Enlargement growth,
     boolean lacksProof,
-    List<Member> heard) {
+    List<Member> heard,
+    String lack) {
   void write(ByteBuf out) {
     speaker.write(out);
     Wire.writeList(out, voters, Wire::writeString);
@@ -34,6 +36,7 @@ public record Roster(
     if (growth != null) {
       growth.write(out);
       Wire.writeList(out.writeBoolean(lacksProof), heard, (to, peer) -> peer.write(to));
+      Wire.writeString(out, lack);
     }
   }
 
@@ -54,8 +57,9 @@ public record Roster(
             new Doubt(in.readLong(), Wire.readString(in)),
             in.isReadable() ? Enlargement.read(in) : null,
             in.isReadable() && in.readBoolean(),
-            in.isReadable() ? Wire.readList(in, Member::read) : List.of())
-        : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE, null, false, List.of());
+            in.isReadable() ? Wire.readList(in, Member::read) : List.of(),
+            in.isReadable() ? Wire.readString(in) : "")
+        : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE, null, false, List.of(), "");
   }
 
   public static void writeLives(ByteBuf out, Map<String, Long> lives) {

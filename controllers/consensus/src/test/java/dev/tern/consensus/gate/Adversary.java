@@ -1,5 +1,6 @@
 package dev.tern.consensus.gate;
 
+import dev.tern.node.receipt.Receipts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -83,6 +84,37 @@ final class Adversary {
     return this;
   }
 
+  /** Adds a witness, which members ask at any time. */
+  Adversary withWitness() {
+    world.witness = new Receipts();
+    weigh(10, 60, () -> act(ModelMember::hearWitness));
+    return this;
+  }
+
+  /** Adds machines that resume from an image, any number of them. */
+  Adversary withRollbacks() {
+    List<Runnable> images = new ArrayList<>();
+    weigh(1, 4, this::lull);
+    weigh(
+        1,
+        4,
+        () -> {
+          String name = anyName();
+          if (world.open(name)) {
+            images.add(world.image(name));
+          }
+        });
+    weigh(
+        1,
+        2,
+        () -> {
+          if (!images.isEmpty()) {
+            any(images).run();
+          }
+        });
+    return withWitness();
+  }
+
   private void upgrade(String name) {
     if (world.open(name) && !world.member(name).superseded()) {
       recovered();
@@ -99,7 +131,10 @@ final class Adversary {
     for (int step = 0; step < STEPS; step++) {
       any(actions).run();
     }
-    world.heal();
+    // Else it may take an operator.
+    if (!world.history.wentBack()) {
+      world.heal();
+    }
   }
 
   private void weigh(int least, int most, Runnable action) {
@@ -133,7 +168,9 @@ final class Adversary {
    * A new member is listed first. One that was removed is taken out of the file some time later.
    */
   private void changeMembers(ModelMember leader) {
-    if (!leader.mayChange() || !leader.log().contains(world.history.newest().getLast())) {
+    if (world.history.wentBack()
+        || !leader.mayChange()
+        || !leader.log().contains(world.history.newest().getLast())) {
       return;
     }
     List<String> now = leader.voters().current();

@@ -141,6 +141,33 @@ class GateSimulationTest {
         .isTrue();
   }
 
+  @Test
+  void aWitnessStopsNoSoundCluster() {
+    Seeds.play(
+        300,
+        seed -> {
+          GateWorld world = fixedMembers(seed, Weakness.NONE);
+          new Adversary(world).withWitness().play();
+          assertThat(world.wordsNeeded).isZero();
+        });
+  }
+
+  @Test
+  void machinesThatGoBackUndoNothingThatWasWitnessed() {
+    Seeds.play(300, seed -> rollbacks(seed, Weakness.NONE).play());
+  }
+
+  private static Adversary rollbacks(long seed, Weakness weakness) {
+    return new Adversary(fixedMembers(seed, weakness)).withRollbacks();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NO_RECEIPTS", "HEARS_ONCE", "HOLDS_ONLY_VOTES"})
+  void withoutASafeguardTheyDo(Weakness weakness) {
+    assertThat(LongStream.range(0, 20_000).anyMatch(seed -> breaks(rollbacks(seed, weakness))))
+        .isTrue();
+  }
+
   private static boolean breaks(Adversary adversary) {
     try {
       adversary.play();

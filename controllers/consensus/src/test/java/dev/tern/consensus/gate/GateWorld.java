@@ -1,5 +1,7 @@
 package dev.tern.consensus.gate;
 
+import dev.tern.node.receipt.Receipt;
+import dev.tern.node.receipt.Receipts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +25,10 @@ final class GateWorld implements AutoCloseable {
     KEEPS_OLD_TERM,
     ONE_ROUND,
     REPORTS_ONLY_DISK,
-    COUNTS_VOTES_AT_ONCE
+    COUNTS_VOTES_AT_ONCE,
+    NO_RECEIPTS,
+    HEARS_ONCE,
+    HOLDS_ONLY_VOTES
   }
 
   /** A promise was broken. */
@@ -67,6 +72,11 @@ final class GateWorld implements AutoCloseable {
   private final Map<String, String> told = new HashMap<>();
   private long lastValue;
   private long clockSeconds = 1000;
+
+  /** Null in a world without one. It gets each receipt at once. */
+  Receipts witness;
+
+  boolean resuming;
   boolean wrongClocks;
   int failedWrites;
   int wordsNeeded;
@@ -159,9 +169,41 @@ final class GateWorld implements AutoCloseable {
     start(name);
   }
 
+  /** Returns what has the machine resume as it is now, with its gate open and its role. */
+  Runnable image(String name) {
+    Runnable putBack = disks.get(name).copy();
+    boolean led = member(name).leader;
+    return () -> {
+      history.rolledBack();
+      stop(name);
+      putBack.run();
+      resuming = true;
+      start(name);
+      resuming = false;
+      member(name).leader = led;
+    };
+  }
+
+  void askWitness(ModelMember asker, Consumer<List<Receipt>> shown) {
+    wires.send(
+        asker.name,
+        "witness",
+        () -> {
+          List<Receipt> kept = List.copyOf(witness.all());
+          wires.send(
+              "witness",
+              asker.name,
+              () -> {
+                if (asker == member(asker.name)) {
+                  shown.accept(kept);
+                }
+              });
+        });
+  }
+
   /** The member holds committed entries that its leader lacks. It stops, and is started empty. */
   void forked(String name) {
-    if (!mayLose) {
+    if (!mayLose && !history.wentBack()) {
       throw new Violation("a committed entry was replaced at " + name);
     }
     stop(name);
@@ -259,6 +301,9 @@ final class GateWorld implements AutoCloseable {
     }
     for (String name : names) {
       peersOf(name).forEach(peer -> act(name, member -> member.ask(peer)));
+      if (witness != null) {
+        act(name, ModelMember::hearWitness);
+      }
       act(name, ModelMember::propose);
       act(name, ModelMember::sync);
     }

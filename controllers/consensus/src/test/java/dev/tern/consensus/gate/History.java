@@ -16,6 +16,9 @@ final class History {
   /** The longest committed log of each history, the newest last. */
   private final List<List<Entry>> branches = new ArrayList<>(List.of(List.of()));
 
+  /** What was committed when a machine first went back. Only this must stay from then on. */
+  private List<Entry> witnessed;
+
   /**
    * Starts with nothing committed.
    *
@@ -25,8 +28,25 @@ final class History {
     this.mayLose = mayLose;
   }
 
+  void rolledBack() {
+    witnessed = witnessed == null ? newest() : witnessed;
+  }
+
+  boolean wentBack() {
+    return witnessed != null;
+  }
+
+  /** A member's log is cut back to this length. */
+  void replaced(List<Entry> log, int length) {
+    if (wentBack()
+        && length < witnessed.size()
+        && Entry.shared(log, witnessed) == witnessed.size()) {
+      throw new Violation("a witnessed entry was overwritten");
+    }
+  }
+
   void elected(String leader, long term, List<Entry> log) {
-    if (mayLose) {
+    if (mayLose || wentBack()) {
       return;
     }
     String earlier = leaders.put(term, leader);
@@ -42,6 +62,12 @@ final class History {
 
   void committed(List<Entry> log) {
     long term = log.getLast().term();
+    if (wentBack()) {
+      if (Entry.shared(log, witnessed) < Math.min(log.size(), witnessed.size())) {
+        throw new Violation("a witnessed entry was replaced in term " + term);
+      }
+      return;
+    }
     committedByTerm.put(term, log);
     for (List<Entry> earlier : branches) {
       int shared = Entry.shared(log, earlier);

@@ -2,6 +2,7 @@ package dev.tern.consensus.gate;
 
 import dev.tern.consensus.gate.GateWorld.Weakness;
 import dev.tern.consensus.gate.Report.Standing;
+import dev.tern.node.receipt.Receipt;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,11 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
   private final Map<String, Integer> acknowledged = new HashMap<>();
   private final Map<String, Report> reports = new TreeMap<>();
   private final int drawnAtStart;
+  private final Alibi alibi = new Alibi(this::has);
+
+  /** The processes to which it had a link when its last hearing began. */
+  private Set<ModelMember> cleared = Set.of();
+
   private List<Entry> log;
 
   /** Stands in for the log's voters, after this member was recalled. */
@@ -52,7 +58,9 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
     log = disk.open();
     committed = disk.snapshotLength();
     Note note =
-        world.weakness == Weakness.NO_GATE ? new Note(disk.promises(), true) : disk.noteAtStart();
+        world.weakness == Weakness.NO_GATE || world.resuming
+            ? new Note(disk.promises(), true)
+            : disk.noteAtStart();
     gate = new Gate(name, disk.promises(), voters().current(), note, mayFound, this);
     lives = world.fenced ? new Lives(name, disk.livesAtStart(), gate, this) : null;
     gate.start();
@@ -71,6 +79,41 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
       return rejoined;
     }
     return log.isEmpty() ? new Voters(listed, List.of()) : log.getLast().voters();
+  }
+
+  private boolean has(Receipt receipt) {
+    return receipt.index() <= log.size()
+        && log.get((int) receipt.index() - 1).value() == receipt.content();
+  }
+
+  /** The question and its answer may each be held up. */
+  void hearWitness() {
+    Set<ModelMember> linked = Set.copyOf(world.running.values());
+    world.askWitness(
+        this,
+        receipts -> {
+          receipts.forEach(alibi::shown);
+          cleared = linked;
+          if (refuted()) {
+            stepDown();
+          }
+        });
+  }
+
+  private boolean refuted() {
+    Promises saved = disk.promises();
+    return world.weakness != Weakness.NO_RECEIPTS
+        && alibi.refutation(new Promises(1, saved.term(), "", saved.log()), voters().current())
+            != null;
+  }
+
+  /** The processes that it may count on just now. */
+  private Predicate<ModelMember> clears() {
+    if (world.witness == null) {
+      return _ -> true;
+    }
+    Set<ModelMember> now = refuted() ? Set.of() : cleared;
+    return peer -> world.weakness == Weakness.HEARS_ONCE ? !now.isEmpty() : now.contains(peer);
   }
 
   private static boolean quorum(Voters voters, Predicate<String> agrees) {
@@ -289,7 +332,7 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
             meet(reply.term);
             if (reply.granted && world.weakness == Weakness.COUNTS_VOTES_AT_ONCE) {
               count(peer, term);
-            } else if (reply.granted) {
+            } else if (reply.granted && clears().test(voter)) {
               ballot.granted(term, task -> echo(voter, task), () -> count(peer, term));
             }
           });
@@ -380,11 +423,13 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
     int snapshot = disk.snapshotLength();
     int known = committed;
     List<Entry> entries = log.subList(0, Math.clamp(length, snapshot, log.size()));
+    Predicate<ModelMember> clears =
+        world.weakness == Weakness.HOLDS_ONLY_VOTES ? _ -> true : clears();
     if (leader && voters().contains(peer)) {
       world.call(
           this,
           peer,
-          follower -> follower.append(term, entries, snapshot, known),
+          follower -> clears.test(follower) ? follower.append(term, entries, snapshot, known) : 0L,
           (_, theirTerm) -> {
             meet(theirTerm);
             if (leader && theirTerm == term && term() == term) {
@@ -404,6 +449,7 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
       candidate = false;
       int shared = Entry.shared(log, entries);
       if (shared < entries.size()) {
+        world.history.replaced(log, shared);
         if (shared < committed) {
           world.forked(name);
           return 0;
@@ -429,6 +475,10 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
       if (quorum(voters, each -> acknowledged.getOrDefault(each, 0) >= needed)) {
         committed = upTo;
         world.history.committed(log.subList(0, upTo));
+        if (world.witness != null) {
+          world.witness.add(
+              Receipt.of(1, name, false, term(), upTo, log.get(upTo - 1).value(), upTo));
+        }
         if (voters.equals(voters()) && !voters.former().isEmpty()) {
           add(new Voters(voters.current(), List.of()));
         } else if (!voters.contains(name)) {

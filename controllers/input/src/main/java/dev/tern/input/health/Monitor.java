@@ -19,6 +19,7 @@ import dev.tern.input.http.InputMetrics;
 import dev.tern.input.replica.AppliedState;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.ForeignSwitches;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Loop;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -180,6 +181,11 @@ public final class Monitor {
     return log.ready()
         && !awaitsVerdict.getAsBoolean()
         && cluster.nanoTime() - pulseNanos < STUCK_NANOS;
+  }
+
+  /** Whether it should be able to leave receipts with the lower layers, and cannot. */
+  public boolean unwitnessed() {
+    return !log.witnessed() && configuration.levels().current() >= FeatureLevel.REGION;
   }
 
   /** The names of the input controllers that vote. */

@@ -190,6 +190,7 @@ public final class AppliedState implements StateMachine<Result> {
     return history;
   }
 
+  @Override
   public long group() {
     return history.newest();
   }

@@ -13,8 +13,10 @@ final class Advice {
   /**
    * @param replaced the lower layers of the cluster file lack a shard, and another tier does the
    *     work
+   * @param unwitnessed the node that answers can leave its receipts with no lower controller
    */
-  static List<String> on(List<Node> nodes, boolean outage, boolean lacksShard, boolean replaced) {
+  static List<String> on(
+      List<Node> nodes, boolean outage, boolean lacksShard, boolean replaced, boolean unwitnessed) {
     List<String> advice = new ArrayList<>();
     String silent =
         names(nodes, node -> node.role().equals("input") && node.state().equals("unreachable"));
@@ -63,6 +65,10 @@ final class Advice {
           "Check that "
               + stalled
               + " can reach the layer above and the input controllers, with the same release and cluster file.");
+    }
+    if (unwitnessed && !lacksShard) {
+      advice.add(
+          "Let the input controllers reach port + 3 of the logical and chassis controllers. Until then, those cannot keep a log that has gone back from leading.");
     }
     return advice;
   }

@@ -267,7 +267,7 @@ public record StatusRoutes(
         switches.lagging(overdue, committed, Math.max(installed, heard.installed())),
         switches.gone(),
         switches.formerDatapaths(),
-        Advice.on(nodes, outage, lacksShard, replaced));
+        Advice.on(nodes, outage, lacksShard, replaced, monitor.unwitnessed()));
   }
 
   private static long highest(List<JsonNode> reports, String field) {

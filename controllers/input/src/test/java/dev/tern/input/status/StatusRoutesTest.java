@@ -40,7 +40,7 @@ class StatusRoutesTest {
     assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", loading)))
         .isTrue();
     var node = new StatusRoutes.Node("chassis", "chassis", "stalled", false, 7L, null, null, null);
-    assertThat(String.join(" ", Advice.on(List.of(node), false, true, false)))
+    assertThat(String.join(" ", Advice.on(List.of(node), false, true, false, false)))
         .contains("not being installed", "Check that chassis can reach");
   }
 }

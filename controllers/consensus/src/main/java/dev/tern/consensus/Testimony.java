@@ -1,0 +1,233 @@
+package dev.tern.consensus;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.gate.Alibi;
+import dev.tern.consensus.gate.Eras;
+import dev.tern.consensus.gate.LogEnd;
+import dev.tern.consensus.gate.Promises;
+import dev.tern.consensus.jraft.Forgeries;
+import dev.tern.consensus.jraft.Internals;
+import dev.tern.consensus.net.Doubt;
+import dev.tern.consensus.net.PeerLink;
+import dev.tern.consensus.net.PeerNames;
+import dev.tern.consensus.net.Peers;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Digests;
+import dev.tern.node.Loop;
+import dev.tern.node.Member.Service;
+import dev.tern.node.receipt.Receipt;
+import dev.tern.node.receipt.WitnessLinks;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.prometheus.metrics.core.metrics.Gauge;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Leaves receipts with the lower layers, and keeps this member from leading while theirs refute its
+ * {@link Alibi}. A member that has gone back, at either end of a link, needs a new link. So the
+ * witnesses are heard before each link is used, and an ordinary election waits for nothing. Used on
+ * the member's loop.
+ */
+final class Testimony {
+  private static final Logger LOG = LoggerFactory.getLogger(Testimony.class);
+  private static final Gauge UNHEARD =
+      Gauge.builder()
+          .name("tern_log_unheard_witnesses")
+          .help("Logical and chassis controllers with which no receipt can be left")
+          .register();
+
+  /** Longer than a hearing, or a witness's restart. */
+  private static final long UNWITNESSED_NANOS = 5_000_000_000L;
+
+  /** An entry that changed the state. */
+  private record Change(long cluster, LogEnd entry, ByteBuffer data, long group) {}
+
+  private final String self;
+  private final Executor loop;
+  private final NodeImpl node;
+  private final DataFolder folder;
+  private final Applier<?> applier;
+  private final Peers peers;
+  private final WitnessLinks witnesses;
+  private final int listed;
+  private final Alibi alibi = new Alibi(this::has);
+  private final Set<PeerLink> cleared = new HashSet<>();
+  private boolean heard;
+  private long answeredNanos = System.nanoTime();
+  private volatile boolean witnessed = true;
+  private @Nullable Receipt refutation;
+  private volatile boolean refuted;
+  private volatile boolean alone = true;
+  private volatile @Nullable Change change;
+
+  // Only the witnesses' loop uses these.
+  private @Nullable Change receipted;
+  private @Nullable Receipt receipt;
+
+  Testimony(
+      String self,
+      ClusterFile cluster,
+      Executor loop,
+      Loop witnessesLoop,
+      NodeImpl node,
+      DataFolder folder,
+      Applier<?> applier,
+      Peers peers) {
+    this.self = self;
+    this.loop = loop;
+    this.node = node;
+    this.folder = folder;
+    this.applier = applier;
+    this.peers = peers;
+    var lower =
+        Stream.concat(cluster.logical().stream(), cluster.chassis().stream())
+            .map(member -> cluster.endpoint(member, Service.RECEIPTS))
+            .toList();
+    listed = lower.size();
+    witnesses =
+        new WitnessLinks(
+            witnessesLoop,
+            () -> lower,
+            this::newest,
+            receipts -> loop.execute(() -> receipts.forEach(alibi::shown)));
+  }
+
+  void start() {
+    review();
+    afterHearing(() -> heard = true);
+  }
+
+  private void afterHearing(Runnable task) {
+    witnesses.hear(
+        () ->
+            loop.execute(
+                () -> {
+                  review();
+                  task.run();
+                }));
+  }
+
+  void linked(PeerLink link) {
+    afterHearing(
+        () -> {
+          cleared.add(link);
+          cleared.retainAll(peers.links());
+        });
+  }
+
+  /** For the apply thread. */
+  void changed(LogEnd entry, ByteBuffer data, long group, boolean leading) {
+    change = new Change(folder.promises().cluster(), entry, data, group);
+    if (leading) {
+      witnesses.giveSoon();
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equality would read the whole entry.
+  private @Nullable Receipt newest() {
+    Change now = change;
+    if (now != null && now != receipted) {
+      receipted = now;
+      LogEnd at = now.entry;
+      receipt =
+          Receipt.of(now.cluster, self, alone, at.term(), at.index(), digest(now.data), now.group);
+    }
+    return receipt;
+  }
+
+  private static long digest(ByteBuffer data) {
+    return Digests.of(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(data)));
+  }
+
+  private boolean has(Receipt shown) {
+    // A leader's disk may be behind what it has committed.
+    if (node.isLeader(false)
+        && shown.term() == folder.promises().term()
+        && shown.index() <= Internals.committedIndex(node)) {
+      return true;
+    }
+    LogEntry entry;
+    try {
+      entry = folder.entry(shown.index());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+    if (entry == null) {
+      LogEnd snapshot = applier.snapshotEnd();
+      return shown.index() <= snapshot.index() && shown.term() <= snapshot.term();
+    }
+    return entry.getId().getTerm() == shown.term()
+        && entry.getData() != null
+        && digest(entry.getData()) == shown.content();
+  }
+
+  /** Call at each tick. A follower may lack what it likes. */
+  void review() {
+    long answering = witnesses.answering();
+    UNHEARD.set((double) (listed - answering));
+    answeredNanos = answering > 0 ? System.nanoTime() : answeredNanos;
+    witnessed = System.nanoTime() - answeredNanos < UNWITNESSED_NANOS;
+    List<String> voters = PeerNames.names(node.getCurrentConf());
+    alone = voters.equals(List.of(self));
+    Promises disk = folder.promises();
+    boolean follows = node.getLeaderId() != null && !node.isLeader();
+    refutation = follows ? null : alibi.refutation(disk, voters);
+    witnesses.keepAsking(!follows);
+    refuted = refutation != null;
+    if (refutation != null && node.isLeader()) {
+      if (refutation.term() < disk.term()) {
+        LOG.error("the log has lost saved changes: {}", evidence(refutation));
+        // It won unwitnessed. Its log now outranks the true one, which it must never replace.
+        peers.raise(new Doubt(Eras.of(disk.term()), evidence(refutation)));
+      }
+      Forgeries.spendVote(node, disk.term() + 1);
+    }
+  }
+
+  private static String evidence(Receipt lacked) {
+    return "the lower layers hold a receipt from %s for group %d, which is not in the log"
+        .formatted(lacked.giver(), lacked.group());
+  }
+
+  /** Whether to ask for a vote on this link, or to send a leader's messages. */
+  boolean clears(PeerLink link) {
+    return cleared.contains(link) && !refuted;
+  }
+
+  /** For any thread. */
+  boolean refuted() {
+    return refuted;
+  }
+
+  /** What it lacks, for the operator; or empty. */
+  String lack() {
+    return refutation == null ? "" : evidence(refutation);
+  }
+
+  /** For any thread. */
+  boolean witnessed() {
+    return witnessed;
+  }
+
+  /** The term of the entry that it lacks, or 0. */
+  long lackedTerm() {
+    return refutation == null ? 0 : refutation.term();
+  }
+
+  /** A sole voter elects itself and commits with no link. */
+  boolean awaitsFirstHearing() {
+    return alone && !heard;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tern.consensus.gate;
+
+import dev.tern.node.receipt.Receipt;
+import dev.tern.node.receipt.Receipts;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds one member's log against the receipts that witnesses have shown. Raft elects only a log
+ * with every committed entry, so a member that lacks one could lead only if a voter had forgotten
+ * it. Used from one thread.
+ */
+public final class Alibi {
+  /** The member's log. */
+  public interface Log {
+    /** Whether it has that very entry, or a snapshot that may. */
+    boolean has(Receipt receipt);
+  }
+
+  private final Log log;
+  private final Receipts shown = new Receipts();
+
+  /** A committed entry stays, so it is read once. */
+  private final Set<Receipt> found = new HashSet<>();
+
+  public Alibi(Log log) {
+    this.log = log;
+  }
+
+  public void shown(Receipt receipt) {
+    shown.add(receipt);
+  }
+
+  /**
+   * The receipt of the latest term for an entry that the log lacks. What an earlier era lost has
+   * been given up.
+   *
+   * @param voters as this member's log has them
+   */
+  public @Nullable Receipt refutation(Promises disk, List<String> voters) {
+    found.retainAll(shown.all());
+    Receipt lacked = null;
+    for (Receipt receipt : shown.all()) {
+      if (receipt.cluster() == disk.cluster()
+          && Eras.of(receipt.term()) >= Eras.of(disk.term())
+          && counts(receipt, voters)
+          && !found.contains(receipt)) {
+        if (log.has(receipt)) {
+          found.add(receipt);
+        } else if (lacked == null || receipt.term() > lacked.term()) {
+          lacked = receipt;
+        }
+      }
+    }
+    return lacked;
+  }
+
+  /**
+   * Old images of a sole voter, or of removed members, may have led by themselves. That must not
+   * stop the real members. A sole voter may be such an image, so it takes anyone's word.
+   */
+  private static boolean counts(Receipt receipt, List<String> voters) {
+    return voters.size() == 1 || (!receipt.alone() && voters.contains(receipt.giver()));
+  }
+}

@@ -1,0 +1,225 @@
+package dev.tern.consensus;
+
+import static dev.tern.consensus.ListMachine.BREAK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.disk.NoteFile;
+import dev.tern.node.Member.Service;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.Uncheck;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real members that have gone back unawares, and one lower controller that knows better. */
+class WitnessedTest {
+  private static final String LOST = "has lost saved changes: the lower layers hold a receipt";
+
+  @TempDir Path root;
+  private Members members;
+
+  @AfterEach
+  void stop() throws IOException {
+    members.close();
+  }
+
+  private void found(String... names) {
+    members = new Members(root, Map.of(), names);
+    members.startWitness("logical");
+    members.found().save("a", "before");
+    List.of(names).forEach(members::read);
+  }
+
+  private void copy(String name) throws IOException {
+    PathUtils.copyDirectory(members.data(name), root.resolve(name + "-old"));
+  }
+
+  private void putBack(String name) throws IOException {
+    members.wipe(name);
+    Files.move(root.resolve(name + "-old"), members.data(name));
+  }
+
+  /** Only a's disk has the change afterwards, and none runs. */
+  private void rollBackWithMemory() throws IOException {
+    found("a", "b", "c");
+    members.stop("b", "c");
+    Path note = NoteFile.pathOf(members.cluster.member("b"));
+    byte[] memory = Files.readAllBytes(note);
+    copy("b");
+    members.start("b");
+    members.save("a", "saved");
+    members.awaitReceipt("a");
+    members.stop("a", "b");
+    putBack("b");
+    Files.write(note, memory);
+  }
+
+  private void assertStopped(String... names) {
+    for (String name : names) {
+      members.awaitWaiting(name, LOST);
+      assertThat(members.propose(name, "wrong").join()).isInstanceOf(Outcome.Refused.class);
+      assertThat(members.log(name).readBarrier()).isCompletedExceptionally();
+    }
+  }
+
+  @Test
+  void nobodyLeadsUntilTheMemberWithTheChangeReturns() throws IOException {
+    rollBackWithMemory();
+    members.start("b", "c");
+    assertStopped("b", "c");
+    assertThat(members.log("c").status().waitingFor())
+        .startsWith("start a,")
+        .doesNotContain("trust");
+    assertThat(members.machine("c").terms).as("terms that it has applied").hasValue(0);
+    members.stopWitness("logical");
+    members.start("a");
+    members.save("c", "after");
+    assertThat(members.read("b")).containsExactly("before", "saved", "after");
+  }
+
+  @Test
+  void theOperatorMayGiveTheChangeUp() throws IOException {
+    rollBackWithMemory();
+    members.start("b", "c");
+    assertStopped("b", "c");
+    members.log("c").trustDisk().join();
+    members.save("b", "after");
+    assertThat(members.read("c")).containsExactly("before", BREAK, "after");
+  }
+
+  @Test
+  void aLeaderThatWonUnwitnessedStopsAndOverwritesNobody() throws IOException {
+    rollBackWithMemory();
+    members.hideWitness();
+    members.start("b", "c");
+    members.read("b");
+    // Its term must be later than any on a's disk.
+    for (int round = 0; round < 4; round++) {
+      String leader = members.leader();
+      members.stop(leader);
+      members.start(leader);
+      members.read(leader);
+    }
+    members.showWitness();
+    assertStopped("b", "c");
+    members.start("a");
+    assertStopped("a");
+
+    members.losePower();
+    members.wipe("b");
+    members.wipe("c");
+    members.start("a", "b", "c");
+    assertThat(members.read("c")).containsExactly("before", "saved", BREAK);
+  }
+
+  @Test
+  void oldCopiesOfAllDisksElectNobody() throws IOException {
+    found("a", "b", "c");
+    members.stop("a", "b", "c");
+    for (String name : List.of("a", "b", "c")) {
+      copy(name);
+    }
+    members.start("a", "b", "c");
+    members.save("a", "saved");
+    members.awaitReceipt("a");
+    members.losePower();
+    for (String name : List.of("a", "b", "c")) {
+      putBack(name);
+    }
+    members.start("a", "b", "c");
+    assertStopped("a", "b", "c");
+    assertThat(members.machine("a").terms).as("terms that it has applied").hasValue(0);
+  }
+
+  /** The second time, the witness has a receipt of a later era than any disk. */
+  @Test
+  void theSameOldCopiesCanBeTrustedTwice() throws IOException {
+    found("a", "b", "c");
+    members.losePower();
+    for (String name : List.of("a", "b", "c")) {
+      copy(name);
+    }
+    members.start("a", "b", "c");
+    for (int round = 0; round < 2; round++) {
+      members.save("a", "given up");
+      members.awaitReceipt("a");
+      members.losePower();
+      for (String name : List.of("a", "b", "c")) {
+        putBack(name);
+        copy(name);
+      }
+      members.start("a", "b", "c");
+      assertStopped("a", "b", "c");
+      members.log("b").trustDisk().join();
+      assertThat(members.read("a")).containsExactly("before", BREAK);
+    }
+  }
+
+  /** Only a snapshot has the entry of the stopped member's receipt. */
+  @Test
+  void anOldReceiptRefutesNoSoundMember() {
+    members =
+        new Members(
+            root, Map.of("snapshot_after_bytes", 1024L, "log_segment_bytes", 1024L), "a", "b", "c");
+    members.startWitness("logical");
+    members.found().save("a", "before");
+    members.awaitReceipt("a");
+    long index = members.log("a").status().lastIndex();
+    members.stop("a");
+    for (String name : List.of("b", "c")) {
+      DataFolder folder = members.part(name, "folder", DataFolder.class);
+      members.await(
+          "the entry to go",
+          () -> {
+            members.save("b", "x".repeat(500));
+            return Uncheck.get(() -> folder.entry(index)) == null;
+          });
+    }
+    members.stop("b", "c");
+    members.start("b", "c");
+    assertThat(members.read("b")).startsWith("before");
+  }
+
+  @Test
+  void anOldCopyOfTheOnlyDiskAnswersNobody() throws IOException {
+    found("a");
+    members.stop("a");
+    copy("a");
+    members.start("a");
+    members.save("a", "saved");
+    members.awaitReceipt("a");
+    members.losePower();
+    putBack("a");
+    members.start("a");
+    members.await(
+        "the evidence",
+        () -> {
+          assertThat(members.log("a").ready()).isFalse();
+          return members.log("a").inDoubt()
+              || String.valueOf(members.log("a").status().waitingFor()).contains(LOST);
+        });
+    assertStopped("a");
+    members.log("a").trustDisk().join();
+    assertThat(members.read("a")).containsExactly("before", BREAK);
+  }
+
+  /** One refuses each dial, and the other takes it and says nothing. */
+  @Test
+  void witnessesThatAreAwayBlockNoElection() throws IOException {
+    members = new Members(root, Map.of(), "a", "b", "c");
+    var at = members.cluster.endpoint(members.cluster.member("chassis"), Service.RECEIPTS);
+    try (var _ = new ServerSocket(at.port(), 1000, InetAddress.getByName(at.host()))) {
+      members.found().save("a", "before");
+      members.stop(members.leader());
+      members.save(members.leader(), "after");
+    }
+  }
+}

@@ -1,0 +1,83 @@
+# Receipts: the lower layers as witnesses of the log
+
+## The problem
+
+A and B save a change. B's machine is rolled back with its memory, so its note vouches for its old disk. A dies, and B and C elect a
+leader. The chassis layer's [evidence](bugs/old-disks-say-installed.md) came only once that leader served, and only from two controllers.
+Until then a deleted port was read and a revoked token wrote. With one chassis controller it went on for good, and A was overwritten when it returned.
+
+The proof that nothing could be done compared B and C in two runs. It left out the lower layers, which differ between them.
+
+## Options
+
+| option | |
+| --- | --- |
+| A new leader asks for the highest group before it serves | To know its own last group it must commit an entry, so its log has the later term, and A can never win again. An operator must move folders. And a replica with a wrong number looks just like a true witness, so one confused replica would stop a sound cluster |
+| Compare group numbers before the vote | A candidate cannot apply its tail, so it knows only a bound on its last group |
+| Carry the entry's term and index in the streams | Exact, but it changes both streams and the relay, and still needs a way to ask |
+| **Leave a receipt with each lower controller** | It speaks of the log in the log's own terms, so a candidate can judge it before anything is written |
+
+## The design
+
+A **receipt** says that an entry is committed: cluster, term (and so era), index, the entry's digest, who gave it, whether that was the only voter, and a
+hash over all this. A member makes one for each entry that it applies and that forms a group. Budgets and empty entries get none, so
+losing only those stops nobody.
+
+Each logical and chassis controller is a **witness**. On its fourth port, which only an input controller's certificate opens, it keeps in memory the highest receipt of each
+cluster and giver, 32 at most. So a member that has gone back replaces nothing, and one that writes on replaces only its own.
+
+A leader gives its newest receipt at once to two witnesses of each layer, then rests 10 ms, and gives again if there is a newer. Every member gives it to all within 100 ms. Nothing is sent twice.
+A witness shows what it has on each new link. A member that follows no leader also asks one witness every 100 ms, in turn.
+
+A receipt **refutes** a member that follows no leader, if it is of the member's cluster and of its present era or a later one, and the log lacks that very entry.
+Below the snapshot, only a later term than the snapshot's refutes. It must come from one of the member's voters, and not from a sole one: old images of a founder or of removed members
+must not stop the real ones. A sole voter takes anyone's. A member remembers receipts for as long as it runs.
+
+A **hearing** dials every witness anew. It ends when each has answered or refused, or after 500 ms; a process's first has 2 s, for its cold TLS.
+
+1. **A member counts no vote from a link, and sends no entry, heartbeat or snapshot on it, until a hearing has ended that began after the link was made.** Whoever has gone back, at either end, needs a new link.
+2. **A refuted member does neither on any link.** It still votes, takes entries and passes its gate, like any that lags. It asks for pre-votes too, to learn the term.
+3. **A refuted leader steps down.** If the receipt is of an earlier term, it won unwitnessed, and its log now outranks the true one. It then raises the lasting [doubt](bugs/old-disks-say-installed.md), so that no log is replaced.
+4. **A sole voter answers nobody before its first hearing**, and does not elect itself again while refuted.
+5. While there is no leader, and most members have open gates and are refuted, each refuses requests. It says which absent member to start, and names `trust-disk` only if none is absent.
+   That starts an era beyond the clock, the member's own, and that of any receipt that refutes it. A restore or a founding draws another cluster id.
+
+The first draft held a hearing for each vote, and did not wait for a witness that was known to be away. That had three faults. A slow witness could make each hearing
+outlast its election, for ever. A machine that resumes as leader holds no election. And a member that was cut off from everything takes its witnesses for away just when it needs them.
+It also told every witness every 10 ms, which would be 16,000 messages a second among 160, and is now 400 and 4,800 at the ticks.
+
+## Why it is safe, and stops nothing
+
+Raft elects only a log that has every committed entry of earlier terms. So a true receipt never refutes a candidate that plain Raft could rightly elect, unless a later term has already
+deposed it. The rules only hold back votes and messages, which Raft must survive anyway.
+
+In the story above, neither B nor C wins, so their logs stay as they are. When A returns it has the best log and is elected. Nothing is lost, and no operator is needed.
+An old image of the first member lacks the entry of any receipt from after the growth. Old copies of all disks elect nobody.
+
+One witness is enough, since it cannot make a receipt up. A replica with a wrong group, of another cluster or of an earlier history has none that counts, and a
+damaged one fails its hash. Its reports are still weighed as before, by two.
+
+A failover waits for nothing, since the survivors' link is old, however many witnesses fall silent with the leader. On a new link, a dead witness costs a refused dial, and a silent one 500 ms, or twice that if a hearing was under way.
+
+## Checks
+
+The claim is that an entry with a receipt from before a rollback is never replaced, and no other is committed in its place.
+
+| `tools/model-check` | states |
+| --- | --- |
+| three machines, two entries, two elections; one resumes from an image, also as leader | 4.2 million, all searched |
+| the same with one election; all three resume | 8.2 million, all searched |
+| five machines, one entry, one election | unfinished after four minutes, and left out |
+| without receipts; with no new hearing at the link's other end; holding back only votes | each loses the entry |
+
+`GateSimulationTest` runs the real `Alibi` among three and five members, with the same three safeguards left out in turn. `WitnessedTest` has real members, and `WitnessLinksTest` the links on a simulated clock.
+
+## What is left
+
+- No witness has the receipt: all have restarted since the members that knew went down, none can be reached, or the change was saved in those members' last 10 ms (100 ms, if the four prompt witnesses are gone too).
+  The chassis layer's evidence and the switches' then stop the cluster a little later, as before. A witness that comes within reach later still stops the leader.
+- A machine that goes back also forgets its votes and terms. So two members can lead one term afterwards, which only the asking in turn notices.
+- A leader that resumes may append two entries to its own log before it steps down, under numbers that the true log has used in the same term. Raft cannot tell those apart, so such a machine must still be rebooted first.
+- A sole voter that resumes with its memory serves until its links have been made again. So does a leader whose link to a follower outlives the rollback, which takes a cut of under 3 s.
+- Old images of most present members, running beside the real ones, give receipts that count. They have saved changes that the real log lacks, so the stop is right.
+- Only the lower controllers in an input controller's cluster file are its witnesses. A candidate of 0.5.0 holds no hearing, and a lower controller of 0.5.0 refuses the dial.

@@ -1,0 +1,197 @@
+package dev.tern.node.receipt;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tern.node.Endpoint;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Links;
+import dev.tern.node.Loop;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An input controller's links to the witnesses, which are first dialed by a hearing. Each tick
+ * gives them its newest receipt, if they lack it. Any thread may call it, and callbacks run on its
+ * loop.
+ */
+public final class WitnessLinks {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+  private static final long GIVE_NANOS = MILLISECONDS.toNanos(10);
+
+  /** In ticks, so that a process that was itself paused does not take its witnesses for away. */
+  private static final int PATIENCE_TICKS = 5;
+
+  /** A process's first TLS handshakes run on cold code. */
+  private static final int FIRST_PATIENCE_TICKS = 20;
+
+  private final Loop loop;
+  private final Supplier<List<Endpoint>> witnesses;
+  private final Supplier<@Nullable Receipt> newest;
+  private final Consumer<List<Receipt>> shown;
+  private final AtomicBoolean resting = new AtomicBoolean();
+  private volatile List<Call> calls = List.of();
+  private List<Runnable> inThisHearing = List.of();
+  private List<Runnable> inNextHearing = new ArrayList<>();
+  private volatile boolean asks;
+  private int ticksLeft;
+  private int turn;
+
+  public WitnessLinks(
+      Loop loop,
+      Supplier<List<Endpoint>> witnesses,
+      Supplier<@Nullable Receipt> newest,
+      Consumer<List<Receipt>> shown) {
+    this.loop = loop;
+    this.witnesses = witnesses;
+    this.newest = newest;
+    this.shown = shown;
+  }
+
+  /**
+   * Runs the task once each witness has been dialed anew, and has shown its receipts, or refused,
+   * or been silent for too long. An old link proves nothing: it may have died in a cut, or while
+   * this machine was an image.
+   */
+  public void hear(Runnable then) {
+    loop.execute(
+        () -> {
+          inNextHearing.add(then);
+          review();
+        });
+  }
+
+  /** There is a new receipt, which a few witnesses should get before the tick. */
+  public void giveSoon() {
+    if (!resting.getAndSet(true)) {
+      loop.execute(this::giveAndRest);
+    }
+  }
+
+  /** Whether to ask one witness at each tick, in turn. Each is asked anyway on a new link. */
+  public void keepAsking(boolean wanted) {
+    asks = wanted;
+  }
+
+  /** How many witnesses have answered on a link that is still open. */
+  public long answering() {
+    return calls.stream().filter(call -> call.answering).count();
+  }
+
+  private void giveAndRest() {
+    // From both ends of the list, and so from both layers.
+    Receipt given = give(Stream.concat(few(calls), few(calls.reversed())));
+    loop.schedule(
+        GIVE_NANOS,
+        () -> {
+          resting.set(false);
+          Receipt now = newest.get();
+          if (now != null && !now.equals(given)) {
+            giveSoon();
+          }
+        });
+  }
+
+  private static Stream<Call> few(List<Call> calls) {
+    return calls.stream().filter(call -> call.answering).limit(2);
+  }
+
+  private @Nullable Receipt give(Stream<Call> to) {
+    Receipt receipt = newest.get();
+    if (receipt != null) {
+      to.forEach(call -> call.give(receipt));
+    }
+    return receipt;
+  }
+
+  private void tick() {
+    give(calls.stream());
+    if (asks) {
+      turn = (turn + 1) % calls.size();
+      calls.get(turn).ask();
+    }
+    ticksLeft = Math.max(0, ticksLeft - 1);
+    review();
+  }
+
+  private void review() {
+    if (ticksLeft == 0 || calls.stream().allMatch(call -> call.settled)) {
+      inThisHearing.forEach(Runnable::run);
+      inThisHearing = List.of();
+    }
+    if (inThisHearing.isEmpty() && !inNextHearing.isEmpty()) {
+      inThisHearing = inNextHearing;
+      inNextHearing = new ArrayList<>();
+      ticksLeft = calls.isEmpty() ? FIRST_PATIENCE_TICKS : PATIENCE_TICKS;
+      if (calls.isEmpty()) {
+        loop.every(TICK_NANOS, this::tick);
+      }
+      calls.forEach(call -> call.dialing.cancel());
+      calls = witnesses.get().stream().map(Call::new).toList();
+    }
+  }
+
+  /** The links to one witness, from one hearing until the next. */
+  private final class Call implements LinkHandler {
+    private final Loop.Handle dialing;
+    private @Nullable Link link;
+    private @Nullable Receipt given;
+    private boolean asking;
+    private boolean settled;
+    private volatile boolean answering;
+
+    Call(Endpoint witness) {
+      dialing = Links.dial(loop, witness, () -> this);
+    }
+
+    @Override
+    public void opened(Link opened) {
+      link = opened;
+      given = null;
+      asking = false;
+      Receipt receipt = newest.get();
+      if (receipt != null) {
+        give(receipt);
+      }
+      ask();
+    }
+
+    void give(Receipt receipt) {
+      if (link != null && link.writable() && !receipt.equals(given)) {
+        given = receipt;
+        Wire.send(link, ReceiptKeeper.KEEP, receipt::write);
+      }
+    }
+
+    void ask() {
+      if (link != null && !asking) {
+        asking = true;
+        Wire.send(link, ReceiptKeeper.SHOW, _ -> {});
+      }
+    }
+
+    @Override
+    public void frame(ByteBuf frame) {
+      shown.accept(Wire.readList(frame.skipBytes(1), Receipt::read));
+      asking = false;
+      answering = true;
+      settled = true;
+      review();
+    }
+
+    @Override
+    public void closed(String reason) {
+      link = null;
+      answering = false;
+      settled = true;
+      review();
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package dev.tern.node.receipt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Member;
+import dev.tern.node.Member.Service;
+import dev.tern.node.Tuning;
+import dev.tern.node.sim.SimHost;
+import dev.tern.node.sim.SimWorld;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WitnessLinksTest {
+  private static final ClusterFile CLUSTER =
+      new ClusterFile(
+          ClusterFile.FORMAT,
+          "",
+          null,
+          false,
+          layer("a"),
+          layer("logical"),
+          layer("chassis"),
+          Tuning.DEFAULTS);
+  private static final Duration SOON = Duration.ofMillis(20);
+
+  private final SimWorld world = new SimWorld(1);
+  private final SimHost logical = world.host("logical");
+  private final SimHost chassis = world.host("chassis");
+  private final Input giver = new Input("a");
+  private final Input asker = new Input("b");
+
+  private static List<Member> layer(String name) {
+    return List.of(new Member(name, name, 100));
+  }
+
+  private static Receipt receipt(String giver, long term, long index) {
+    return Receipt.of(1, giver, false, term, index, 7, index);
+  }
+
+  private final class Input {
+    final AtomicReference<Receipt> newest = new AtomicReference<>();
+    final Set<Receipt> shown = new HashSet<>();
+    final SimHost host;
+    final WitnessLinks links;
+
+    Input(String name) {
+      host = world.host(name);
+      var witnesses =
+          Stream.of("logical", "chassis")
+              .map(each -> CLUSTER.endpoint(CLUSTER.member(each), Service.RECEIPTS))
+              .toList();
+      links =
+          new WitnessLinks(host.newLoop("receipts"), () -> witnesses, newest::get, shown::addAll);
+    }
+
+    void give(Receipt receipt) {
+      newest.set(receipt);
+      links.giveSoon();
+    }
+
+    boolean hearsWithin(Duration limit) {
+      var ended = new AtomicBoolean();
+      shown.clear();
+      links.hear(() -> ended.set(true));
+      return world.runUntil(ended::get, limit);
+    }
+  }
+
+  @BeforeEach
+  void start() {
+    world.maxDelay(Duration.ofMillis(1));
+    ReceiptKeeper.start(logical, CLUSTER, "logical");
+    ReceiptKeeper.start(chassis, CLUSTER, "chassis");
+    world.run(SOON);
+    assertThat(giver.hearsWithin(SOON)).isTrue();
+    assertThat(asker.hearsWithin(SOON)).isTrue();
+  }
+
+  @Test
+  void theLastOfABurstIsLeftSoonAndOneWitnessShowsItWithNoWaitForADeadOne() {
+    giver.give(receipt("a", 1, 1));
+    world.run(Duration.ofMillis(2));
+    giver.give(receipt("a", 1, 2));
+    world.run(Duration.ofMillis(12));
+    giver.host.kill();
+    logical.kill();
+    assertThat(asker.hearsWithin(SOON)).isTrue();
+    assertThat(asker.shown).contains(receipt("a", 1, 2));
+  }
+
+  @Test
+  void aWitnessThatWasCutOffUntilJustNowIsHeard() {
+    logical.kill();
+    world.cut("b", "chassis");
+    giver.give(receipt("a", 1, 1));
+    world.run(Duration.ofSeconds(10));
+    world.heal();
+    assertThat(asker.hearsWithin(SOON)).isTrue();
+    assertThat(asker.shown).containsExactly(receipt("a", 1, 1));
+  }
+
+  @Test
+  void aSilentWitnessIsAwaitedForHalfASecondAtMostAndCountsOnceItWakes() {
+    logical.kill();
+    giver.give(receipt("a", 1, 1));
+    world.run(SOON);
+    giver.host.kill();
+    chassis.pause();
+    long began = world.nanoTime();
+    assertThat(asker.hearsWithin(Duration.ofMillis(520))).isTrue();
+    assertThat(Duration.ofNanos(world.nanoTime() - began)).isGreaterThan(Duration.ofMillis(390));
+    asker.shown.clear();
+    chassis.resume();
+    world.run(SOON);
+    assertThat(asker.shown).containsExactly(receipt("a", 1, 1));
+  }
+
+  @Test
+  void neitherAnEarlierReceiptNorAnothersNorADamagedOneReplacesIt() {
+    world.allowBadFrames();
+    var damaged = new Receipt(1, "a", false, 9, 9, 7, 9, receipt("a", 2, 5).seal());
+    for (Receipt each :
+        List.of(receipt("a", 2, 5), receipt("a", 1, 8), receipt("c", 3, 1), damaged)) {
+      giver.give(each);
+      world.run(SOON);
+    }
+    assertThat(asker.hearsWithin(SOON)).isTrue();
+    assertThat(asker.shown).containsExactlyInAnyOrder(receipt("a", 2, 5), receipt("c", 3, 1));
+  }
+}
