@@ -20,6 +20,8 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [manual-runs](manual-runs.md) | Following the operator's manual from the release archive: what passed, and what failed |
 | [final-checks](final-checks.md) | The checks of 0.5.0 after its last fix, with those that failed or were not run |
 | [story-losses](story-losses.md) | Why the story of an upgrade missed a TCP message, and what it still loses on starved cores |
+| [merely-stuck](merely-stuck.md) | Logs that nobody reads, a leader that applies nothing, descriptors and name servers |
+| [receipts](receipts.md) | The lower layers as witnesses against a log that has gone back |
 | [restart-gate](restart-gate.md) | The proofs that let a member vote after its disk may have forgotten |
 | [coming-back](coming-back.md) | Frequent snapshots that share their answers; what else made a restart take 17 s |
 | [state-machine](state-machine.md) | Checking a change against its end state; remembered answers as pages of bytes |

@@ -1,6 +1,7 @@
 package dev.tern.client;
 
 import dev.tern.node.Json;
+import dev.tern.node.Tls;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -43,7 +44,12 @@ public record ApiAccess(List<URI> api, String token, @Nullable String ca) {
     if (!token.matches("[!-~]+")) {
       throw new IllegalArgumentException("the token is empty, or is not one word of ASCII");
     }
-    api = List.copyOf(api);
+    api = api.stream().map(ApiAccess::dialable).toList();
+  }
+
+  private static URI dialable(URI address) {
+    String host = address.getHost();
+    return URI.create(address.toString().replace("//" + host, "//" + Tls.nameOf(host)));
   }
 
   /** Reads a {@code cluster.json}. A relative {@code ca} is taken from the file's folder. */

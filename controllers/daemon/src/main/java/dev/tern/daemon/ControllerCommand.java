@@ -6,6 +6,7 @@ import dev.tern.logical.LogicalController;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Expiries;
 import dev.tern.node.Fatal;
+import dev.tern.node.LogQueue;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.NettyHost;
@@ -13,7 +14,9 @@ import dev.tern.node.Tls;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.HttpLimits;
 import dev.tern.node.http.HttpServer;
+import dev.tern.node.receipt.ReceiptKeeper;
 import io.netty.handler.ssl.ClientAuth;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmCompilationMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -52,6 +55,7 @@ public abstract class ControllerCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws InterruptedException, IOException {
+    LogQueue.install();
     HeapTarget.start();
     Hosts.followMoves();
     ClusterFile cluster = clusterFile.read();
@@ -81,6 +85,11 @@ public abstract class ControllerCommand implements Callable<Integer> {
     JvmGarbageCollectorMetrics.builder().register();
     JvmCompilationMetrics.builder().register();
     ProcessMetrics.builder().register();
+    CounterWithCallback.builder()
+        .name("tern_dropped_log_lines")
+        .help("Lines that were dropped because standard error did not take them")
+        .callback(count -> count.call((double) LogQueue.droppedLines()))
+        .register();
   }
 
   private void requireSecure(ClusterFile cluster) {
@@ -140,7 +149,12 @@ public abstract class ControllerCommand implements Callable<Integer> {
     void start(ClusterFile cluster) {
       var controller = InputController.start(cluster, name, data.toAbsolutePath(), found);
       // On SIGTERM a leader hands over, which is quicker than an election.
-      Runtime.getRuntime().addShutdownHook(new Thread(controller::close, "hand-over"));
+      Runnable handOver =
+          () -> {
+            controller.close();
+            LogQueue.lastWords();
+          };
+      Runtime.getRuntime().addShutdownHook(new Thread(handOver, "hand-over"));
     }
   }
 
@@ -152,8 +166,10 @@ public abstract class ControllerCommand implements Callable<Integer> {
 
     @Override
     void start(ClusterFile cluster) {
-      var controller = LogicalController.start(new NettyHost(cluster, name), cluster, name);
-      serve(cluster, new AdminRoutes(controller::ready, controller::status));
+      var host = new NettyHost(cluster, name);
+      ReceiptKeeper.start(host, cluster, name);
+      var controller = LogicalController.start(host, cluster, name);
+      serve(cluster, new AdminRoutes(controller::ready, controller::status, host::stuckLoop));
     }
   }
 
@@ -165,8 +181,10 @@ public abstract class ControllerCommand implements Callable<Integer> {
 
     @Override
     void start(ClusterFile cluster) {
-      var controller = ChassisController.start(new NettyHost(cluster, name), cluster, name);
-      serve(cluster, new AdminRoutes(controller::ready, controller::status));
+      var host = new NettyHost(cluster, name);
+      ReceiptKeeper.start(host, cluster, name);
+      var controller = ChassisController.start(host, cluster, name);
+      serve(cluster, new AdminRoutes(controller::ready, controller::status, host::stuckLoop));
     }
   }
 }

@@ -8,14 +8,10 @@ import java.security.Security;
 public final class Hosts {
   private Hosts() {}
 
-  /**
-   * Has Java look a name up again after a second, not thirty, and keep the last address while the
-   * name server is away. Call before the first look-up.
-   */
+  /** Has Java look a name up again after a second, not thirty. Call before the first look-up. */
   static void followMoves() {
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    Security.setProperty("networkaddress.cache.stale.ttl", "86400");
   }
 
   public static boolean isLoopback(String host) {

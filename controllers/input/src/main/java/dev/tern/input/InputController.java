@@ -249,7 +249,7 @@ public final class InputController implements AutoCloseable {
               workers)
           .addTo(routes);
 
-      var admin = new AdminRoutes(monitor::ready, monitor::own);
+      var admin = new AdminRoutes(monitor::ready, monitor::own, host::stuckLoop);
       Tls tls = host.tls();
       HttpServer server =
           HttpServer.start(

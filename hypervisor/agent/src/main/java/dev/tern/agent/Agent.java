@@ -10,6 +10,7 @@ import dev.tern.agent.upkeep.TunnelProbe;
 import dev.tern.agent.upkeep.Upkeep;
 import dev.tern.agent.upkeep.Uplinks;
 import dev.tern.agent.upkeep.Zones;
+import dev.tern.node.LogQueue;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -23,9 +24,11 @@ public final class Agent {
 
   /** Takes Open vSwitch's run folder, and the bridge's name. */
   public static void main(String[] arguments) {
+    LogQueue.install();
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
           LOG.error("the {} thread failed", thread.getName(), failure);
+          LogQueue.lastWords();
           Runtime.getRuntime().halt(1);
         });
     var ovs = new LocalSwitch(Path.of(arguments[0]), arguments[1]);

@@ -11,6 +11,7 @@ public final class Fatal {
   public static void stop(Throwable cause) {
     try {
       LoggerFactory.getLogger(Fatal.class).error("stopping: {}", cause.getMessage(), cause);
+      LogQueue.lastWords();
     } finally {
       Runtime.getRuntime().halt(EXIT_SOFTWARE);
     }

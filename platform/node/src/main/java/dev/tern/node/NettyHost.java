@@ -4,6 +4,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,15 @@ public final class NettyHost implements Host, AutoCloseable {
     var loop = new NettyLoop(name, contexts, InetAddress::getByName);
     loops.add(loop);
     return loop;
+  }
+
+  /** The name of a loop that has run no timer for 5 s. Any thread may ask. */
+  public Optional<String> stuckLoop() {
+    return stuckLoop(System.nanoTime());
+  }
+
+  Optional<String> stuckLoop(long nowNanos) {
+    return loops.stream().filter(loop -> loop.stuck(nowNanos)).map(loop -> loop.name).findFirst();
   }
 
   /** Closes every link and listener, and waits for the threads to end. */

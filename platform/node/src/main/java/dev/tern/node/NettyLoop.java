@@ -37,11 +37,14 @@ final class NettyLoop implements Loop {
 
   private static final int MOST_LOOKUPS = 8;
 
+  private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** Finds a host's address, and may block. */
   interface Names {
     InetAddress find(String host) throws UnknownHostException;
   }
 
+  final String name;
   private final EventLoop thread;
   private final Names names;
 
@@ -49,8 +52,10 @@ final class NettyLoop implements Loop {
   private final ThreadPoolExecutor lookups;
 
   private final NettyHost.@Nullable Contexts tls;
+  private volatile long pulseNanos = System.nanoTime();
 
   NettyLoop(String name, NettyHost.@Nullable Contexts tls, Names names) {
+    this.name = name;
     this.tls = tls;
     this.names = names;
     this.lookups =
@@ -66,6 +71,11 @@ final class NettyLoop implements Loop {
         new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory(name), EpollIoHandler.newFactory())
             .next();
+    thread.scheduleWithFixedDelay(() -> pulseNanos = System.nanoTime(), 1, 1, TimeUnit.SECONDS);
+  }
+
+  boolean stuck(long nowNanos) {
+    return nowNanos - pulseNanos > STUCK_NANOS;
   }
 
   @Override
@@ -165,6 +175,7 @@ final class NettyLoop implements Loop {
             .group(thread)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(new Descriptors(Descriptors.FOR_LINKS))
             .childHandler(
                 pipeline(
                     () -> listeningTls(local), () -> new NettyLink(this, framing, handlers.get())))

@@ -68,6 +68,11 @@ public record Tls(Path authority, Path certificate, Path key) {
     return Optional.empty();
   }
 
+  /** A host's name may end in a dot, but not in a certificate, nor for the JDK's HTTP client. */
+  public static String nameOf(String host) {
+    return host.endsWith(".") ? host.substring(0, host.length() - 1) : host;
+  }
+
   /** For a listener: {@code REQUIRE} between controllers, {@code NONE} for the API. */
   public SslContext server(ClientAuth clients) {
     return build(

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Identity;
 import dev.tern.node.Member;
+import dev.tern.node.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -105,7 +106,10 @@ public final class Authority {
         role == Role.CHASSIS ? KeyPurposeId.id_kp_clientAuth : KeyPurposeId.anyExtendedKeyUsage;
     X500Name subject = subject(name, role == Role.INPUT);
     List<Extension> uses =
-        uses(new GeneralName(kind, controller.host()), KeyPurposeId.id_kp_serverAuth, dialing);
+        uses(
+            new GeneralName(kind, Tls.nameOf(controller.host())),
+            KeyPurposeId.id_kp_serverAuth,
+            dialing);
     if (issueIfMissing(name, subject, uses)) {
       return true;
     }

@@ -43,6 +43,7 @@ final class Installation {
     command.add(System.getProperty("java.home") + "/bin/java");
     command.add("@" + home() + "/jvm/common.options");
     command.add("@" + home() + "/jvm/" + profile + ".options");
+    command.add("-Djava.library.path=" + home() + "/lib/native");
     Path cache = home().resolve("cache").resolve(profile + ".jsa");
     if (Files.exists(cache)) {
       command.add("-XX:SharedArchiveFile=" + cache);

@@ -3,6 +3,7 @@ package dev.tern.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.client.ApiAccess;
 import dev.tern.node.Member;
 import dev.tern.node.Tls;
 import io.netty.buffer.ByteBufAllocator;
@@ -12,6 +13,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -42,6 +44,14 @@ class AuthorityTest {
     assertThat(shakeHands(files("by-address").client(), "one.example", files("by-name"))).isTrue();
     assertThat(shakeHands(files("by-name").client(), "192.0.2.7", files("by-address"))).isTrue();
     assertThat(shakeHands(files("by-name").client(), "192.0.2.8", files("by-address"))).isFalse();
+  }
+
+  @Test
+  void aHostNameMayEndInADot() {
+    authority.issue(new Member("dotted", "two.example.", 8400), Role.INPUT);
+    assertThat(shakeHands(files("by-name").client(), "two.example.", files("dotted"))).isTrue();
+    var typed = new ApiAccess(List.of(URI.create("https://two.example.:8400")), "t", null);
+    assertThat(typed.api()).containsExactly(URI.create("https://two.example:8400"));
   }
 
   @Test

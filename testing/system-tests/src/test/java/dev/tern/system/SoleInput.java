@@ -16,6 +16,7 @@ import dev.tern.node.http.HttpServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The cluster that stored data folders belong to: one input controller, with a known token. */
 final class SoleInput {
@@ -42,7 +43,7 @@ final class SoleInput {
         cluster.endpoint(node, Member.Service.HTTP),
         null,
         HttpLimits.ADMIN,
-        new AdminRoutes(() -> true, Map::of));
+        new AdminRoutes(() -> true, Map::of, Optional::empty));
   }
 
   static ClusterFile cluster(Ports ports) {

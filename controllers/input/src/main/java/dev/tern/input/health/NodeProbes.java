@@ -130,7 +130,13 @@ public final class NodeProbes implements AutoCloseable {
     Endpoint at = cluster.endpoint(member, Member.Service.HTTP);
     try {
       return new URI(
-          at.tls() ? "https" : "http", null, at.host(), at.port(), "/status", null, null);
+          at.tls() ? "https" : "http",
+          null,
+          Tls.nameOf(at.host()),
+          at.port(),
+          "/status",
+          null,
+          null);
     } catch (URISyntaxException e) {
       throw new IllegalArgumentException(member.name() + " has a bad host: " + at.host(), e);
     }

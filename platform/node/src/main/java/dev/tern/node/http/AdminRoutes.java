@@ -8,6 +8,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -16,12 +17,15 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The routes of every controller: {@code /metrics}, {@code /healthz}, {@code /readyz} and {@code
- * /status}. They need no token, so they must name no tenant and no resource. Both suppliers are
+ * /status}. They need no token, so they must name no tenant and no resource. The suppliers are
  * called on the server's threads and must not block.
  *
  * @param status gives a value that can be written as a JSON object
+ * @param stuckLoop gives the name of a loop that has stopped. What that last published is stale
  */
-public record AdminRoutes(BooleanSupplier ready, Supplier<?> status) implements RequestHandler {
+public record AdminRoutes(
+    BooleanSupplier ready, Supplier<?> status, Supplier<Optional<String>> stuckLoop)
+    implements RequestHandler {
   /** The member of {@code /status} that gives the highest {@link FeatureLevel} of this release. */
   public static final String TOP_LEVEL = "top_feature_level";
 
@@ -42,7 +46,9 @@ public record AdminRoutes(BooleanSupplier ready, Supplier<?> status) implements 
           case "/metrics" -> metrics();
           case "/healthz" -> Response.text(200, "alive");
           case "/readyz" ->
-              ready.getAsBoolean() ? Response.text(200, "ready") : Response.text(503, "not ready");
+              ready.getAsBoolean() && stuckLoop.get().isEmpty()
+                  ? Response.text(200, "ready")
+                  : Response.text(503, "not ready");
           case "/status" -> Response.json(report());
           default -> Response.problem(404, "there is nothing at " + request.path());
         });
@@ -50,6 +56,13 @@ public record AdminRoutes(BooleanSupplier ready, Supplier<?> status) implements 
 
   private ObjectNode report() {
     ObjectNode report = Json.MAPPER.valueToTree(status.get());
+    stuckLoop
+        .get()
+        .ifPresent(
+            loop ->
+                report
+                    .put("ready", false)
+                    .put("detail", "its " + loop + " thread has stopped making progress"));
     Expiries.firstOfSwitches().ifPresent(first -> report.putPOJO(EXPIRING_SWITCH, first));
     return report.put(TOP_LEVEL, FeatureLevel.TOP);
   }

@@ -1,5 +1,6 @@
 package dev.tern.node.http;
 
+import dev.tern.node.Descriptors;
 import dev.tern.node.Endpoint;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -18,6 +19,8 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An HTTP/1.1 server with keep-alive, on threads of its own and within {@link HttpLimits}.
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * loop's turn is so long that new clients would wait for seconds in the kernel, unseen.
  */
 public final class HttpServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
+
   private final List<EventLoopGroup> threads;
   private final int port;
 
@@ -45,13 +50,14 @@ public final class HttpServer implements AutoCloseable {
     EventLoopGroup accepting = loops("http-accept", 1);
     EventLoopGroup serving = loops("http", limits.threads());
     var threads = List.of(accepting, serving);
-    var connections = new ConnectionSlots(limits.connections());
+    var connections = new ConnectionSlots(slots(local, limits.connections()));
     var room = new Room(limits.roomBytes());
     var bound =
         new ServerBootstrap()
             .group(accepting, serving)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(new Descriptors(Descriptors.FOR_HTTP))
             // What a client has not read stays here, where it is counted, and not in the kernel.
             .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 64L << 10)
             .childOption(
@@ -84,6 +90,20 @@ public final class HttpServer implements AutoCloseable {
           "cannot listen on " + local + ": " + bound.cause().getMessage(), bound.cause());
     }
     return new HttpServer(threads, ((InetSocketAddress) bound.channel().localAddress()).getPort());
+  }
+
+  /** A connection that is being refused or displaced needs a descriptor too. */
+  private static int slots(Endpoint local, int wanted) {
+    int most = Descriptors.FOR_HTTP - Math.min(Descriptors.FOR_HTTP / 8, 1024);
+    if (most < wanted) {
+      LOG.warn(
+          "{} takes {} connections, not {}, since this process is limited to {} open files",
+          local,
+          most,
+          wanted,
+          Descriptors.LIMIT);
+    }
+    return Math.min(most, wanted);
   }
 
   private static EventLoopGroup loops(String name, int count) {

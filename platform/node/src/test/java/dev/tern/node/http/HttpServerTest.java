@@ -425,10 +425,11 @@ class HttpServerTest {
     Consumer<Response> first = parked.take();
     long parkedAfterNanos = latest.unreadNanos();
     Thread.sleep(1000);
+    long freedNanos = System.nanoTime();
     first.accept(Response.text(200, "first"));
     assertThat(answers(socket)).contains("/last=0");
     assertThat(latest.unreadNanos() - parkedAfterNanos)
-        .isLessThan(Duration.ofMillis(500).toNanos());
+        .isLessThan(System.nanoTime() - freedNanos + Duration.ofMillis(50).toNanos());
   }
 
   @Test
