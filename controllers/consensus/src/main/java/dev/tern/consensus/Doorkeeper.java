@@ -48,7 +48,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
   private final NodeImpl node;
   private final DataFolder folder;
   private final Peers peers;
-  private final Testimony testimony;
+  private final Scrutiny scrutiny;
   private final String self;
   private final List<String> listed;
   private volatile List<String> lastMembers = List.of();
@@ -65,14 +65,14 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
       NodeImpl node,
       DataFolder folder,
       Peers peers,
-      Testimony testimony,
+      Scrutiny scrutiny,
       boolean mayFound) {
     this.self = self;
     this.listed = listed;
     this.node = node;
     this.folder = folder;
     this.peers = peers;
-    this.testimony = testimony;
+    this.scrutiny = scrutiny;
     gate = new Gate(self, folder.promises(), members(), folder.noteAtStart(), mayFound, this);
     lives = new Lives(self, folder.livesAtStart(), gate, this);
     era = Eras.of(folder.promises().term());
@@ -95,7 +95,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
    * would elect itself without a message that the gate could stop.
    */
   boolean mayTimeOut() {
-    return (gate.state() == Gate.State.OPEN && !testimony.refuted())
+    return (gate.state() == Gate.State.OPEN && !scrutiny.refuted())
         || !PeerNames.names(node.getCurrentConf()).equals(List.of(self));
   }
 
@@ -114,7 +114,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     } else if (lackOfMost != null) {
       return lossOfMost(lackOfMost);
     }
-    return testimony.awaitsFirstHearing()
+    return scrutiny.awaitsFirstHearing()
         ? self + " is asking the lower layers whether its disk is old"
         : null;
   }
@@ -167,7 +167,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
   /** Deposes the leader, and has the next one start a new history. The gate must not be shut. */
   void enterNextEra() {
     Forgeries.spendVote(
-        node, gate.eraAfter(Math.max(folder.promises().term(), testimony.lackedTerm())));
+        node, gate.eraAfter(Math.max(folder.promises().term(), scrutiny.lackedTerm())));
   }
 
   private void noteEra() {
@@ -180,7 +180,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
   void tick() {
     orStop(() -> folder.saveDoubt(peers.doubt()));
     // A member that knows of its own loss says so, and its gate makes up for it.
-    peers.noteLack(gate.state() == Gate.State.OPEN ? testimony.lack() : "");
+    peers.noteLack(gate.state() == Gate.State.OPEN ? scrutiny.lack() : "");
     lackOfMost = node.getLeaderId() == null ? peers.lackOfMost(members()) : null;
     noteEra();
     gate.saved(folder.promises().log());

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every Raft message to and from JRaft passes here, on the loop, and this is where the {@link Gate}
- * and the {@link Testimony} are enforced. It also tells followers of each commit at once, which
+ * and the {@link Scrutiny} are enforced. It also tells followers of each commit at once, which
  * JRaft leaves to the next heartbeat.
  */
 final class RaftCalls {
@@ -49,7 +49,7 @@ final class RaftCalls {
   private final DataFolder folder;
   private final Peers peers;
   private final Gate gate;
-  private final Testimony testimony;
+  private final Scrutiny scrutiny;
   private final PreVoteOrder preVotes;
   private final Supplier<LogEnd> snapshotEnd;
   private final Ballot ballot = new Ballot();
@@ -68,7 +68,7 @@ final class RaftCalls {
       DataFolder folder,
       Peers peers,
       Gate gate,
-      Testimony testimony,
+      Scrutiny scrutiny,
       PreVoteOrder preVotes,
       Supplier<LogEnd> snapshotEnd) {
     this.snapshotEnd = snapshotEnd;
@@ -77,7 +77,7 @@ final class RaftCalls {
     this.folder = folder;
     this.peers = peers;
     this.gate = gate;
-    this.testimony = testimony;
+    this.scrutiny = scrutiny;
   }
 
   void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
@@ -94,7 +94,7 @@ final class RaftCalls {
       }
     } else if ((request instanceof AppendEntriesRequest
             || request instanceof InstallSnapshotRequest)
-        && !testimony.clears(link)) {
+        && !scrutiny.clears(link)) {
       callback.complete(null, new RemotingException("the witnesses have not cleared this member"));
     } else if (request instanceof GetFileRequest) {
       link.call(
@@ -107,8 +107,8 @@ final class RaftCalls {
   /** A refusal is passed on in any case, since a member may learn the term from nothing else. */
   private InvokeCallback ifCleared(PeerLink voter, InvokeCallback count) {
     return (reply, error) -> {
-      testimony.review();
-      if (!granted(reply) || testimony.clears(voter)) {
+      scrutiny.review();
+      if (!granted(reply) || scrutiny.clears(voter)) {
         count.complete(reply, error);
       }
     };

@@ -80,7 +80,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final ReadBarriers barriers;
   private final Newcomers newcomers;
   private final Membership membership;
-  private final Testimony testimony;
+  private final Scrutiny scrutiny;
   private final Doorkeeper doorkeeper;
   private final RaftCalls calls;
   private final CatchUp catchUp;
@@ -143,8 +143,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       barriers = new ReadBarriers(loop, node, applyThread, this::historyStarted);
       newcomers = new Newcomers(node, folder, peers);
       membership = new Membership(loop, self, node, peers, newcomers, () -> leader, this::handOver);
-      testimony =
-          new Testimony(
+      scrutiny =
+          new Scrutiny(
               self, cluster, this::onLoop, host.newLoop("receipts"), node, folder, applier, peers);
       if (!RaftNodes.start(
           node,
@@ -158,14 +158,14 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         folder.close();
         throw new IOException("Raft cannot start from " + data + "; the log above says why");
       }
-      doorkeeper = new Doorkeeper(self, inputs, node, folder, peers, testimony, found);
+      doorkeeper = new Doorkeeper(self, inputs, node, folder, peers, scrutiny, found);
       catchUp =
           new CatchUp(barriers::add, loop::nanoTime, settings.electionTimeoutMillis() * 1_000_000L);
       availability = new Availability(self, doorkeeper, peers, catchUp, handover, folder, settings);
       var preVotes = new PreVoteOrder(self, settings.tickNanos(), availability::joined);
       calls =
           new RaftCalls(
-              node, folder, peers, doorkeeper.gate, testimony, preVotes, applier::snapshotEnd);
+              node, folder, peers, doorkeeper.gate, scrutiny, preVotes, applier::snapshotEnd);
       built.complete(true);
     } finally {
       built.complete(false);
@@ -176,7 +176,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           peers.start(cluster, doorkeeper.lives);
           peers.noteVoters(doorkeeper.members(), false);
           peers.raise(folder.doubt());
-          testimony.start();
+          scrutiny.start();
           loop.every(settings.tickNanos(), this::tick);
         });
   }
@@ -217,7 +217,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       return;
     }
     List<String> members = doorkeeper.members();
-    testimony.review();
+    scrutiny.review();
     newcomers.tick(leader, applier.applied().term());
     peers.noteVoters(members, availability.joined());
     peers.noteLog(folder.promises().log());
@@ -449,7 +449,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   @Override
   public boolean witnessed() {
-    return testimony.witnessed();
+    return scrutiny.witnessed();
   }
 
   @Override
@@ -603,7 +603,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       electionTimeout.forget(peer);
       PeerLink link = peers.link(peer);
       if (link != null) {
-        testimony.linked(link);
+        scrutiny.linked(link);
       }
       Leader current = leader;
       if (current != null && current.name().equals(peer)) {
@@ -642,7 +642,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
     @Override
     public void changed(LogEnd entry, ByteBuffer data, long group) {
-      testimony.changed(entry, data, group, sequencer != null);
+      scrutiny.changed(entry, data, group, sequencer != null);
     }
 
     @Override

@@ -40,8 +40,8 @@ import org.slf4j.LoggerFactory;
  * witnesses are heard before each link is used, and an ordinary election waits for nothing. Used on
  * the member's loop.
  */
-final class Testimony {
-  private static final Logger LOG = LoggerFactory.getLogger(Testimony.class);
+final class Scrutiny {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrutiny.class);
   private static final Gauge UNHEARD =
       Gauge.builder()
           .name("tern_log_unheard_witnesses")
@@ -76,7 +76,7 @@ final class Testimony {
   private @Nullable Change receipted;
   private @Nullable Receipt receipt;
 
-  Testimony(
+  Scrutiny(
       String self,
       ClusterFile cluster,
       Executor loop,
