@@ -145,6 +145,9 @@ class Rack:
     def prepare_migration(self, name, hypervisor):
         self._machines[name].prepare(self._hypervisors[hypervisor])
 
+    def arrive(self, name, announcement):
+        self._machines[name].arrive(bytes.fromhex(announcement))
+
     def switch_over(self, name):
         self._machines[name].switch_over()
 

@@ -8,8 +8,8 @@ import time
 
 from machine import Machine
 
-# The real thing pauses, and loses what comes meanwhile. This one listens to both for a moment, so
-# any packet that is lost was lost by the network.
+# The real thing pauses, and loses what comes meanwhile. This one listens to both until a moment
+# after it has left the source, so any packet that is lost was lost by the network.
 _OVERLAP = 0.2
 
 
@@ -17,7 +17,8 @@ class Migrant(Machine):
     def __init__(self, hypervisor, device, mtu):
         super().__init__(hypervisor, device, mtu, True, True)
         self._taps = [hypervisor.tap(device)]
-        self._active, self._switched_at, self._running = self._taps[0], 0, True
+        self._active, self._running = self._taps[0], True
+        self._read_until = {self._active: float("inf")}
         self._thread = threading.Thread(target=self._carry, daemon=True)
         self._thread.start()
 
@@ -26,19 +27,26 @@ class Migrant(Machine):
         self.ip(f"link set eth0 mtu {mtu}")
 
     def prepare(self, hypervisor):
+        """The new tap is not read yet, so it keeps what it is given."""
         self._taps.append(hypervisor.tap(self.device))
 
+    def arrive(self, announcement):
+        self._read_until = {**self._read_until, self._taps[-1]: float("inf")}
+        os.write(self._taps[-1], announcement)
+
     def switch_over(self):
-        self._active, self._switched_at = self._taps[-1], time.monotonic()
+        self._read_until[self._active] = time.monotonic() + _OVERLAP
+        self._active = self._taps[-1]
 
     def _carry(self):
         while self._running:
-            for end in select.select([self._own, *self._taps], [], [], 0.05)[0]:
+            read_until = self._read_until
+            for end in select.select([self._own, *read_until], [], [], 0.01)[0]:
                 with contextlib.suppress(OSError):
                     frame = os.read(end, 1 << 16)
                     if end == self._own:
                         os.write(self._active, frame)
-                    elif end == self._active or time.monotonic() - self._switched_at < _OVERLAP:
+                    elif time.monotonic() < read_until[end]:
                         os.write(self._own, frame)
 
     def close(self):

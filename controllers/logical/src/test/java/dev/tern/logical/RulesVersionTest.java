@@ -30,7 +30,7 @@ class RulesVersionTest {
 
   /** A part of the output, and its digest. Blank lines let changes to neighbours merge. */
   enum Feature {
-    ADMISSION("4669842c95402495", Table.ENTER, Table.ADMIT),
+    ADMISSION("c696c01df4a0676a", Table.ENTER, Table.ADMIT),
 
     DHCP("f172f8d1abb36106", Table.LEASE, Table.DHCP, Table.MTU),
 

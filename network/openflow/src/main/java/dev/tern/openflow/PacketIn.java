@@ -23,6 +23,7 @@ public record PacketIn(int xid, byte[] frame, Match fields, byte[] note) impleme
   private static final int SET_ID = 20;
   private static final int SUBTYPE = 30;
   private static final int FORMAT_WITH_NOTES = 2;
+  private static final int BY_ACTION = 1 << 1;
   private static final int FRAME = 0;
   private static final int FIELDS = 6;
   private static final int NOTE = 7;
@@ -46,6 +47,8 @@ public record PacketIn(int xid, byte[] frame, Match fields, byte[] note) impleme
         .writeInt(ActionCodec.NICIRA)
         .writeInt(SET_ID)
         .writeLong(id);
+    Messages.header(out, SwitchPort.SET_ASYNC, 16, xid);
+    out.writeShort(SwitchPort.PACKET_IN_REASONS).writeShort(8).writeInt(BY_ACTION);
     return Messages.header(out, SET_CONFIG, 12, xid).writeInt(0xffff);
   }
 

@@ -12,15 +12,16 @@ import io.netty.buffer.ByteBuf;
  * @param muted whether the switch takes no packets from it, or sends it none. That lasts until it
  *     gets another number, or the switch restarts
  * @param down whether its device is set down
+ * @param linked whether it has a link. A tap has one while a program has it open
  */
-public record SwitchPort(int number, String shortName, long mac, boolean muted, boolean down) {
+public record SwitchPort(
+    int number, String shortName, long mac, boolean muted, boolean down, boolean linked) {
   static final int COUNTERS = 1 << 2;
   static final int STATUS = 12;
   static final int DESCRIPTIONS = 13;
 
-  private static final int PORT_MOD = 16;
-  private static final int SET_ASYNC = 28;
-  private static final int PACKET_IN_REASONS = 1;
+  static final int SET_ASYNC = 28;
+  static final int PACKET_IN_REASONS = 1;
   private static final int PORT_STATUS_REASONS = 3;
   private static final int ADDED_DELETED_OR_MODIFIED = 7;
   private static final int DELETED = 1;
@@ -29,6 +30,11 @@ public record SwitchPort(int number, String shortName, long mac, boolean muted, 
   private static final int NAME_BYTES = 16;
   private static final int FIXED_BYTES = 40;
 
+  /** One that has a link unless it is set down. */
+  public SwitchPort(int number, String shortName, long mac, boolean muted, boolean down) {
+    this(number, shortName, mac, muted, down, !down);
+  }
+
   /** Asks for a {@link Reply.PortStatus} at each change from now on, and for every port. */
   public static ByteBuf watchAll(ByteBuf out, int xid) {
     Messages.header(out, SET_ASYNC, 24, xid);
@@ -36,12 +42,6 @@ public record SwitchPort(int number, String shortName, long mac, boolean muted, 
     out.writeShort(PORT_STATUS_REASONS).writeShort(8).writeInt(ADDED_DELETED_OR_MODIFIED);
     Messages.header(out, Messages.MULTIPART_REQUEST, 24, xid).writeShort(DESCRIPTIONS);
     return out.writeZero(6).writeInt(-1).writeZero(4);
-  }
-
-  /** Ends a muting. The switch refuses if an interface with another MAC has its number now. */
-  public ByteBuf unmute(ByteBuf out, int xid) {
-    Messages.header(out, PORT_MOD, 32, xid).writeInt(number).writeZero(4).writeLong(mac << 16);
-    return out.writeInt(0).writeInt(NO_RECEIVE_AND_NO_FORWARD);
   }
 
   public boolean isNamed(String name) {
@@ -63,7 +63,8 @@ public record SwitchPort(int number, String shortName, long mac, boolean muted, 
     String name = in.readCharSequence(NAME_BYTES, ISO_8859_1).toString().split("\0", 2)[0];
     int config = in.readInt();
     boolean muted = (config & NO_RECEIVE_AND_NO_FORWARD) != 0;
-    in.skipBytes(4 + length - FIXED_BYTES);
-    return new SwitchPort(number, name, mac, muted, (config & DOWN) != 0);
+    boolean linked = (in.readInt() & DOWN) == 0;
+    in.skipBytes(length - FIXED_BYTES);
+    return new SwitchPort(number, name, mac, muted, (config & DOWN) != 0, linked);
   }
 }

@@ -5,7 +5,9 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.openflow.Slice;
 import dev.tern.openflow.SwitchPort;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,15 @@ public final class InterfaceMap {
   /** Holds one rule, which expires unless the agent is alive, and whose note names any trouble. */
   public static final int PULSE = 242;
 
+  /** Tells the agent of a frame from an interface that it waits to hear. */
+  public static final int HEAR = 246;
+
+  /**
+   * The controllers'. Of its rules for a mark, the one with the highest priority matches the port's
+   * own MAC, and its own IP as the {@link Question#ADDRESS}.
+   */
+  public static final int ADMIT = 1;
+
   /** The tables up to this one are kept for the agent's other jobs. */
   private static final int LAST = 249;
 
@@ -30,6 +41,9 @@ public final class InterfaceMap {
   public static final int VERSION = 250;
 
   public static final MatchField MARK = MatchField.XREG6;
+
+  /** Set in {@link #TO} if the port is migrating to this switch. */
+  public static final Slice ARRIVING = MatchField.REG4.slice(13, 1);
 
   /**
    * One interface and its label.
@@ -71,11 +85,14 @@ public final class InterfaceMap {
           && (device == named(port) || (device != 0 && device == port.mac() && !port.down()));
     }
 
-    public List<EncodedRule> rules() {
+    /** The further actions are for each frame that comes from the interface. */
+    public List<EncodedRule> rules(Action... further) {
+      List<Action> entering = new ArrayList<>(List.of(further));
+      entering.addFirst(Action.set(MARK, mark));
       Match from = Match.ANY.with(MatchField.IN_PORT, Integer.toUnsignedLong(number));
       Match to = Match.ANY.with(MARK, mark);
       return List.of(
-          Rule.of(FROM, 0, from, Action.set(MARK, mark)).withCookie(device).encode(),
+          new Rule(FROM, 0, from, entering).withCookie(device).encode(),
           Rule.of(TO, 0, to, Action.output(number)).withCookie(device).encode());
     }
   }

@@ -2,7 +2,9 @@ package dev.tern.system;
 
 import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.OpenVSwitch;
+import dev.tern.launcher.Waiting;
 import dev.tern.universal.Seat;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
 /**
@@ -144,10 +147,37 @@ public final class Fabric {
         switches
             .appctl(plug.switchName(), "bridge/dump-flows", OpenVSwitch.BRIDGE)
             .lines()
-            .filter(rule -> rule.startsWith("table_id=240,") && rule.contains(from))
+            .filter(rule -> rule.contains("table_id=240,") && rule.contains(from))
             .toList();
     String mark = Long.toHexString(Seat.mark(label));
     return label.isEmpty() ? entries.isEmpty() : entries.toString().contains(mark);
+  }
+
+  /** The RARP by which QEMU says that a machine with this MAC has arrived, in hex. */
+  public static String announcement(String mac) {
+    String own = mac.replace(":", "");
+    return "ffffffffffff" + own + "80350001080006040003" + (own + "00000000").repeat(2);
+  }
+
+  /** Says that a migrating machine runs at this plug now, and waits until it gets its packets. */
+  public void announce(Plug plug) {
+    send(new Frame(plug, HexFormat.of().parseHex(announcement("02:00:00:00:00:01"))));
+    awaitHeard(plug);
+  }
+
+  /** Waits until the agent has heard a frame from the interface. */
+  public void awaitHeard(Plug plug) {
+    var listening = Pattern.compile("table_id=246,.*in_port=" + numbers().get(plug) + ",");
+    BooleanSupplier heard =
+        () ->
+            !listening
+                .matcher(
+                    switches.appctl(plug.switchName(), "bridge/dump-flows", OpenVSwitch.BRIDGE))
+                .find();
+    if (!Waiting.until(Duration.ofMinutes(1), heard)) {
+      throw new AssertionError("the agent has not heard " + plug);
+    }
+    forgetCachedVerdicts();
   }
 
   /**

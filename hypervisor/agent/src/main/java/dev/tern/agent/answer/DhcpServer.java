@@ -27,9 +27,6 @@ final class DhcpServer {
    */
   private static final int REBIND_SECONDS = 17;
 
-  /** That of every gateway. */
-  private static final long SERVER_MAC = 0x0274_7200_0000L;
-
   private static final int UDP = 17;
   private static final int UDP_BYTES = 8;
   private static final int ETHERNET_REQUEST = 0x01_01_06;
@@ -128,7 +125,7 @@ final class DhcpServer {
     boolean broadcast = type == NAK || (has == 0 && request.getShort(FLAGS) < 0);
     return Headers.ip(
         broadcast ? Headers.BROADCAST : client,
-        SERVER_MAC,
+        Headers.GATEWAY_MAC,
         broadcast ? -1 : has == 0 ? lease.ip() : has,
         lease.gateway(),
         UDP,

@@ -5,8 +5,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 
 /** Ethernet, ARP and IPv4 headers. Offsets count from the start of a frame. */
-final class Headers {
-  static final long BROADCAST = 0xffff_ffff_ffffL;
+public final class Headers {
+  public static final long BROADCAST = 0xffff_ffff_ffffL;
+
+  /** That of every gateway. */
+  public static final long GATEWAY_MAC = 0x0274_7200_0000L;
+
   static final int SOURCE_MAC = 6;
   static final int IP = 14;
   static final int IP_BYTES = 20;
@@ -40,7 +44,7 @@ final class Headers {
     return IP + 4 * (frame.getByte(IP) & 15);
   }
 
-  static byte[] arpRequest(long to, long mac, int ip, int target) {
+  public static byte[] arpRequest(long to, long mac, int ip, int target) {
     return arp(to, 1, mac, ip, 0, target);
   }
 

@@ -3,6 +3,7 @@ package dev.tern.agent.map;
 import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
+import dev.tern.agent.ovs.Interface;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.node.Pause;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Binder implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Binder.class);
   private static final Duration REDIAL = Duration.ofMillis(20);
+  private static final Duration PROBES_APART = Duration.ofMillis(500);
   private static final int PULSE_SECONDS = 5;
 
   private final LocalSwitch ovs;
@@ -44,6 +46,7 @@ public final class Binder implements Runnable {
   private final Bequest notes;
   private final NoFlooding noFlooding;
   private final Mapper mapper;
+  private final Holds holds;
   private final CachedVerdicts verdicts = new CachedVerdicts();
 
   /** Entries that saved rules may have, with when each left the map. */
@@ -51,6 +54,11 @@ public final class Binder implements Runnable {
 
   private Set<Entry> mapped = Set.of();
   private long calledAt;
+
+  /** The guests that strange devices may belong to, by the numbers of their ports. */
+  private final Map<Integer, Guest> expected = new HashMap<>();
+
+  private long probedAt;
 
   private volatile @Nullable SwitchLink link;
   private final AtomicBoolean woken = new AtomicBoolean();
@@ -81,6 +89,7 @@ public final class Binder implements Runnable {
     this.noFlooding = new NoFlooding(ovs);
     this.notes = new Bequest(ovs.ownFile("guests"));
     this.mapper = new Mapper(notes.lines());
+    this.holds = new Holds(new Bequest(ovs.ownFile("devices")));
     database.onNews(this::wake);
     complaints.onChange(this::wake);
   }
@@ -138,6 +147,7 @@ public final class Binder implements Runnable {
             look(view, reading, reopener, latch);
             noFlooding.flag(view.takeNewcomers());
           }
+          probe(view);
         }
         showLife();
       }
@@ -168,10 +178,48 @@ public final class Binder implements Runnable {
     mapped = entries;
   }
 
+  /** A guest that only listens would never show that the device is its own. */
+  private void probe(SwitchView view) {
+    if (!expected.isEmpty() && System.nanoTime() - probedAt > PROBES_APART.toNanos()) {
+      probedAt = System.nanoTime();
+      expected.forEach((number, guest) -> view.send(number, guest.probe()));
+    }
+  }
+
+  /** Without the database, each entry keeps its hold. */
+  private Set<EncodedRule> rulesOf(
+      Set<Entry> entries, Set<Entry> held, SwitchView view, Database.@Nullable Reading reading) {
+    Map<Integer, Interface> rows = new HashMap<>();
+    if (reading != null) {
+      reading.bridge().interfaces().forEach(row -> rows.put(row.ofport(), row));
+    }
+    Map<Integer, Hold> ended = view.takeEnded();
+    Map<Long, Guest> guests = view.guests();
+    Set<EncodedRule> rules = new HashSet<>();
+    for (Entry entry : entries) {
+      Interface row = rows.get(entry.number());
+      SwitchPort port = view.ports().get(entry.number());
+      Hold hold = held.contains(entry) ? view.hold(entry) : Hold.SILENT;
+      if (row != null && port != null) {
+        hold = holds.of(row, port, hold, ended.getOrDefault(entry.number(), Hold.NONE));
+      }
+      Guest guest = guests.get(entry.mark());
+      if (hold == Hold.STRANGE && guest != null) {
+        expected.put(entry.number(), guest);
+      }
+      rules.addAll(hold.rules(entry, guest));
+    }
+    return rules;
+  }
+
   private void look(
       SwitchView view, Database.@Nullable Reading reading, Reopener reopener, Latch latch)
       throws IOException {
     called = view.called();
+    expected.clear();
+    if (reading != null) {
+      holds.read(reading.bridge().interfaces());
+    }
     verdicts.switchHas(view.ports());
     muted.accept(
         view.ports().values().stream()
@@ -197,7 +245,7 @@ public final class Binder implements Runnable {
       entries = Set.of();
       rules.add(Latch.BOLT);
     }
-    entries.forEach(entry -> rules.addAll(entry.rules()));
+    rules.addAll(rulesOf(entries, held, view, reading));
     rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, complaints.text()));
     if (!latch.tried() && view.hasAny(Latch.RULES)) {
       if (!rollback.witnessed() && !latch.foundOpen()) {
@@ -214,6 +262,7 @@ public final class Binder implements Runnable {
     remember(entries);
     knowsGuests |= reading != null || !entries.isEmpty();
     notes.keep(mapper.memory());
+    holds.keep();
     for (Entry entry : entries) {
       SwitchPort port = view.ports().get(entry.number());
       if (port != null && !held.contains(entry)) {

@@ -123,7 +123,7 @@ final class Mapper {
    * libvirt gives a tap its guest's MAC, but for the first byte. Others name a guest's MAC too,
    * which is why a row is held to this only after it has had such a tap.
    */
-  private static boolean madeByLibvirtFor(Interface row, SwitchPort tap) {
+  static boolean madeByLibvirtFor(Interface row, SwitchPort tap) {
     String guest = row.attachedMac().replace(":", "").toLowerCase(Locale.ROOT);
     String first = guest.startsWith("fe") ? "fa" : "fe";
     return row.isDevice()

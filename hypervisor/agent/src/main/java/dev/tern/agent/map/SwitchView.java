@@ -12,6 +12,7 @@ import dev.tern.openflow.BundleControl;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.FlowCommand;
 import dev.tern.openflow.FlowEvent;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
@@ -41,12 +42,23 @@ final class SwitchView {
   private static final List<Action> TO_PULSE = List.of(Action.resubmit(InterfaceMap.PULSE));
   private static final byte[] EMPTY_FRAME = new byte[60];
 
+  /** A device's frames keep coming until its hold has been ended. */
+  private static final int REPLIES_AT_ONCE = 1000;
+
   /** Between two readings of the version. */
   private static final long REST_NANOS = MILLISECONDS.toNanos(100);
 
   /** Table 0 is read last, so entries that a takeover brings are never seen without its rules. */
   private static final List<Integer> TABLES =
-      List.of(InterfaceMap.FROM, InterfaceMap.TO, InterfaceMap.PULSE, Latch.EMPTY, Latch.BEYOND, 0);
+      List.of(
+          InterfaceMap.FROM,
+          InterfaceMap.TO,
+          InterfaceMap.HEAR,
+          InterfaceMap.ADMIT,
+          InterfaceMap.PULSE,
+          Latch.EMPTY,
+          Latch.BEYOND,
+          0);
 
   private final SwitchLink link;
   private final LongSupplier tickets;
@@ -55,6 +67,8 @@ final class SwitchView {
   private final Map<Integer, Long> ticketOfPort = new HashMap<>();
   private final List<SwitchPort> newcomers = new ArrayList<>();
   private final Set<EncodedRule> rules = new HashSet<>();
+  private final List<EncodedRule> admitting = new ArrayList<>();
+  private final Map<Integer, Hold> ended = new HashMap<>();
   private final Rollback rollback;
   private final TableWatch version;
 
@@ -77,6 +91,7 @@ final class SwitchView {
     this.tickets = tickets;
     this.complaints = complaints;
     SwitchPort.watchAll(link.out(), READ);
+    PacketIn.subscribe(link.out(), READ, Hold.LISTENER);
     TABLES.forEach(table -> Messages.monitorTable(link.out(), MONITOR, table));
     version =
         new TableWatch(link.out(), InterfaceMap.VERSION, (held, _) -> rollback.tableHas(held));
@@ -99,6 +114,7 @@ final class SwitchView {
       called = false;
       sealed = false;
       rules.clear();
+      admitting.clear();
       TABLES.forEach(table -> Messages.dumpFlows(link.out(), READ, table));
       version.read();
       Messages.barrier(link.out(), READ);
@@ -110,7 +126,11 @@ final class SwitchView {
     boolean news = false;
     long nanos = version.busy() ? REST_NANOS : beatAt - System.nanoTime();
     long millis = NANOSECONDS.toMillis(nanos) + 1;
-    for (Reply reply = link.receive(millis); reply != null; reply = link.receive(0)) {
+    for (int count = 0; count < REPLIES_AT_ONCE; count++) {
+      Reply reply = link.receive(count == 0 ? millis : 0);
+      if (reply == null) {
+        break;
+      }
       news |= handle(reply);
     }
     return news;
@@ -127,6 +147,8 @@ final class SwitchView {
       }
       case Reply.PortStatus status -> put(status.port());
       case Reply.Flows part -> part.rules().forEach(this::put);
+      case PacketIn frame ->
+          ended.put((int) frame.fields().value(MatchField.IN_PORT), Hold.endedBy(frame));
       case Reply.Barrier _ -> reading = false;
       case Reply.Edits edits -> outdated |= edits.events().stream().anyMatch(SwitchView::outdates);
       case Reply.Bundle _ when !doubtful -> complaints.set(TOPIC, null);
@@ -137,7 +159,9 @@ final class SwitchView {
       }
       default -> {}
     }
-    return reply instanceof Reply.PortStatus || reply instanceof Reply.Barrier;
+    return reply instanceof PacketIn
+        || reply instanceof Reply.PortStatus
+        || reply instanceof Reply.Barrier;
   }
 
   private static boolean outdates(FlowEvent event) {
@@ -148,6 +172,7 @@ final class SwitchView {
     SwitchPort before = ports.put(port.number(), port);
     if (before == null || before.mac() != port.mac()) {
       newcomers.add(port);
+      ended.remove(port.number());
     }
     ticketOfPort.put(port.number(), tickets.getAsLong());
   }
@@ -155,6 +180,8 @@ final class SwitchView {
   private void put(EncodedRule rule) {
     if (InterfaceMap.hasTable(rule.table())) {
       rules.add(rule);
+    } else if (rule.table() == InterfaceMap.ADMIT) {
+      admitting.add(rule);
     } else if (rule.table() == 0) {
       sealed |= rule.equals(Latch.SEAL);
       called |= rule.decode().filter(InterfaceMap::calledBy).isPresent();
@@ -220,6 +247,26 @@ final class SwitchView {
 
   boolean hasAny(Set<EncodedRule> these) {
     return these.stream().anyMatch(rules::contains);
+  }
+
+  Hold hold(Entry entry) {
+    return Hold.in(rules, entry);
+  }
+
+  /** The holds that frames have ended since the last call, by the numbers of their ports. */
+  Map<Integer, Hold> takeEnded() {
+    Map<Integer, Hold> taken = Map.copyOf(ended);
+    ended.clear();
+    return taken;
+  }
+
+  /** The switch's ports, by their marks. */
+  Map<Long, Guest> guests() {
+    return Guest.byMark(admitting);
+  }
+
+  void send(int number, byte[] frame) {
+    PacketIn.send(link.out(), UNCHECKED, List.of(Action.output(number)), frame);
   }
 
   Set<Entry> entries() {

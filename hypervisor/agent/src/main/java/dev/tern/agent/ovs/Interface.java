@@ -13,7 +13,9 @@ import tools.jackson.databind.JsonNode;
  * @param request the number that it asks for, or 0
  * @param ifindex the kernel's number for its device, or 0
  * @param error why it has no device, or empty
- * @param deadUplink its label, if that is an uplink's and it has no link; otherwise empty
+ * @param uplink its label, if that is an uplink's; otherwise empty
+ * @param dead whether it has no link, or no device
+ * @param tap whether its device is a tap, which keeps frames until they are read
  */
 public record Interface(
     String uuid,
@@ -26,9 +28,11 @@ public record Interface(
     int request,
     int ifindex,
     String error,
-    String deadUplink) {
+    String uplink,
+    boolean dead,
+    boolean tap) {
   static final String COLUMNS =
-      "name type options external_ids ofport ofport_request ifindex error link_state";
+      "name type options external_ids ofport ofport_request ifindex error link_state status";
 
   static Interface read(String uuid, JsonNode row) {
     Map<String, String> ids = Datum.map(row.path("external_ids"));
@@ -50,7 +54,14 @@ public record Interface(
         Datum.number(row.path("ofport_request")),
         ifindex,
         Datum.text(row.path("error")),
-        dead && label != null && label.startsWith("uplink/") ? label : "");
+        label != null && label.startsWith("uplink/") ? label : "",
+        dead,
+        "tun".equals(Datum.map(row.path("status")).get("driver_name")));
+  }
+
+  /** Its label, if that is an uplink's and it has no link; otherwise empty. */
+  public String deadUplink() {
+    return dead ? uplink : "";
   }
 
   /** Whether it names a device that somebody else made, such as a guest's tap. */

@@ -20,13 +20,25 @@ class MapperTest {
 
   private static Interface row(String type) {
     return new Interface(
-        "row", "vnet0", type, Map.of(), MARK, "52:54:00:00:00:0A", 1, 0, 7, "", "");
+        "row", "vnet0", type, Map.of(), MARK, "52:54:00:00:00:0A", 1, 0, 7, "", "", false, true);
   }
 
   /** The switch finds no index for a device in another namespace. */
   private static Interface internalElsewhere() {
     return new Interface(
-        "row", "vnet0", "internal", Map.of(), MARK, "52:54:00:00:00:0A", 1, 0, 0, "", "");
+        "row",
+        "vnet0",
+        "internal",
+        Map.of(),
+        MARK,
+        "52:54:00:00:00:0A",
+        1,
+        0,
+        0,
+        "",
+        "",
+        false,
+        true);
   }
 
   private static SwitchPort port(long mac, boolean down) {
@@ -87,7 +99,7 @@ class MapperTest {
   private static Interface uplink(int number, boolean dead) {
     String name = "eth" + number;
     return new Interface(
-        name, name, "", Map.of(), MARK, "", number, 0, number, "", dead ? "uplink/public" : "");
+        name, name, "", Map.of(), MARK, "", number, 0, number, "", "uplink/public", dead, false);
   }
 
   @Test
@@ -110,7 +122,9 @@ class MapperTest {
   void aSecondInterfaceWaitsThoughTheSwitchHasForgottenTheFirst() {
     entries(row(""), port(OWN_TAP, false));
     var rows =
-        List.of(new Interface("second", "a", "", Map.of(), MARK, "", 2, 0, 8, "", ""), row(""));
+        List.of(
+            new Interface("second", "a", "", Map.of(), MARK, "", 2, 0, 8, "", "", false, true),
+            row(""));
     var ports = Map.of(1, port(OWN_TAP, false), 2, new SwitchPort(2, "a", 5, false, false));
     assertThat(mapper.entries(rows, ports, number -> number == 2, Set.of())).isEmpty();
     assertThat(mapper.entries(rows, ports, _ -> true, Set.of()))

@@ -1,5 +1,6 @@
 package dev.tern.system.stacks;
 
+import static dev.tern.system.packets.Datagram.TTL;
 import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static dev.tern.system.stacks.Rules.PINGS_IN;
@@ -8,10 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Fault;
 import dev.tern.node.Pause;
+import dev.tern.system.Fabric;
 import dev.tern.system.OnRequest;
+import dev.tern.system.packets.Datagram;
+import dev.tern.system.packets.Datagram.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +118,39 @@ class LiveMigrationTest {
     vm.port().bind("hv-2");
     client.migrate("hv-1");
     assertThat(open.backwards().carries(100)).isTrue();
+  }
+
+  @Test
+  void aGuestThatArrivesGetsNoOldPacketAgain() {
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.3", ALL_IN).bind("hv-1"));
+    vm.port().patch("'migrating_to':'hv-2'");
+    vm.prepare("hv-2");
+    byte[] early = new Datagram(Kind.UDP, client.port().end(1), vm.port().end(9), TTL).bytes();
+    client.inject(early);
+    vm.switchOver();
+    vm.port().bind("hv-2");
+    Site.await("the source is done", () -> !vm.port().read().has("migrated_from"));
+    assertThat(client.pings(vm)).isTrue();
+    assertThat(vm.overheard()).containsOnlyOnce(HexFormat.of().formatHex(early));
+  }
+
+  @Test
+  void aGuestThatArrivesWithoutAWordIsServedOnceTheMigrationHasEnded() {
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_OUT);
+    Port port = site.port("red", "vm", "10.0.1.3", ALL_IN).bind("hv-1");
+    port.patch("'migrating_to':'hv-2'");
+    var fabric = new Fabric(site.rack());
+    var tap = new Fabric.Plug("hv-2", "vm-silent");
+    fabric.plug(Map.of(tap, List.of(Fabric.labelled(port.label()))));
+    try {
+      port.bind("hv-2").awaitUp();
+      site.forgetCachedVerdicts();
+      client.inject(new Datagram(Kind.UDP, client.port().end(1), port.end(9), TTL).bytes());
+      assertThat(fabric.send(List.of())).extracting(Fabric.Frame::plug).containsExactly(tap);
+    } finally {
+      fabric.unplugAll();
+    }
   }
 
   @Test

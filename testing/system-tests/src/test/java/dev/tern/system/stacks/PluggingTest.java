@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Folders;
 import dev.tern.launcher.Node;
+import dev.tern.launcher.Waiting;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.system.Cli;
@@ -17,6 +18,7 @@ import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -330,17 +332,58 @@ class PluggingTest {
     return vm;
   }
 
-  /** Nothing tells it from the same guest's device after a soft reboot. */
-  @Test
-  @KnownBug("namesake-gets-old-labels-traffic")
-  void aTapThatIsSetUpUnderTheLabelOfOneWithNoKnownMacGetsNothing() {
+  /** The hypervisor gives its taps random MACs, and sets one up before it labels it. */
+  private Vm namesakeUnderTheOldLabel(Port addresses, boolean newAgent) {
     Vm vm = running();
     vm.crash();
     database.awaitDown();
-    vm.startNamesake();
-    vm.setUp();
-    site.vm("bank", "later", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
-    KnownBugs.demand(() -> assertThat(vm.mappedAs(database.label())).isFalse());
+    Runnable start =
+        () -> {
+          vm.startNamesake();
+          vm.poseAs(addresses);
+          vm.setUp();
+        };
+    if (newAgent) {
+      site.withoutAgent("hv-1", start);
+    } else {
+      start.run();
+    }
+    database.awaitUp();
+    return vm;
+  }
+
+  private boolean getsTheDatabasesPackets(Vm vm) {
+    var packet = new Datagram(Kind.UDP, app.port().end(source++), database.end(9), Datagram.TTL);
+    site.forgetCachedVerdicts();
+    return arriving(app, packet, vm).findAny().isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherGuestsTapGetsNothingUnderTheLabelOfOneWithNoKnownMac(boolean newAgent) {
+    Port twin = open("other", "twin", "10.0.1.3").bind("hv-1");
+    twin.patch("'mac':'52:54:00:00:00:77'");
+    Vm vm = namesakeUnderTheOldLabel(twin, newAgent);
+    assertThat(Waiting.until(Duration.ofSeconds(3), () -> getsTheDatabasesPackets(vm))).isFalse();
+
+    vm.relabel(twin.label());
+    twin.awaitUp();
+    Site.await("it has its own port", () -> vm.pingsAtOnce(twin.gateway()));
+  }
+
+  @Test
+  void aGuestThatOnlyListensIsServedAfterASoftReboot() {
+    Vm vm = namesakeUnderTheOldLabel(database, false);
+    Site.await("it gets its packets", () -> getsTheDatabasesPackets(vm));
+  }
+
+  /** Nothing tells it from the same guest's device after a soft reboot. */
+  @Test
+  @KnownBug("namesake-gets-old-labels-traffic")
+  void aNamesakeThatForgesTheFormerGuestsMacGetsNothing() {
+    Vm vm = namesakeUnderTheOldLabel(database, false);
+    boolean served = Waiting.until(Duration.ofSeconds(30), () -> getsTheDatabasesPackets(vm));
+    KnownBugs.demand(() -> assertThat(served).isFalse());
   }
 
   /** The switch serves the new device at the old number before anybody can strike that out. */

@@ -21,6 +21,7 @@ final class Vm {
   private Port port;
   private String switchName;
   private boolean migrates;
+  private String prepared = "";
 
   Vm(Rack rack, String device, Port port, String switchName, String howMade) {
     this.rack = rack;
@@ -96,6 +97,7 @@ final class Vm {
    */
   void prepare(String destination) {
     migrates = true;
+    prepared = destination;
     rack.call("prepare_migration", device, destination);
     rack.vsctl(
         destination,
@@ -115,6 +117,8 @@ final class Vm {
 
   /** Goes on at the interface that was prepared. */
   void switchOver() {
+    rack.call("arrive", device, Fabric.announcement(port.mac()));
+    new Fabric(rack).awaitHeard(new Fabric.Plug(prepared, device));
     rack.call("switch_over", device);
   }
 
