@@ -38,6 +38,11 @@ public record AgentReport(String complaints, List<String> unanswered) {
     return OUT_OF_SERVICE + codes.stream().sorted().collect(Collectors.joining());
   }
 
+  /** The reason for a switch with no agent, and with these uplinks out of service. */
+  public static String missing(Collection<String> codes) {
+    return codes.isEmpty() ? MISSING : PREFIX + outOfService(codes) + SEPARATOR + MISSING;
+  }
+
   /** Tells whether a switch's reason says that the uplink with this label is out of service. */
   public static Predicate<String> namesUplink(String label) {
     String code = code(Seat.mark(label));
@@ -79,6 +84,9 @@ public record AgentReport(String complaints, List<String> unanswered) {
 
   /** Null if nothing is wrong. */
   public @Nullable String reason() {
+    if (complaints.equals(MISSING)) {
+      return MISSING;
+    }
     String tunnel = unanswered.isEmpty() ? "" : unansweredBy(unanswered);
     return reasonFor(
         complaints + (complaints.isEmpty() || tunnel.isEmpty() ? "" : SEPARATOR) + tunnel);

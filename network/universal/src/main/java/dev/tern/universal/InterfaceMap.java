@@ -85,6 +85,11 @@ public final class InterfaceMap {
           && (device == named(port) || (device != 0 && device == port.mac() && !port.down()));
     }
 
+    /** As far as can be told. */
+    public boolean hasLink(@Nullable SwitchPort port) {
+      return port != null && (port.linked() || device == named(port));
+    }
+
     /** The further actions are for each frame that comes from the interface. */
     public List<EncodedRule> rules(Action... further) {
       List<Action> entering = new ArrayList<>(List.of(further));
@@ -98,6 +103,22 @@ public final class InterfaceMap {
   }
 
   private InterfaceMap() {}
+
+  /**
+   * Says that this mark is an uplink's, so that controllers miss its entry if the agent is not
+   * there to. No packet matches it.
+   */
+  public static EncodedRule uplink(long mark) {
+    Match never = Match.ANY.with(MARK, Seat.UNMARKED).with(MatchField.XREG7, mark);
+    return Rule.of(TO, 0, never).encode();
+  }
+
+  /** The mark that such a rule names, or {@link Seat#UNMARKED} for any other rule. */
+  public static long uplinkIn(EncodedRule encoded) {
+    return encoded.table() == TO
+        ? encoded.decode().map(rule -> rule.match().value(MatchField.XREG7)).orElse(Seat.UNMARKED)
+        : Seat.UNMARKED;
+  }
 
   /** Whether this rule of table 0 uses the map. None did up to release 0.3.0. */
   public static boolean calledBy(Rule rule) {

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MapWatch {
   /** Of every message sent here. No job may use it. */
-  private static final int XID = 0x7fff_0000;
+  static final int XID = 0x7fff_0000;
 
   /** An agent shows itself only once the switch has rules, so it is not missed at once. */
   private static final int MISSED_AT_TICK = 4;
@@ -40,6 +40,7 @@ public final class MapWatch {
   private final Consumer<Sighting> listener;
   private final Map<Integer, SwitchPort> ports = new HashMap<>();
   private final List<EncodedRule> reading = new ArrayList<>();
+  private final Set<Long> uplinks = new HashSet<>();
 
   private @Nullable List<Entry> entries;
   private @Nullable String note;
@@ -116,6 +117,7 @@ public final class MapWatch {
   private void finishReading() {
     entries = new ArrayList<>();
     note = null;
+    uplinks.clear();
     for (EncodedRule rule : reading) {
       Entry entry = Entry.of(rule);
       if (entry != null) {
@@ -123,6 +125,8 @@ public final class MapWatch {
       } else if (rule.table() == InterfaceMap.PULSE) {
         note = ExpiringNote.text(rule);
         ticksWithoutAgent = 0;
+      } else if (InterfaceMap.uplinkIn(rule) != Seat.UNMARKED) {
+        uplinks.add(InterfaceMap.uplinkIn(rule));
       }
     }
     reading.clear();
@@ -147,14 +151,22 @@ public final class MapWatch {
     }
     Set<Long> plugged = new HashSet<>();
     entries.forEach(entry -> plugged.add(entry.mark()));
-    report(new Sighting(seeding ? null : plugged, trouble()));
+    report(new Sighting(seeding ? null : plugged, trouble(entries)));
   }
 
-  private @Nullable String trouble() {
+  private @Nullable String trouble(List<Entry> fitting) {
     if (note == null) {
-      return ticksWithoutAgent < MISSED_AT_TICK ? null : AgentReport.MISSING;
+      return ticksWithoutAgent < MISSED_AT_TICK ? null : AgentReport.missing(lostUplinks(fitting));
     }
     return AgentReport.reasonFor(note);
+  }
+
+  private List<String> lostUplinks(List<Entry> fitting) {
+    Set<Long> lost = new HashSet<>(uplinks);
+    fitting.stream()
+        .filter(entry -> entry.hasLink(at(entry.number())))
+        .forEach(entry -> lost.remove(entry.mark()));
+    return lost.stream().map(AgentReport::code).toList();
   }
 
   private void report(Sighting now) {

@@ -11,13 +11,18 @@ import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.SwitchPort;
+import dev.tern.universal.AgentReport;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.InterfaceMap.Entry;
 import dev.tern.universal.Seat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MapWatchTest {
   private static final class Unanswered implements Link {
@@ -72,6 +77,23 @@ class MapWatchTest {
       assertThat(seeds(TAP, SEAT, new Version(1, rules, 1, 1, 1).rule()))
           .isEqualTo(Entry.ofDevice(TAP, MARK).rules());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withoutAnAgentItNamesAnUplinkThatHasNoLink(boolean linked) {
+    var seen = new ArrayList<Sighting>();
+    var watch = new MapWatch(new Unanswered(), seen::add);
+    watch.handle(
+        new Reply.PortStatus(0, new SwitchPort(1, "eth1", 2, false, false, linked), false));
+    long mark = Seat.mark("uplink/public");
+    var map = new ArrayList<>(new Entry(1, mark, 2).rules());
+    map.add(InterfaceMap.uplink(mark));
+    watch.handle(new Reply.Flows(MapWatch.XID, map, false));
+    watch.handle(new Reply.Barrier(MapWatch.XID));
+    IntStream.range(0, 4).forEach(_ -> watch.tick());
+    assertThat(seen.getLast().trouble())
+        .isEqualTo(AgentReport.missing(linked ? List.of() : List.of(AgentReport.code(mark))));
   }
 
   @Test

@@ -43,7 +43,7 @@ final class GatewayHealth {
       boolean lost =
           listed != null
               && (listed.condition() == LaggingSwitch.Condition.DOUBTFUL || noLink.test(reason));
-      agentless = reason.equals(AgentReport.MISSING);
+      agentless = reason.endsWith(AgentReport.MISSING);
       boolean well = known && !lost && !agentless && !reason.contains(AgentReport.NO_TUNNEL);
       lostFor = lost ? Math.min(lostFor + 1, REVIEWS_UNTIL_DOWN) : 0;
       wellFor = well ? Math.min(wellFor + 1, REVIEWS_UNTIL_BACK) : 0;

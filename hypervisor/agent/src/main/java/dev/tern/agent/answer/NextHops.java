@@ -1,5 +1,6 @@
 package dev.tern.agent.answer;
 
+import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
@@ -9,16 +10,22 @@ import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The MACs of the hosts behind uplinks. A packet for an unknown one waits here for the answer to an
- * ARP request. Known ones are asked again every few seconds. Their rules do not expire, so traffic
- * goes on without the agent. For that, the physical router is learned before any packet needs it.
+ * ARP request. The router, and others while packets go to them, are asked again every few seconds.
+ * Their rules do not expire, so traffic goes on without the agent. For that, the physical router is
+ * learned before any packet needs it.
  */
 final class NextHops {
   private record Key(long mark, int ip) {
@@ -33,7 +40,7 @@ final class NextHops {
 
   private record Wanted(long since, List<PacketIn> packets) {}
 
-  private record Known(long mac, long since, long heardAt) {}
+  private record Known(long mac, long heardAt) {}
 
   private static final int MOST_WANTED = 256;
   private static final int MOST_PACKETS = 16;
@@ -42,13 +49,12 @@ final class NextHops {
   private static final long REFRESH_MILLIS = 2000;
   private static final long SILENCE_MILLIS = 30_000;
 
-  /**
-   * The agent cannot see which are in use, so it forgets each after this, until it is wanted again.
-   */
-  private static final long LIFE_MILLIS = 3_600_000;
+  /** A rule that has had a packet since about the last refresh, and its address. */
+  private static final Pattern USED = Pattern.compile(" idle_age=[0-2],.*\\breg8=0x(\\w+)");
 
   private final Outbox out;
   private final OutsideAddresses addresses;
+  private final Supplier<IntPredicate> inUse;
 
   /** The oldest come first, and give way. So nobody can keep others out by asking for many. */
   private final LinkedHashMap<Key, Wanted> wanted = new LinkedHashMap<>();
@@ -56,9 +62,24 @@ final class NextHops {
   private final LinkedHashMap<Key, Known> known = new LinkedHashMap<>();
   private long refreshedAt;
 
-  NextHops(Outbox out, OutsideAddresses addresses) {
+  /** {@code inUse} tells which addresses packets have gone to in the last few seconds. */
+  NextHops(Outbox out, OutsideAddresses addresses, Supplier<IntPredicate> inUse) {
+    this.inUse = inUse;
     this.out = out;
     this.addresses = addresses;
+  }
+
+  /** Reads that from the switch. If it cannot, all count as in use. */
+  static IntPredicate inUse(LocalSwitch ovs) {
+    try {
+      return USED.matcher(ovs.counters(Question.NEIGHBOURS))
+              .results()
+              .map(rule -> Integer.parseUnsignedInt(rule.group(1), 16))
+              .collect(Collectors.toSet())
+          ::contains;
+    } catch (IOException _) {
+      return _ -> true;
+    }
   }
 
   boolean busy() {
@@ -79,7 +100,7 @@ final class NextHops {
         Match match = rule.match();
         var key =
             new Key(match.value(InterfaceMap.MARK), (int) match.value(Question.ADDRESS.field()));
-        known.putIfAbsent(key, new Known(mac.value(), now, now - 2 * REFRESH_MILLIS));
+        known.putIfAbsent(key, new Known(mac.value(), now - 2 * REFRESH_MILLIS));
       }
     }
     Set<EncodedRule> own = new HashSet<>();
@@ -123,11 +144,10 @@ final class NextHops {
         new Key(packet.fields().value(InterfaceMap.MARK), frame.getInt(Headers.ARP_SENDER_IP));
     long mac = Headers.mac(frame, Headers.ARP_SENDER_MAC);
     Known before = known.get(key);
-    boolean router = Integer.valueOf(key.ip).equals(addresses.routers().get(key.mark));
-    if (mac == 0 || (before == null && !router && !wanted.containsKey(key))) {
+    if (mac == 0 || (before == null && !isRouter(key) && !wanted.containsKey(key))) {
       return;
     }
-    known.put(key, new Known(mac, before == null ? now : before.since, now));
+    known.put(key, new Known(mac, now));
     if (before == null || before.mac != mac) {
       out.add(key.rule(mac));
     }
@@ -144,9 +164,15 @@ final class NextHops {
     wanted.values().removeIf(each -> now - each.since > WAIT_MILLIS);
     if (Math.abs(now - refreshedAt) >= REFRESH_MILLIS) {
       refreshedAt = now;
-      known.entrySet().removeIf(each -> !refresh(each.getKey(), each.getValue(), now));
+      IntPredicate used =
+          known.keySet().stream().allMatch(this::isRouter) ? _ -> true : inUse.get();
+      known.entrySet().removeIf(each -> !refresh(each.getKey(), each.getValue(), used, now));
       askForRouters();
     }
+  }
+
+  private boolean isRouter(Key key) {
+    return Integer.valueOf(key.ip).equals(addresses.routers().get(key.mark));
   }
 
   /** Those that are not known. */
@@ -163,16 +189,16 @@ final class NextHops {
   }
 
   /** Returns whether it is kept. One that missed the last request may have another MAC by now. */
-  private boolean refresh(Key key, Known neighbour, long now) {
+  private boolean refresh(Key key, Known neighbour, IntPredicate used, long now) {
     OutsideAddresses.Address own = addresses.on(key.mark);
-    if (own == null
-        || now - neighbour.heardAt > SILENCE_MILLIS
-        || now - neighbour.since > LIFE_MILLIS) {
+    if (own == null || now - neighbour.heardAt > SILENCE_MILLIS) {
       out.remove(key.rule(0));
       return false;
     }
     boolean missed = now - neighbour.heardAt > REFRESH_MILLIS * 3 / 2;
-    out.toInterface(key.mark, own.ask(missed ? Headers.BROADCAST : neighbour.mac, key.ip));
+    if (isRouter(key) || used.test(key.ip)) {
+      out.toInterface(key.mark, own.ask(missed ? Headers.BROADCAST : neighbour.mac, key.ip));
+    }
     return true;
   }
 }

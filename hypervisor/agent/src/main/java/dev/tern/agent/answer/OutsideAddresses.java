@@ -6,6 +6,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,11 @@ final class OutsideAddresses {
   private Map<Long, Address> byUplink = Map.of();
   private Map<Long, Integer> routers = Map.of();
   private Map<Long, InterfaceMap.Entry> interfaces = Map.of();
+  private Set<Long> mapped = Set.of();
+
+  /** Those that came while their uplink had no interface. */
+  private final Set<Address> unannounced = new HashSet<>();
+
   private long calledAt;
 
   OutsideAddresses(Outbox out, Consumer<Set<Long>> uplinks) {
@@ -87,8 +93,12 @@ final class OutsideAddresses {
     for (Address address : Stream.concat(before.stream(), held.stream()).toList()) {
       if (before.contains(address) != held.contains(address)) {
         startCalling(address, now);
+        if (!mapped.contains(address.mark)) {
+          unannounced.add(address);
+        }
       }
     }
+    unannounced.retainAll(held);
   }
 
   /** Takes the rules of {@link InterfaceMap#TO}. An interface that only comes back is no news. */
@@ -96,14 +106,17 @@ final class OutsideAddresses {
     Map<Long, InterfaceMap.Entry> before = interfaces;
     interfaces = new HashMap<>(before);
     interfaces.keySet().retainAll(byUplink.keySet());
+    mapped = new HashSet<>();
     for (EncodedRule rule : rules) {
       InterfaceMap.Entry entry = InterfaceMap.Entry.of(rule);
       if (entry != null) {
         interfaces.put(entry.mark(), entry);
+        mapped.add(entry.mark());
       }
     }
     for (Address address : held) {
-      if (!Objects.equals(before.get(address.mark), interfaces.get(address.mark))) {
+      boolean owed = mapped.contains(address.mark) && unannounced.remove(address);
+      if (owed || !Objects.equals(before.get(address.mark), interfaces.get(address.mark))) {
         startCalling(address, now);
       }
     }

@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +56,8 @@ public final class Responder implements Runnable {
   public void run() {
     while (true) {
       try (SwitchLink link = ovs.openFlow()) {
-        new Session(link.out(), sharers, uplinks).serve(link, ovs, claims);
+        new Session(link.out(), sharers, uplinks, () -> NextHops.inUse(ovs))
+            .serve(link, ovs, claims);
       } catch (IOException _) {
         Pause.sleep(Duration.ofMillis(100));
       }
@@ -70,12 +73,16 @@ public final class Responder implements Runnable {
     private final Sharers sharers;
     private final List<TableWatch> tables;
 
-    Session(ByteBuf unsent, Sharers sharers, Consumer<Set<Long>> uplinks) {
+    Session(
+        ByteBuf unsent,
+        Sharers sharers,
+        Consumer<Set<Long>> uplinks,
+        Supplier<IntPredicate> inUse) {
       this.sharers = sharers;
       out = new Outbox(unsent);
       allowances = new Allowances(out);
       addresses = new OutsideAddresses(out, uplinks);
-      neighbours = new NextHops(out, addresses);
+      neighbours = new NextHops(out, addresses, inUse);
       var witness = new Witness(out);
       tables =
           List.of(

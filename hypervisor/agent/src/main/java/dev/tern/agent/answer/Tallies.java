@@ -3,7 +3,6 @@ package dev.tern.agent.answer;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tern.agent.ovs.LocalSwitch;
-import dev.tern.agent.ovs.Program;
 import dev.tern.node.Sha256;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
@@ -38,17 +37,8 @@ record Tallies(long run, Map<Long, Boolean> counted) {
   private static final Pattern COUNT = Pattern.compile("cookie=0x(\\w+),.* n_packets=(\\d)");
 
   static Tallies read(LocalSwitch ovs) {
-    String target = "unix:" + ovs.openFlowSocket();
     try {
-      String rules =
-          Program.run(
-              List.of(
-                  "ovs-ofctl",
-                  "-OOpenFlow15",
-                  "--timeout=10",
-                  "dump-flows",
-                  target,
-                  "table=" + Question.STANDBY));
+      String rules = ovs.counters(Question.STANDBY);
       return new Tallies(
           Files.getLastModifiedTime(ovs.openFlowSocket()).toMillis(),
           COUNT

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,6 +54,7 @@ public final class Binder implements Runnable {
   private final Map<Entry, Long> departed = new HashMap<>();
 
   private Set<Entry> mapped = Set.of();
+  private List<EncodedRule> uplinks = List.of();
   private long calledAt;
 
   /** The guests that strange devices may belong to, by the numbers of their ports. */
@@ -219,6 +221,11 @@ public final class Binder implements Runnable {
     expected.clear();
     if (reading != null) {
       holds.read(reading.bridge().interfaces());
+      uplinks =
+          reading.bridge().interfaces().stream()
+              .filter(row -> !row.uplink().isEmpty())
+              .map(row -> InterfaceMap.uplink(row.mark()))
+              .toList();
     }
     verdicts.switchHas(view.ports());
     muted.accept(
@@ -245,6 +252,7 @@ public final class Binder implements Runnable {
       entries = Set.of();
       rules.add(Latch.BOLT);
     }
+    rules.addAll(uplinks);
     rules.addAll(rulesOf(entries, held, view, reading));
     rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, complaints.text()));
     if (!latch.tried() && view.hasAny(Latch.RULES)) {

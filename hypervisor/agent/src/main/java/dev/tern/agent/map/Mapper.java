@@ -50,11 +50,6 @@ final class Mapper {
       Set<Entry> held) {
     Map<Long, Map.Entry<Interface, Entry>> byMark = new HashMap<>();
     Set<String> kept = new HashSet<>();
-    Set<Long> linked =
-        rows.stream()
-            .filter(row -> row.ofport() > 0 && row.deadUplink().isEmpty())
-            .map(Interface::mark)
-            .collect(Collectors.toSet());
     for (Interface row : rows) {
       SwitchPort port = ports.get(row.ofport());
       boolean hadOwnTap = row.isDevice() && memory.contains(tapNote(row));
@@ -68,8 +63,8 @@ final class Mapper {
           || !port.isNamed(row.name())) {
         continue;
       }
-      if (!row.deadUplink().isEmpty() && linked.contains(row.mark())) {
-        continue; // An uplink with no link gives way to its spare.
+      if (!row.deadUplink().isEmpty()) {
+        continue; // It gives way to any spare, and no announcement is spent on it.
       }
       if (madeByLibvirtFor(row, port)) {
         kept.add(tapNote(row));

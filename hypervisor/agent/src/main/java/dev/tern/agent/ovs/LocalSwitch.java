@@ -61,6 +61,14 @@ public record LocalSwitch(Path folder, String bridge) {
     return folder.resolve(bridge + ".mgmt");
   }
 
+  /** A table's rules with their counters, as {@code ovs-ofctl} prints them. */
+  public String counters(int table) throws IOException {
+    String target = "unix:" + openFlowSocket();
+    return Program.run(
+        List.of(
+            "ovs-ofctl", "-OOpenFlow15", "--timeout=10", "dump-flows", target, "table=" + table));
+  }
+
   Path database() {
     return folder.resolve("db.sock");
   }

@@ -26,7 +26,10 @@ public final class Uplinks implements Upkeep.Chore {
 
   private final Bequest missing;
   private volatile Set<Long> needed = Set.of();
-  private volatile Set<Integer> muted = Set.of();
+
+  /** Null until the switch has listed its ports. */
+  private volatile @Nullable Set<Integer> muted;
+
   private volatile Runnable listener = () -> {};
 
   public Uplinks(Bequest missing) {
@@ -53,8 +56,7 @@ public final class Uplinks implements Upkeep.Chore {
 
   @Override
   public @Nullable String tend(Bridge bridge) {
-    List<Interface> rows =
-        bridge.interfaces().stream().filter(row -> !muted.contains(row.ofport())).toList();
+    List<Interface> rows = bridge.interfaces().stream().filter(this::mayPassPackets).toList();
     // A former uplink may still be there beside its successor, or a spare beside the one in use.
     Set<String> working = codes(rows.stream().filter(each -> !isDead(each)));
     List<Interface> dead =
@@ -85,6 +87,14 @@ public final class Uplinks implements Upkeep.Chore {
       complaints.add("it is a gateway of an external network for which it has no uplink");
     }
     return String.join("; ", complaints);
+  }
+
+  /** The database does not show a muting, so an earlier agent's word holds until the switch's. */
+  private boolean mayPassPackets(Interface row) {
+    Set<Integer> numbers = muted;
+    return numbers == null
+        ? isDead(row) || !missing.lines().contains(AgentReport.code(row.mark()))
+        : !numbers.contains(row.ofport());
   }
 
   private static boolean isDead(Interface row) {

@@ -11,6 +11,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NextHopsTest {
   private static final int OWN_IP = 0x0a00_000a;
@@ -22,7 +24,8 @@ class NextHopsTest {
 
   private final Outbox out = new Outbox(Unpooled.buffer());
   private final OutsideAddresses addresses = new OutsideAddresses(out, _ -> {});
-  private final NextHops hops = new NextHops(out, addresses);
+  private boolean inUse = true;
+  private final NextHops hops = new NextHops(out, addresses, () -> _ -> inUse);
 
   private static Rule giving(int table, int ip, long mac) {
     Match match = Match.ANY.with(InterfaceMap.MARK, 1).with(Question.ADDRESS, ip);
@@ -58,6 +61,28 @@ class NextHopsTest {
     assertThat(announcedAt(6)).isTrue();
     addresses.mapHas(List.of(), NOW);
     assertThat(announcedAt(7)).as("after a time with none").isTrue();
+  }
+
+  @Test
+  void anAddressThatCameWhileItsUplinkWasAwayIsAnnouncedOnceThatIsBack() {
+    var other = giving(Question.OUTSIDE, OWN_IP + 1, OWN_MAC + 1).encode();
+    addresses.tableHas(List.of(other), NOW);
+    announcedAt(5);
+    addresses.mapHas(List.of(), NOW);
+    addresses.tableHas(List.of(other, giving(Question.OUTSIDE, OWN_IP, OWN_MAC).encode()), NOW);
+    assertThat(announcedAt(5)).isTrue();
+    assertThat(announcedAt(5)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false,false", "false,true,true", "true,false,true"})
+  void onlyTheRouterAndNeighboursInUseAreAskedAgain(boolean router, boolean used, boolean asked) {
+    inUse = used;
+    Rule own = giving(Question.OUTSIDE, OWN_IP, OWN_MAC).withCookie(router ? HOP : HOP + 1);
+    addresses.tableHas(List.of(own.encode()), NOW);
+    hops.tableHas(List.of(giving(Question.NEIGHBOURS, HOP, 0x52).encode()), NOW);
+    hops.tick(NOW);
+    assertThat(ByteBufUtil.hexDump(out.bytes()).contains(BROADCAST_REQUEST)).isEqualTo(asked);
   }
 
   @Test

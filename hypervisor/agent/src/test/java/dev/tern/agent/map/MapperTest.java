@@ -103,7 +103,7 @@ class MapperTest {
   }
 
   @Test
-  void anUplinkThatLosesItsLinkGivesWayToASpareThatHasOne() {
+  void anUplinkCountsOnlyWithALinkAndSoGivesWayToASpare() {
     var ports =
         Map.of(
             1, new SwitchPort(1, "eth1", 1, false, false),
@@ -111,7 +111,7 @@ class MapperTest {
     var first = Set.of(new Entry(1, MARK, 1));
     var spare = Set.of(new Entry(2, MARK, 2));
     assertThat(mapper.entries(List.of(uplink(1, true), uplink(2, true)), ports, _ -> true, first))
-        .isEqualTo(first);
+        .isEmpty();
     assertThat(mapper.entries(List.of(uplink(1, true), uplink(2, false)), ports, _ -> true, first))
         .isEqualTo(spare);
     assertThat(mapper.entries(List.of(uplink(1, false), uplink(2, false)), ports, _ -> true, spare))

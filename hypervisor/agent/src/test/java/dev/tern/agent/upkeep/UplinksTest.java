@@ -61,6 +61,9 @@ class UplinksTest {
     uplinks.needed(Set.of(Seat.mark(LABEL)));
     uplinks.muted(Set.of(1));
     assertThat(reason(uplinks, rows)).matches(AgentReport.namesUplink(LABEL));
+    assertThat(reason(agent(), rows))
+        .as("to the next agent, before it has read the ports")
+        .matches(AgentReport.namesUplink(LABEL));
     uplinks.muted(Set.of(2));
     assertThat(uplinks.tend(bridge(rows))).isNull();
   }
@@ -76,6 +79,7 @@ class UplinksTest {
     String reason = reason(next, List.of());
     assertThat(AgentReport.namesUplink(LABEL).test(reason)).isTrue();
     assertThat(requireNonNull(AgentReport.in(reason)).reason()).isNull();
+    next.muted(Set.of());
     assertThat(next.tend(bridge(List.of(row(LABEL, false), row(LABEL, true))))).isNull();
   }
 }

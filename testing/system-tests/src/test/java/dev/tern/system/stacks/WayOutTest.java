@@ -8,11 +8,8 @@ import static dev.tern.system.stacks.Rules.in;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Waiting;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.universal.Seat;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -172,10 +169,13 @@ class WayOutTest {
     Site.await("the link is back", () -> !site.troubles().contains("has no link"));
   }
 
-  /** A gateway that was in trouble just before is replaced for its missing agent alone. */
+  /** The network is made anew, since a gateway that was just in trouble needs its agent anyway. */
   @Test
-  @KnownBug(value = "agentless-gateway-keeps-dead-uplink", sometimes = true)
   void aGatewayWhoseUplinkFlapsWhileItHasNoAgentIsReplaced() {
+    outside.open("['hv-1','hv-2']");
+    site.deleteTenant("red");
+    site.install("{'op':'delete','kind':'external_network','name':'public'}");
+    site.tenant("red");
     outside.open("['hv-1','hv-2']");
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT);
     assertThat(vm.pings(FAR, 56)).isTrue();
@@ -184,24 +184,46 @@ class WayOutTest {
     BooleanSupplier mapped =
         () ->
             site.shell(dark, "ovs-ofctl -O OpenFlow15 dump-flows br-int table=240").contains(mark);
-    assertThat(mapped.getAsBoolean()).isTrue();
-    var replaced = new AtomicBoolean();
+    BooleanSupplier missed = () -> site.troubles().contains("\"its agent is not running");
+    BooleanSupplier replaced = () -> !outside.gateway().equals(dark);
     site.withoutAgent(
         dark,
         () -> {
+          Site.await("the agent is missed", missed);
+          assertThat(Waiting.until(Duration.ofSeconds(2), replaced)).isFalse();
           site.shell(dark, "ip link set out down");
           try {
             Site.await("the uplink is struck out", () -> !mapped.getAsBoolean());
           } finally {
             site.shell(dark, "ip link set out up");
           }
-          replaced.set(
-              Waiting.until(Duration.ofSeconds(10), () -> !outside.gateway().equals(dark)));
+          Site.await("another takes over", () -> replaced.getAsBoolean() && vm.pingsAtOnce(FAR));
+          assertThat(missed.getAsBoolean()).isTrue();
         });
     Site.await(
-        "the next agent has the uplink",
-        () -> mapped.getAsBoolean() && !site.troubles().contains("its agent is not running"));
-    KnownBugs.demand(() -> assertThat(replaced).isTrue());
+        "the next agent has the uplink", () -> mapped.getAsBoolean() && !missed.getAsBoolean());
+  }
+
+  @Test
+  void aGatewayAsksForANeighbourOnlyWhileItIsInUse() {
+    outside.open("['hv-1']");
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT);
+    outside.run("ip address add 203.0.113.77/32 dev eth0");
+    try {
+      assertThat(vm.pings("203.0.113.77", 56)).isTrue();
+      BooleanSupplier asked =
+          () ->
+              site.rack()
+                  .call("overheard", Outside.MACHINE)
+                  .valueStream()
+                  .anyMatch(frame -> frame.asString().matches(".{24}0806.{48}cb00714d.*"));
+      asked.getAsBoolean();
+      Site.await("it asks again", () -> vm.pingsAtOnce("203.0.113.77") && asked.getAsBoolean());
+      Site.await("it falls silent", () -> !Waiting.until(Duration.ofSeconds(5), asked));
+      assertThat(vm.pings("203.0.113.77", 56)).isTrue();
+    } finally {
+      outside.run("ip address delete 203.0.113.77/32 dev eth0");
+    }
   }
 
   @Test
