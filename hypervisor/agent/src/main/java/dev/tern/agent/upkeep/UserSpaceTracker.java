@@ -4,6 +4,7 @@ import dev.tern.agent.ovs.LocalSwitch;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,11 +24,37 @@ record UserSpaceTracker(LocalSwitch ovs, String datapath) implements Tracker {
 
   @Override
   public void count(Collection<Integer> zones) throws IOException {
-    if (!zones.isEmpty()) {
-      dpctl(
-          "ct-set-limits",
-          zones.stream().map(zone -> "zone=" + zone + ",limit=" + ENDLESS).toArray(String[]::new));
+    setLimits(zones, ENDLESS);
+  }
+
+  private void setLimits(Collection<Integer> zones, long limit) throws IOException {
+    change(
+        zones,
+        "ct-set-limits",
+        zones.stream().map(zone -> "zone=" + zone + ",limit=" + limit),
+        zone -> "-- set-zone-limit " + type() + " " + zone + " " + limit);
+  }
+
+  /** From 3.3 on, one limit in the database makes that the only place for all of them. */
+  private void change(
+      Collection<Integer> zones, String verb, Stream<String> words, IntFunction<String> inDatabase)
+      throws IOException {
+    if (zones.isEmpty()) {
+      return;
     }
+    try {
+      dpctl(verb, words.toArray(String[]::new));
+    } catch (IOException e) {
+      if (!String.valueOf(e.getMessage()).contains("set via database")) {
+        throw e;
+      }
+      ovs.vsctl(
+          zones.stream().flatMap(zone -> Stream.of(inDatabase.apply(zone).split(" "))).toList());
+    }
+  }
+
+  private String type() {
+    return datapath.substring(0, datapath.indexOf('@'));
   }
 
   @Override
@@ -47,7 +74,7 @@ record UserSpaceTracker(LocalSwitch ovs, String datapath) implements Tracker {
 
   @Override
   public void limit(int zone, long held, long more) throws IOException {
-    dpctl("ct-set-limits", "zone=" + zone + ",limit=" + (held + more));
+    setLimits(List.of(zone), held + more);
   }
 
   @Override
@@ -67,9 +94,11 @@ record UserSpaceTracker(LocalSwitch ovs, String datapath) implements Tracker {
 
   @Override
   public void release(Collection<Integer> zones) throws IOException {
-    if (!zones.isEmpty()) {
-      String list = zones.stream().map(String::valueOf).collect(Collectors.joining(","));
-      dpctl("ct-del-limits", "zone=" + list);
-    }
+    String list = zones.stream().map(String::valueOf).collect(Collectors.joining(","));
+    change(
+        zones,
+        "ct-del-limits",
+        Stream.of("zone=" + list),
+        zone -> "-- --if-exists del-zone-limit " + type() + " " + zone);
   }
 }

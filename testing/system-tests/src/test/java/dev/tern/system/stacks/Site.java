@@ -179,7 +179,7 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
   private List<String> rules(String switchName) {
     return rack.appctl(switchName, "bridge/dump-flows", "br-int")
         .lines()
-        .filter(line -> !line.matches("table_id=(24[2-9]|25[04]),.*"))
+        .filter(line -> !line.matches("(cookie=\\w+, )?table_id=(24[2-9]|25[04]),.*"))
         .map(line -> line.replaceAll("(duration|n_packets|n_bytes)=\\w+, ", ""))
         .sorted()
         .toList();

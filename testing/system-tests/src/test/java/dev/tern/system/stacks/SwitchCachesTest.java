@@ -23,7 +23,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
 
 /** What Open vSwitch keeps between packets: verdicts, and the fragments of unfinished datagrams. */
 @RealStacks
@@ -286,22 +285,25 @@ class SwitchCachesTest {
     assertThat(again.connect("tcp", 700, far, 2050).backwards().carries(100)).isTrue();
   }
 
+  /** A ping must fall into a gap of a few milliseconds, so it goes on until one has. */
   @Test
-  @KnownBug(value = "device-change-drops-tunnel-traffic", sometimes = true)
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug("device-change-drops-tunnel-traffic")
   void aTunnelLosesNothingWhileDevicesOfItsHostComeAndGo() {
     Vm far = site.vm("blue", "far", "10.0.1.4", "hv-1", ALL_IN);
     assertThat(client.pings(far)).isTrue();
-    JsonNode pings =
-        client.pingDuring(
-            far.port().ip(),
-            1,
-            () -> {
-              for (int round = 0; round < (Rack.KERNEL ? 3 : 60); round++) {
-                far.onHypervisor("ip link add x%1$s up type veth peer y%1$s");
-                far.onHypervisor("ip link delete x%s");
-              }
-            });
-    KnownBugs.demand(() -> assertThat(pings.get("lost")).isEmpty());
+    Runnable changes =
+        () -> {
+          for (int round = 0; round < 30; round++) {
+            far.onHypervisor("ip link add x%1$s up type veth peer y%1$s");
+            far.onHypervisor("ip link delete x%s");
+          }
+        };
+    boolean lost =
+        Waiting.until(
+            Duration.ofMinutes(2),
+            () -> !client.pingDuring(far.port().ip(), 1, changes).get("lost").isEmpty());
+    KnownBugs.demand(() -> assertThat(lost).isFalse());
   }
 
   @ParameterizedTest(name = "on {0}")

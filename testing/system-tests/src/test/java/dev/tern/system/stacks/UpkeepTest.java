@@ -147,6 +147,28 @@ class UpkeepTest {
     assertThat(shell("ss -Hltn")).contains("0.0.0.0:6653");
   }
 
+  @Test
+  void attachingSaysThatTheHostLacksTheDatapath() {
+    try {
+      assertThat(refusal("--no-tls --openflow-port 7643 --bridge br-new --datapath-type none"))
+          .contains("no datapath for br-new");
+    } finally {
+      shell("ovs-vsctl --if-exists del-br br-new");
+    }
+  }
+
+  /** The owner of its control socket shows whom the switch runs as. */
+  @Test
+  void attachingSaysThatTheSwitchsUserCannotReadItsKey() {
+    String keys = shell("cd \"$OVS_RUNDIR\"; umask 77; touch hv.key hv.pem ca.pem; pwd").strip();
+    shell("chown nobody \"$OVS_RUNDIR\"/ovs-vswitchd.*.ctl");
+    try {
+      assertThat(refusal("--name hv --tls " + keys)).contains("nobody, who cannot read " + keys);
+    } finally {
+      shell("chown root \"$OVS_RUNDIR\"/ovs-vswitchd.*.ctl");
+    }
+  }
+
   private static String refusal(String options) {
     return shell(
         "! %s --datapath-id %016x %s 2>&1".formatted(String.join(" ", Rack.ATTACH), 1, options));
