@@ -5,7 +5,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 
 ## Open
 
-- [agentless-gateway-keeps-dead-uplink](agentless-gateway-keeps-dead-uplink.md): A gateway whose uplink fails while its agent is down keeps its tenants
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
@@ -15,8 +14,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [lane-flood-refuses-other-large-tenants](lane-flood-refuses-other-large-tenants.md): An operator's burst for one busy tenant can get another tenant refused
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [long-revocation-waits-for-room](long-revocation-waits-for-room.md): A tenant that has filled twice its room for kept answers cannot take a rule from a large group
-- [muted-uplink-forgotten-at-agent-restart](muted-uplink-forgotten-at-agent-restart.md): Tenants can return to a gateway whose uplink is set to `no-forward`
-- [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name gets that port's traffic until it is labelled
+- [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [old-backup-holds-every-outside-address](old-backup-holds-every-outside-address.md): After the restore of a busy 0.4.0 backup, no outside address can be given back before the adoption
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-export-with-reserved-mac-is-refused](old-export-with-reserved-mac-is-refused.md): An export of 0.4.0 is refused if a port has a newly reserved MAC
@@ -38,7 +36,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
-- [uplink-announced-before-its-link](uplink-announced-before-its-link.md): Outside addresses are announced on a new uplink before it has a link
 
 ## Fixed
 
@@ -48,6 +45,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [adopt-from-passes-over-third-cluster](adopt-from-passes-over-third-cluster.md): `adopt --all --from` exited with 0 though a switch held a third cluster's rules
 - [adopt-from-skips-deleted-switch](adopt-from-skips-deleted-switch.md): `tern adopt --all --from` skipped deleted switches, and a dry run did not count them
 - [adopting-one-gateway-takes-the-others-tenants](adopting-one-gateway-takes-the-others-tenants.md): After a restore, adopting one gateway took the other's tenants
+- [agentless-gateway-keeps-dead-uplink](agentless-gateway-keeps-dead-uplink.md): A gateway whose uplink fails while its agent is down keeps its tenants
 - [allocated-ofport-refused-after-restore](allocated-ofport-refused-after-restore.md): After a restore, a port that asked for no ofport got a 503 for the one that Tern chose
 - [any-404-counts-as-gone](any-404-counts-as-gone.md): `tern delete -f` took a proxy's 404 to mean that the resources were gone
 - [any-exception-stops-every-member](any-exception-stops-every-member.md): Any exception in the state machine stopped every input controller, and again at each restart
@@ -132,6 +130,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [full-connection-table-stays-full](full-connection-table-stays-full.md): A guest that filled the connection table shut other tenants out for days
 - [full-disk-export-succeeds](full-disk-export-succeeds.md): Half an export, or a rotation that lost its new token, exited with 0
 - [full-tenant-cannot-delete-by-file](full-tenant-cannot-delete-by-file.md): A tenant whose kept answers were full could not delete by file
+- [gateway-asks-for-idle-neighbours](gateway-asks-for-idle-neighbours.md): A gateway asked for idle neighbours by ARP for an hour
 - [gateway-cuts-fragments-too-small](gateway-cuts-fragments-too-small.md): A gateway cut fragments too small to pass
 - [gateway-with-dead-uplink-is-not-replaced](gateway-with-dead-uplink-is-not-replaced.md): A gateway whose uplink had lost its link kept its tenants
 - [gateway-without-agent-takes-tenants-back](gateway-without-agent-takes-tenants-back.md): Tenants were moved back to a gateway that had no agent
@@ -185,6 +184,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [members-list-fails-with-own-token](members-list-fails-with-own-token.md): With an operator's own token, `tern members list` showed nobody once one member waited for proof
 - [members-set-gives-up-on-restarting-member](members-set-gives-up-on-restarting-member.md): `members set` failed if a member crashed meanwhile
 - [members-set-outlives-its-caller](members-set-outlives-its-caller.md): A change of members went on after its token was revoked, or after a later one that changed nothing
+- [migrated-guest-gets-old-packets](migrated-guest-gets-old-packets.md): A guest got seconds of old packets again after a live migration
 - [migrated-server-stalls-in-fragments](migrated-server-stalls-in-fragments.md): After a migration, a server's large datagrams through a floating IP wait for its client
 - [migrating-port-is-called-up](migrating-port-is-called-up.md): `spare_running` refused a change to a migrating port that was plugged in nowhere
 - [migrating-port-sends-without-any-group](migrating-port-sends-without-any-group.md): A migrating port with no group got data out
@@ -194,6 +194,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [moved-owner-misses-shared-packets](moved-owner-misses-shared-packets.md): The owner of a shared address could miss packets just after it had moved
 - [moved-sole-input-is-never-heard](moved-sole-input-is-never-heard.md): After a sole input controller was replaced, saved changes never reached a switch
 - [muted-port-reads-as-up](muted-port-reads-as-up.md): A port whose interface was set to `no-forward` by hand read as up
+- [muted-uplink-forgotten-at-agent-restart](muted-uplink-forgotten-at-agent-restart.md): Tenants can return to a gateway whose uplink is set to `no-forward`
 - [muted-uplink-keeps-its-tenants](muted-uplink-keeps-its-tenants.md): A gateway whose uplink was set to `no-forward` by hand kept its tenants
 - [name-outgrows-its-limit](name-outgrows-its-limit.md): A name grew past its limit, and could then not be deleted or finish a migration
 - [names-with-one-hash-stop-a-member](names-with-one-hash-stop-a-member.md): Two tenants or switches whose names had one hash stopped an input controller
@@ -383,6 +384,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [up-returns-before-switch-is-filled](up-returns-before-switch-is-filled.md): `tern up` said "Ready" while a switch was empty
 - [upgrade-is-taken-for-a-second-process](upgrade-is-taken-for-a-second-process.md): A member whose folder an older release had refilled was taken for a replaced process
 - [upgrade-story-loses-datagrams](upgrade-story-loses-datagrams.md): The upgrade story lost datagrams in its own wires
+- [uplink-announced-before-its-link](uplink-announced-before-its-link.md): Outside addresses are announced on a new uplink before it has a link
 - [uplink-in-a-namespace-counts-as-dead](uplink-in-a-namespace-counts-as-dead.md): A working uplink in another namespace counted as having no link
 - [variables-outrank-dir](variables-outrank-dir.md): A delete with `--dir` hit the cluster that the environment named
 - [vlan-tags-reach-the-uplink](vlan-tags-reach-the-uplink.md): A guest's tagged frames reached other guests and any VLAN of the uplink

@@ -1,6 +1,6 @@
 # A gateway whose uplink fails while its agent is down keeps its tenants
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the clients and connectors.
 
@@ -8,7 +8,9 @@ Status: open
 
 **Cause.** A chassis controller strikes an interface that is down out of the map, and only an agent puts it back. The failover learns of uplinks only from the agent's note.
 
-**Fix.** None was tried. Chassis controllers would have to report which uplinks are in a switch's map, and the failover judge by that.
-Replacing every gateway that lacks its agent would instead break the connections through routers' addresses while the gateway still forwards. Starting the agent ends the outage, and its unit does that.
+**Fix.** The agent leaves a rule in the map that names each uplink. While the agent is missing, a chassis controller lists those that have no entry or no link, in the words that the agent would use.
+So the failover needs no change, and an input controller of 0.5.0 follows too. It takes up to 8 s, since the agent must first be missed.
+Replacing every gateway that lacks its agent would instead break the connections through routers' addresses while the gateway still forwards.
 
-**Test.** `WayOutTest.aGatewayWhoseUplinkFlapsWhileItHasNoAgentIsReplaced` is expected to fail.
+**Test.** `WayOutTest.aGatewayWhoseUplinkFlapsWhileItHasNoAgentIsReplaced`, which fails without the fix. It used to pass at times, on what an earlier test had left in the failover's memory, and now makes its network anew.
+`MapWatchTest` has the lost link.

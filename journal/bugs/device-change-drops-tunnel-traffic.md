@@ -12,7 +12,7 @@ before they counted.
 
 **Fix.** None in Tern. An added route alone does not help: it outlasts the emptying, but each route that goes also takes its device off the list of those where tunnels end
 (`rt_entry_delete__` in `lib/ovs-router.c`), and the host always has a route for its own address. That list is consulted before any of Tern's rules. With `--disable-system-route` as well, the same two runs lost nothing, so the manual now
-gives that setting. It is an option of the daemon, which the agent cannot set. `LiveMigrationTest` runs with it, and again makes the tap in the manual's
+gives that setting, and `tern-attach` says if it is missing. It is an option of the daemon, which the agent cannot set. `LiveMigrationTest` runs with it, and again makes the tap in the manual's
 order, while pings count.
 
 **Test.** `SwitchCachesTest.aTunnelLosesNothingWhileDevicesOfItsHostComeAndGo`, on a switch without the setting. It is expected to fail.

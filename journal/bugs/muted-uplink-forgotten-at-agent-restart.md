@@ -1,6 +1,6 @@
 # Tenants can return to a gateway whose uplink is set to `no-forward`
 
-Status: open
+Status: fixed
 
 **Found by** the tester of [the fix for such an uplink](muted-uplink-keeps-its-tenants.md), which left this case.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause** `Uplinks.tend` erases its saved note before the ports have been read.
 
-**Tried** Nothing, as no time was left for a full CI run. The note should stay until then.
+**Fix** An uplink in that note stays out of service until the switch has listed its ports.
 
-**Test** None.
+**Test** `UplinksTest.anUplinkThatPassesNoPacketsCountsAsMissing`, which fails without the fix.

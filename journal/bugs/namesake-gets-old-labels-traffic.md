@@ -1,4 +1,4 @@
-# A device that is set up under a vanished one's name gets that port's traffic until it is labelled
+# A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 
 Status: open
 
@@ -9,12 +9,12 @@ Status: open
 **Cause.** Where the hypervisor gives taps random MACs, such a device looks just like the same guest's after a soft reboot, which nobody labels again.
 Release 0.3.0 refused both, and lost those guests. With no agent and no controller, nobody is there to tell at all.
 
-**Fix.** Only a narrower window. A row that has had libvirt's tap now takes no device with another MAC, where it took any that did not look like
-libvirt's. That knowledge now outlasts the agent, though not a boot. The window in `ovs-ctl restart` with no agent [is closed](saved-rules-pass-packets.md).
+**Fix.** In part. A device that came after its label [gets nothing until it sends from the port's own MAC](../holding-devices-back.md), so an honest stranger hears only an ARP probe for the former's IP.
+A row that has had libvirt's tap takes no device with another MAC at all. Both outlast the agent, though not a boot.
 
-Waiting for a frame from the port's own MAC would not do: a guest can forge that, and a rightful one that only listens would stay dark.
-Entries that expire without the agent would close the last case, but then a dead agent cuts off every guest.
-[A gate on the port's liveness](replaced-tap-keeps-its-number.md) was tried: user space keeps it open for a namesake, and a new row, which has no BFD, is live from the start.
+Two cases are left. A stranger that forges the former guest's MAC does just what that guest does after a soft reboot. And with no agent and no controller, nobody holds the device back.
+A delivery that is bound to the device stops what it receives in the second case, but not what it sends; the same page has its cost.
+Entries that expire without the agent would close that case, but then a dead agent cuts off every guest.
 
-**Test.** `PluggingTest.anotherGuestsTapGetsNothingEvenIfItIsSetUpBeforeItIsLabelled` has the closed cases, of which two failed before.
-`aTapThatIsSetUpUnderTheLabelOfOneWithNoKnownMacGetsNothing` and `withNeitherAgentNorControllerATapsNextUserGetsNothingOfItsLast` are expected to fail.
+**Test.** `PluggingTest.anotherGuestsTapGetsNothingUnderTheLabelOfOneWithNoKnownMac`, which fails without the fix, and `anotherGuestsTapGetsNothingEvenIfItIsSetUpBeforeItIsLabelled`.
+`aNamesakeThatForgesTheFormerGuestsMacGetsNothing` and `withNeitherAgentNorControllerATapsNextUserGetsNothingOfItsLast` are expected to fail.

@@ -25,4 +25,6 @@ and the tap was replaced while the switch was paused. These frames, sent each mi
 The kernel's cached verdicts name a place in the datapath, which the new tap takes before any rule is looked at again. User space never removes the port, so the permission stays.
 So no rule can close the window, unless every packet for a guest goes through `ovs-vswitchd`.
 
-**Test.** `PluggingTest.aTapThatIsReplacedBeforeTheSwitchHasMissedItGetsNothing` pauses the switch meanwhile, and is expected to fail.
+A second device with a `tc` filter does close it, for what the namesake receives. [It was measured, and not taken](../holding-devices-back.md#a-delivery-that-is-bound-to-the-device).
+
+**Test.** `PluggingTest.aTapThatIsReplacedBeforeTheSwitchHasMissedItGetsNothing` pauses the switch meanwhile, holds back the agent and the controllers, and is expected to fail.

@@ -1,6 +1,6 @@
 # Outside addresses are announced on a new uplink before it has a link
 
-Status: open
+Status: fixed
 
 **Found by** the tester of [the fix for a replaced uplink](replaced-uplink-is-not-announced.md), which left this case.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause** The announcements are spent when the label is mapped, and the link's coming changes no entry.
 
-**Tried** Nothing, as no time was left for a full CI run. The link's coming should count as a change.
+**Fix** An uplink is mapped only while it has a link. An address that came while its uplink was away is announced when that returns, even as the same interface.
 
-**Test** None.
+**Test** `MapperTest.anUplinkCountsOnlyWithALinkAndSoGivesWayToASpare` and `NextHopsTest.anAddressThatCameWhileItsUplinkWasAwayIsAnnouncedOnceThatIsBack`, which fail without the fix.

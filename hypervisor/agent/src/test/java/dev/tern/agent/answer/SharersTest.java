@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three agents, each with one port of the address, whose frames arrive in any order. */
 class SharersTest {
@@ -237,6 +239,22 @@ class SharersTest {
     former.restartAgent();
     pass(7, hosts);
     assertThat(receivers()).containsExactly(next);
+  }
+
+  /** No guest answers ARP here, and neither agent waits until the other has been heard. */
+  @ParameterizedTest
+  @CsvSource({"0,1,0", "1,0,0", "0,1,1", "1,0,1", "0,1,3", "1,0,3"})
+  void anOwnerKeepsItsAddressAloneAsTwoAgentsRestartInARow(int first, int second, int seconds) {
+    Host owner = hosts.getFirst();
+    owner.announce();
+    pass(3, hosts);
+    hosts.get(first).restartAgent();
+    pass(seconds, hosts.stream().filter(host -> host != hosts.get(second)).toList());
+    hosts.get(second).restartAgent();
+    for (int each = 0; each < 60; each++) {
+      assertThat(receivers()).containsExactly(owner);
+      pass(1, hosts);
+    }
   }
 
   @Test

@@ -135,6 +135,7 @@ final class Upheavals {
     } else {
       story.add("%s/%s runs on %s".formatted(guest.tenant(), guest.name(), destination));
       running.put(guest.label(), destination);
+      wires.arrive(guest, destination);
     }
   }
 

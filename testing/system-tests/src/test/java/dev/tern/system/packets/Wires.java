@@ -52,6 +52,10 @@ final class Wires {
     site.forgetCachedVerdicts();
   }
 
+  void arrive(Machine port, String switchName) {
+    fabric.announce(tap(port, switchName));
+  }
+
   void unplugAll() {
     fabric.unplugAll();
   }

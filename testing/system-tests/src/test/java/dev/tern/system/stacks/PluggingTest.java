@@ -386,28 +386,32 @@ class PluggingTest {
     KnownBugs.demand(() -> assertThat(served).isFalse());
   }
 
-  /** The switch serves the new device at the old number before anybody can strike that out. */
+  /**
+   * The switch serves the new device at the old number before anybody can strike that out. The
+   * agent and the controllers are held back, so that a packet is sure to fall into that moment.
+   */
   @Test
-  @KnownBug(value = "replaced-tap-keeps-its-number", sometimes = true)
+  @KnownBug("replaced-tap-keeps-its-number")
   void aTapThatIsReplacedBeforeTheSwitchHasMissedItGetsNothing() {
     Vm vm = runningUnderLibvirt();
-    Vm sender = site.vm("bank", "sender", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
-    var packet = new Datagram(Kind.UDP, sender.port().end(source++), database.end(9), Datagram.TTL);
-    sender.floodDuring(
-        List.of(packet.bytes()),
-        () -> {
-          site.rack().call("signal_switch", "hv-1", "SIGSTOP");
-          try {
-            vm.crash();
-            vm.startNamesake();
-            vm.setUp();
-          } finally {
-            site.rack().call("signal_switch", "hv-1", "SIGCONT");
-          }
-          database.awaitDown();
-        });
-    long crossed = vm.overheard().stream().filter(Frames::isIp).count();
-    KnownBugs.demand(() -> assertThat(crossed).isZero());
+    site.signalAgent("hv-1", "STOP");
+    site.rack().call("hold_controllers", "hv-1", true);
+    site.rack().call("signal_switch", "hv-1", "SIGSTOP");
+    boolean crossed;
+    try {
+      vm.crash();
+      vm.startNamesake();
+      vm.setUp();
+      site.rack().call("signal_switch", "hv-1", "SIGCONT");
+      crossed = Waiting.until(Duration.ofSeconds(30), () -> getsTheDatabasesPackets(vm));
+    } finally {
+      site.rack().call("signal_switch", "hv-1", "SIGCONT");
+      site.rack().call("hold_controllers", "hv-1", false);
+      site.signalAgent("hv-1", "CONT");
+    }
+    database.awaitDown();
+    assertThat(getsTheDatabasesPackets(vm)).isFalse();
+    KnownBugs.demand(() -> assertThat(crossed).isFalse());
   }
 
   @ParameterizedTest
