@@ -60,7 +60,10 @@ class HoldsTest {
     assertThat(of(row, OPEN, SILENT, NONE)).isEqualTo(SILENT);
     assertThat(of(row, OPEN, SILENT, SILENT)).isEqualTo(NONE);
     assertThat(of(row, OPEN, NONE, NONE)).isEqualTo(NONE);
+    startAgent();
+    assertThat(of(row, OPEN, SILENT, NONE)).as("on a switch that has restarted").isEqualTo(NONE);
     assertThat(of(row, port(OPEN.mac(), false), NONE, NONE)).isEqualTo(SILENT);
+    assertThat(of(row, OPEN, SILENT, NONE)).isEqualTo(SILENT);
   }
 
   @Test
