@@ -5,6 +5,7 @@ import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.system.Rack;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -149,12 +150,20 @@ class UpkeepTest {
 
   @Test
   void attachingSaysThatTheHostLacksTheDatapath() {
-    try {
-      assertThat(refusal("--no-tls --openflow-port 7643 --bridge br-new --datapath-type none"))
-          .contains("no datapath for br-new");
-    } finally {
-      shell("ovs-vsctl --if-exists del-br br-new");
-    }
+    String freshHost =
+        """
+        export OVS_RUNDIR="$OVS_RUNDIR/fresh" OVS_DBDIR="$OVS_RUNDIR/fresh"
+        mkdir "$OVS_RUNDIR"
+        ovsdb-tool create
+        ovsdb-server --remote="punix:$OVS_RUNDIR/db.sock" --detach
+        ovs-vsctl --no-wait init
+        ovs-vswitchd --detach
+        ! "$@" --no-tls --datapath-id 0000000000000009 --datapath-type none
+        """;
+    var words = new ArrayList<>(List.of("unshare", "--net", "--pid", "--fork", "--mount-proc"));
+    words.addAll(List.of("sh", "-ec", freshHost, "sh"));
+    words.addAll(Rack.ATTACH);
+    assertThat(site.rack().run("hv-0", words)).contains("no datapath for br-int");
   }
 
   /** The owner of its control socket shows whom the switch runs as. */
