@@ -54,7 +54,6 @@ public final class Binder implements Runnable {
   private final Map<Entry, Long> departed = new HashMap<>();
 
   private Set<Entry> mapped = Set.of();
-  private List<EncodedRule> uplinks = List.of();
   private long calledAt;
 
   /** The guests that strange devices may belong to, by the numbers of their ports. */
@@ -214,6 +213,13 @@ public final class Binder implements Runnable {
     return rules;
   }
 
+  private static List<EncodedRule> uplinksOf(Database.Reading reading) {
+    return reading.bridge().interfaces().stream()
+        .filter(row -> !row.uplink().isEmpty())
+        .map(row -> InterfaceMap.uplink(row.mark()))
+        .toList();
+  }
+
   private void look(
       SwitchView view, Database.@Nullable Reading reading, Reopener reopener, Latch latch)
       throws IOException {
@@ -221,11 +227,6 @@ public final class Binder implements Runnable {
     expected.clear();
     if (reading != null) {
       holds.read(reading.bridge().interfaces());
-      uplinks =
-          reading.bridge().interfaces().stream()
-              .filter(row -> !row.uplink().isEmpty())
-              .map(row -> InterfaceMap.uplink(row.mark()))
-              .toList();
     }
     verdicts.switchHas(view.ports());
     muted.accept(
@@ -252,7 +253,7 @@ public final class Binder implements Runnable {
       entries = Set.of();
       rules.add(Latch.BOLT);
     }
-    rules.addAll(uplinks);
+    rules.addAll(reading == null ? view.uplinks() : uplinksOf(reading));
     rules.addAll(rulesOf(entries, held, view, reading));
     rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, complaints.text()));
     if (!latch.tried() && view.hasAny(Latch.RULES)) {

@@ -19,6 +19,7 @@ import dev.tern.openflow.Reply;
 import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.InterfaceMap.Entry;
+import dev.tern.universal.Seat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -247,6 +248,11 @@ final class SwitchView {
 
   boolean hasAny(Set<EncodedRule> these) {
     return these.stream().anyMatch(rules::contains);
+  }
+
+  /** The rules that name uplinks. */
+  List<EncodedRule> uplinks() {
+    return rules.stream().filter(rule -> InterfaceMap.uplinkIn(rule) != Seat.UNMARKED).toList();
   }
 
   Hold hold(Entry entry) {
