@@ -3,7 +3,6 @@ package dev.tern.agent.map;
 import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
-import dev.tern.agent.ovs.Interface;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.node.Pause;
@@ -34,7 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class Binder implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Binder.class);
   private static final Duration REDIAL = Duration.ofMillis(20);
-  private static final Duration PROBES_APART = Duration.ofMillis(500);
   private static final int PULSE_SECONDS = 5;
 
   private final LocalSwitch ovs;
@@ -47,7 +45,7 @@ public final class Binder implements Runnable {
   private final Bequest notes;
   private final NoFlooding noFlooding;
   private final Mapper mapper;
-  private final Holds holds;
+  private final EntryRules entryRules;
   private final CachedVerdicts verdicts = new CachedVerdicts();
 
   /** Entries that saved rules may have, with when each left the map. */
@@ -55,11 +53,6 @@ public final class Binder implements Runnable {
 
   private Set<Entry> mapped = Set.of();
   private long calledAt;
-
-  /** The guests that strange devices may belong to, by the numbers of their ports. */
-  private final Map<Integer, Guest> expected = new HashMap<>();
-
-  private long probedAt;
 
   private volatile @Nullable SwitchLink link;
   private final AtomicBoolean woken = new AtomicBoolean();
@@ -90,7 +83,7 @@ public final class Binder implements Runnable {
     this.noFlooding = new NoFlooding(ovs);
     this.notes = new Bequest(ovs.ownFile("guests"));
     this.mapper = new Mapper(notes.lines());
-    this.holds = new Holds(new Bequest(ovs.ownFile("devices")));
+    this.entryRules = new EntryRules(new Holds(new Bequest(ovs.ownFile("devices"))));
     database.onNews(this::wake);
     complaints.onChange(this::wake);
   }
@@ -148,7 +141,7 @@ public final class Binder implements Runnable {
             look(view, reading, reopener, latch);
             noFlooding.flag(view.takeNewcomers());
           }
-          probe(view);
+          entryRules.probe(view);
         }
         showLife();
       }
@@ -179,40 +172,6 @@ public final class Binder implements Runnable {
     mapped = entries;
   }
 
-  /** A guest that only listens would never show that the device is its own. */
-  private void probe(SwitchView view) {
-    if (!expected.isEmpty() && System.nanoTime() - probedAt > PROBES_APART.toNanos()) {
-      probedAt = System.nanoTime();
-      expected.forEach((number, guest) -> view.send(number, guest.probe()));
-    }
-  }
-
-  /** Without the database, each entry keeps its hold. */
-  private Set<EncodedRule> rulesOf(
-      Set<Entry> entries, Set<Entry> held, SwitchView view, Database.@Nullable Reading reading) {
-    Map<Integer, Interface> rows = new HashMap<>();
-    if (reading != null) {
-      reading.bridge().interfaces().forEach(row -> rows.put(row.ofport(), row));
-    }
-    Map<Integer, Hold> ended = view.takeEnded();
-    Map<Long, Guest> guests = view.guests();
-    Set<EncodedRule> rules = new HashSet<>();
-    for (Entry entry : entries) {
-      Interface row = rows.get(entry.number());
-      SwitchPort port = view.ports().get(entry.number());
-      Hold hold = held.contains(entry) ? view.hold(entry) : Hold.SILENT;
-      if (row != null && port != null) {
-        hold = holds.of(row, port, hold, ended.getOrDefault(entry.number(), Hold.NONE));
-      }
-      Guest guest = guests.get(entry.mark());
-      if (hold == Hold.STRANGE && guest != null) {
-        expected.put(entry.number(), guest);
-      }
-      rules.addAll(hold.rules(entry, guest));
-    }
-    return rules;
-  }
-
   private static List<EncodedRule> uplinksOf(Database.Reading reading) {
     return reading.bridge().interfaces().stream()
         .filter(row -> !row.uplink().isEmpty())
@@ -224,10 +183,7 @@ public final class Binder implements Runnable {
       SwitchView view, Database.@Nullable Reading reading, Reopener reopener, Latch latch)
       throws IOException {
     called = view.called();
-    expected.clear();
-    if (reading != null) {
-      holds.read(reading.bridge().interfaces());
-    }
+    entryRules.begin(reading);
     verdicts.switchHas(view.ports());
     muted.accept(
         view.ports().values().stream()
@@ -254,7 +210,7 @@ public final class Binder implements Runnable {
       rules.add(Latch.BOLT);
     }
     rules.addAll(reading == null ? view.uplinks() : uplinksOf(reading));
-    rules.addAll(rulesOf(entries, held, view, reading));
+    rules.addAll(entryRules.of(entries, held, view, reading));
     rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, complaints.text()));
     if (!latch.tried() && view.hasAny(Latch.RULES)) {
       if (!rollback.witnessed() && !latch.foundOpen()) {
@@ -271,7 +227,6 @@ public final class Binder implements Runnable {
     remember(entries);
     knowsGuests |= reading != null || !entries.isEmpty();
     notes.keep(mapper.memory());
-    holds.keep();
     for (Entry entry : entries) {
       SwitchPort port = view.ports().get(entry.number());
       if (port != null && !held.contains(entry)) {

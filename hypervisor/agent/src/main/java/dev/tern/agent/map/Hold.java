@@ -45,7 +45,7 @@ enum Hold {
 
   /** The one that this frame ends. */
   static Hold endedBy(PacketIn frame) {
-    return frame.note()[0] == STRANGE.ordinal() ? STRANGE : SILENT;
+    return frame.note()[0] == 0 ? SILENT : STRANGE;
   }
 
   private EncodedRule bar(Entry entry) {
@@ -62,7 +62,7 @@ enum Hold {
     var rules = new ArrayList<>(entry.rules(Action.resubmit(InterfaceMap.HEAR)));
     rules.add(bar(entry));
     Match from = Match.ANY.with(IN_PORT, entry.number());
-    Action tell = new Action.Controller(LISTENER, "0" + ordinal());
+    Action tell = new Action.Controller(LISTENER, this == SILENT ? "00" : "01");
     if (this == SILENT) {
       rules.add(Rule.of(InterfaceMap.HEAR, 0, from, tell).encode());
     } else if (guest != null) {

@@ -1,0 +1,72 @@
+package dev.tern.agent.map;
+
+import dev.tern.agent.ovs.Database;
+import dev.tern.agent.ovs.Interface;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.SwitchPort;
+import dev.tern.universal.InterfaceMap.Entry;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the map's entries into rules, each under its {@link Hold}. */
+final class EntryRules {
+  private static final Duration PROBES_APART = Duration.ofMillis(500);
+
+  private final Holds holds;
+
+  /** The guests that strange devices may belong to, by the numbers of their ports. */
+  private final Map<Integer, Guest> expected = new HashMap<>();
+
+  private long probedAt = System.nanoTime();
+
+  EntryRules(Holds holds) {
+    this.holds = holds;
+  }
+
+  /** To be called at any news, also while the switch has no rules. */
+  void begin(Database.@Nullable Reading reading) {
+    expected.clear();
+    if (reading != null) {
+      holds.read(reading.bridge().interfaces());
+    }
+  }
+
+  /** A guest that only listens would never show that the device is its own. */
+  void probe(SwitchView view) {
+    if (!expected.isEmpty() && System.nanoTime() - probedAt > PROBES_APART.toNanos()) {
+      probedAt = System.nanoTime();
+      expected.forEach((number, guest) -> view.send(number, guest.probe()));
+    }
+  }
+
+  /** Without the database, each entry keeps its hold. */
+  Set<EncodedRule> of(
+      Set<Entry> entries, Set<Entry> held, SwitchView view, Database.@Nullable Reading reading) {
+    Map<Integer, Interface> rows = new HashMap<>();
+    if (reading != null) {
+      reading.bridge().interfaces().forEach(row -> rows.put(row.ofport(), row));
+    }
+    Map<Integer, Hold> ended = view.takeEnded();
+    Map<Long, Guest> guests = view.guests();
+    Set<EncodedRule> rules = new HashSet<>();
+    for (Entry entry : entries) {
+      Interface row = rows.get(entry.number());
+      SwitchPort port = view.ports().get(entry.number());
+      Hold hold = held.contains(entry) ? view.hold(entry) : Hold.SILENT;
+      if (row != null && port != null) {
+        hold = holds.of(row, port, hold, ended.getOrDefault(entry.number(), Hold.NONE));
+      }
+      Guest guest = guests.get(entry.mark());
+      if (hold == Hold.STRANGE && guest != null) {
+        expected.put(entry.number(), guest);
+      }
+      rules.addAll(hold.rules(entry, guest));
+    }
+    holds.keep();
+    return rules;
+  }
+}
