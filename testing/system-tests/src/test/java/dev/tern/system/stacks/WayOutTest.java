@@ -217,7 +217,7 @@ class WayOutTest {
                   .call("overheard", Outside.MACHINE)
                   .valueStream()
                   .anyMatch(frame -> frame.asString().matches(".{24}0806.{48}cb00714d.*"));
-      asked.getAsBoolean();
+      outside.overheard();
       Site.await("it asks again", () -> vm.pingsAtOnce("203.0.113.77") && asked.getAsBoolean());
       Site.await("it falls silent", () -> !Waiting.until(Duration.ofSeconds(5), asked));
       assertThat(vm.pings("203.0.113.77", 56)).isTrue();
