@@ -9,9 +9,11 @@ import dev.tern.stream.Position;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A follower's place in the event feed. It is all in the text that the follower holds, and names
@@ -19,15 +21,16 @@ import java.util.stream.Stream;
  *
  * <pre>
  * "1" . cluster . group-index [ . groups before that, a {@link Debt}'s sign, index [ _ sort ] ]...
- *     [ .p {@link PackedPlaces} ]
+ *     [ .q {@link TenantSet} ] [ .p {@link PackedPlaces} ]
  * </pre>
  *
  * The last part stands for the changes that are {@link Debt#TOLD}, if they are many.
  *
  * @param next the first change not yet looked at
  * @param awaited earlier changes that were not installed when last looked at
+ * @param tenants the set of the {@link OwedTenants}, or the empty string
  */
-public record EventCursor(long cluster, Place next, List<Awaited> awaited) {
+public record EventCursor(long cluster, Place next, List<Awaited> awaited, String tenants) {
   /** Of those that have had no event, and of those that have had one and are not packed. */
   static final int MOST_AWAITED = 200;
 
@@ -39,9 +42,14 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited) {
   private static final Pattern HEAD =
       Pattern.compile("1\\.(\\p{XDigit}{16})\\.(\\d{1,18})-(\\d{1,9})");
   private static final Pattern AWAITED =
-      Pattern.compile("\\.(\\d{1,18})([-tfusr])(\\d{1,9})(?:_(\\d{1,9}))?");
+      Pattern.compile("\\.(\\d{1,18})([-tfusro])(\\d{1,9})(?:_(\\d{1,9}))?");
   private static final Pattern PACKED =
-      Pattern.compile("(?:\\.p([-\\w]{1," + PackedPlaces.MOST_LETTERS + "}))?");
+      Pattern.compile(
+          "(?:\\.q([-\\w]{1,%d}))?(?:\\.p([-\\w]{1,%<d}))?".formatted(PackedPlaces.MOST_LETTERS));
+
+  public EventCursor(long cluster, Place next, List<Awaited> awaited) {
+    this(cluster, next, awaited, "");
+  }
 
   /** What the follower is owed. Release 0.3.0 knows only the first. */
   enum Debt {
@@ -55,10 +63,15 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited) {
     FROM('f'),
     /** The last of those. */
     UNTIL('u'),
-    /** One event that says that all groups through this one are installed. */
+    /**
+     * One event that says that all groups through this one are installed. If there are two, the
+     * first is worth an event of its own.
+     */
     SUMMED('s'),
     /** Nothing: the next look at those that are {@link #TOLD} begins here. */
-    RESUME('r');
+    RESUME('r'),
+    /** Three places of the {@link OwedTenants}. */
+    OF_TENANTS('o');
 
     private final char sign;
 
@@ -107,21 +120,26 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited) {
       var cursor = new EventCursor(cluster, next, awaited);
       int runs = cursor.owed(Debt.FROM).size();
       if (part.usePattern(PACKED).region(end, text.length()).matches()
+          && cursor.owed(Debt.OF_TENANTS).size() == (part.group(1) == null ? 0 : 3)
           && cursor.owed(Debt.UNTOLD).size() <= MOST_AWAITED
           && cursor.owed(Debt.TOLD).size() <= MOST_AWAITED
           && runs <= 2 * MOST_RUNS
           && runs == cursor.owed(Debt.UNTIL).size()) {
-        return part.group(1) == null ? cursor : cursor.withTold(part.group(1), text);
+        return cursor.with(Objects.toString(part.group(1), ""), part.group(2), text);
       }
     }
     throw invalid(text);
   }
 
-  private EventCursor withTold(String packed, String text) {
+  private EventCursor with(String packedTenants, @Nullable String packed, String text) {
     try {
-      Stream<Awaited> told =
-          PackedPlaces.unpack(packed, next.group()).stream().map(at -> new Awaited(at, Debt.TOLD));
-      return new EventCursor(cluster, next, Stream.concat(awaited.stream(), told).toList());
+      List<Place> places = packed == null ? List.of() : PackedPlaces.unpack(packed, next.group());
+      Stream<Awaited> told = places.stream().map(at -> new Awaited(at, Debt.TOLD));
+      return new EventCursor(
+          cluster,
+          next,
+          Stream.concat(awaited.stream(), told).toList(),
+          new TenantSet(packedTenants).toString());
     } catch (IllegalArgumentException _) {
       throw invalid(text);
     }
@@ -151,6 +169,7 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited) {
           .append(each.place.index())
           .append(each.sort == ANY_SORT ? "" : "_" + each.sort);
     }
+    text.append(tenants.isEmpty() ? "" : ".q" + tenants);
     return packs ? text + ".p" + PackedPlaces.pack(told, next.group()) : text.toString();
   }
 }

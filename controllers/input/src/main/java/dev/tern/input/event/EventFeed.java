@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -51,6 +53,32 @@ final class EventFeed {
       Executor worker) {
     boolean wants(SavedChange change) {
       return !change.idle() && wanted.test(change);
+    }
+
+    /**
+     * Passes on the groups' changes from one place through another, until that is enough. Gives the
+     * first place that it has not passed, which is beyond each group that it has gone through.
+     */
+    Place scan(
+        List<Entry> entries,
+        Place from,
+        Place until,
+        BooleanSupplier enough,
+        Consumer<SavedChange> each) {
+      Place next = from;
+      for (Entry entry : entries) {
+        for (SavedChange change : entry.changes()) {
+          Place place = Place.of(change);
+          if (place.compareTo(from) >= 0) {
+            if (place.compareTo(until) > 0 || enough.getAsBoolean()) {
+              return place;
+            }
+            each.accept(change);
+          }
+        }
+        next = OwedRuns.later(next, new Place(entry.group() + 1, 0));
+      }
+      return next;
     }
   }
 
@@ -92,10 +120,10 @@ final class EventFeed {
       }
     }
     Place next = scan(cursor.next(), candidates.size() + limit, candidates);
-    var second = new SecondEvents(cursor, source, listBits, level < FeatureLevel.MENDED);
+    var second = new SecondEvents(cursor, source, listBits, level);
     List<CompletableFuture<?>> asked = new ArrayList<>();
     Long last = secondLookAt;
-    if (last == null || second.isHalfway() || nowNanos - last >= SECOND_LOOK_NANOS) {
+    if (last == null || nowNanos - last >= SECOND_LOOK_NANOS) {
       secondLookAt = nowNanos;
       asked.add(second.ask());
     }
@@ -156,10 +184,9 @@ final class EventFeed {
         untold.add(new Awaited(place, Debt.UNTOLD));
       }
     }
-    return new Page(
-        page.events,
-        new EventCursor(
-            last.cluster(), next, Stream.concat(second.owed(), untold.stream()).toList()));
+    List<Awaited> awaited = Stream.concat(second.owed(), untold.stream()).toList();
+    secondLookAt = second.isHalfway() ? null : secondLookAt;
+    return new Page(page.events, new EventCursor(last.cluster(), next, awaited, second.tenants()));
   }
 
   private static final class Filling {

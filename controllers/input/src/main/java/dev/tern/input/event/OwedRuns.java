@@ -5,6 +5,7 @@ import dev.tern.input.event.EventCursor.Debt;
 import dev.tern.input.history.GroupHistory.Entry;
 import dev.tern.input.history.Place;
 import dev.tern.input.history.SavedChange;
+import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -15,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The second events that a follower is owed beyond those that its cursor lists. A long fault of a
  * few switches makes few runs of like changes, and a short fault of many makes few runs of all. No
- * cursor can hold every set, so what fits neither joins a run with what lies between, which is then
- * told again. What has left the history is {@link #summed}.
+ * cursor can hold every set, so what fits neither goes to the {@link OwedTenants}, or else joins a
+ * run with what lies between, which is then told again. What has left the history is {@link
+ * #summed}.
  */
 final class OwedRuns {
   /** Changes that are further apart than this are not taken to adjoin. */
@@ -48,8 +50,17 @@ final class OwedRuns {
   /** The group through which one event is to say that everything is installed, or 0. */
   long summed;
 
+  /**
+   * A lower group that is worth such an event too. While one switch or another is always away, the
+   * first keeps rising, and would never be reached.
+   */
+  long summedBefore;
+
+  final OwedTenants tenants;
+
   private final EventFeed.Source source;
   private final boolean oneRun;
+  private final boolean takesTenants;
 
   /** Oldest first. */
   private final List<Run> ofAll = new ArrayList<>();
@@ -58,20 +69,33 @@ final class OwedRuns {
   private long scanned;
 
   /**
-   * @param oneRun whether some member reads only a cursor with one run of all changes
+   * @param level the feature level, which tells what cursors every member reads
    */
-  OwedRuns(EventCursor cursor, EventFeed.Source source, boolean oneRun) {
+  OwedRuns(EventCursor cursor, EventFeed.Source source, int level) {
     this.source = source;
-    this.oneRun = oneRun;
+    oneRun = level < FeatureLevel.MENDED;
+    takesTenants = level >= FeatureLevel.REGION;
+    tenants = new OwedTenants(cursor, source);
     Iterator<Place> ends = cursor.owed(Debt.UNTIL).iterator();
     for (Awaited each : cursor.awaited()) {
       if (each.debt() == Debt.FROM) {
         var run = new Run(each.sort(), each.place(), ends.next());
         (run.takesAll() ? ofAll : ofLike).add(run);
       } else if (each.debt() == Debt.SUMMED) {
-        summed = each.place().group();
+        sum(each.place().group());
       }
     }
+  }
+
+  void sum(long group) {
+    summedBefore = summed == 0 ? group : summedBefore;
+    summed = Math.max(summed, group);
+  }
+
+  /** An event has said that all is installed through the group. */
+  void toldThrough(long group) {
+    summed = group >= summed ? 0 : summed;
+    summedBefore = summed;
   }
 
   /** Those of like changes, and then those of all, oldest first. */
@@ -90,6 +114,17 @@ final class OwedRuns {
 
   /** The change is null if it has left the history. */
   void add(Place place, @Nullable SavedChange change) {
+    boolean crowded = !tenants.isEmpty() || ofAll.size() == EventCursor.MOST_RUNS;
+    if (!crowded || !(setAside(place, change, true) || addToTenant(change))) {
+      addToRun(place, change);
+    }
+  }
+
+  boolean addToTenant(@Nullable SavedChange change) {
+    return takesTenants && change != null && tenants.add(change);
+  }
+
+  void addToRun(Place place, @Nullable SavedChange change) {
     int at = ofAll.size();
     while (at > 0 && ofAll.get(at - 1).from.compareTo(place) > 0) {
       at--;
@@ -116,7 +151,7 @@ final class OwedRuns {
     if (oneRun || (change != null && scanned > SCANNED_BYTES)) {
       return false;
     } else if (change == null) {
-      summed = Math.max(summed, place.group());
+      sum(place.group());
       return true;
     }
     int sort = EventCursor.sortOf(change);
@@ -161,7 +196,12 @@ final class OwedRuns {
 
   Stream<Awaited> owed() {
     return Stream.concat(
-        Stream.of(new Awaited(new Place(summed, 0), Debt.SUMMED)).filter(_ -> summed != 0),
+        Stream.concat(
+            tenants.owed(),
+            Stream.of(summedBefore, summed)
+                .distinct()
+                .filter(group -> group != 0)
+                .map(group -> new Awaited(new Place(group, 0), Debt.SUMMED))),
         each().stream()
             .flatMap(
                 run ->

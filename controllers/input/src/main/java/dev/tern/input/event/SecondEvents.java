@@ -57,25 +57,31 @@ final class SecondEvents {
   /** The listed change that the next look begins with, or null for the first. */
   private @Nullable Place resume;
 
+  /** Whether a run has moved on, and has more. */
+  private boolean moved;
+
   private @Nullable Entry lastRead;
   private List<SavedChange> lastChanges = List.of();
 
   /**
    * @param listBits the room for {@link PackedPlaces}
-   * @param oneRun see {@link OwedRuns}
+   * @param level see {@link OwedRuns}
    */
-  SecondEvents(EventCursor cursor, EventFeed.Source source, int listBits, boolean oneRun) {
+  SecondEvents(EventCursor cursor, EventFeed.Source source, int listBits, int level) {
     this.source = source;
     this.listBits = listBits;
     resume = cursor.owed(Debt.RESUME).stream().findAny().orElse(null);
     listed = new TreeSet<>(cursor.owed(Debt.TOLD));
-    runs = new OwedRuns(cursor, source, oneRun);
+    runs = new OwedRuns(cursor, source, level);
   }
 
   /** Asks how they stand. Call {@link #tell} once that is done. */
   CompletableFuture<?> ask() {
     askOfList();
-    askedOfSum = runs.summed == 0 ? null : ask(new Place(runs.summed, Place.LAST_INDEX), null);
+    CompletableFuture<?> ofTenants = runs.tenants.ask(runs::sum);
+    long through =
+        Math.clamp(source.installedThrough().getAsLong(), runs.summedBefore, runs.summed);
+    askedOfSum = through == 0 ? null : ask(new Place(through, Place.LAST_INDEX), null);
     List<Ends> ends =
         runs.each().stream()
             .map(run -> new Ends(run, askOfEnd(run, run.from), askOfEnd(run, run.until)))
@@ -89,7 +95,9 @@ final class SecondEvents {
                         it ->
                             Stream.concat(
                                 Stream.ofNullable(it.first), Stream.ofNullable(it.last)))));
-    return ends.isEmpty() ? first : first.thenComposeAsync(_ -> askOfRuns(ends), source.worker());
+    return CompletableFuture.allOf(
+        ofTenants,
+        ends.isEmpty() ? first : first.thenComposeAsync(_ -> askOfRuns(ends), source.worker()));
   }
 
   private void askOfList() {
@@ -101,7 +109,7 @@ final class SecondEvents {
       SavedChange change = changeAt(place);
       if (change == null && isLong()) {
         listed.remove(place);
-        runs.summed = Math.max(runs.summed, place.group());
+        runs.sum(place.group());
       } else if (change == null || source.wants(change)) {
         askedOfList.add(ask(place, change));
       } else {
@@ -114,9 +122,13 @@ final class SecondEvents {
     return listed.size() > EventCursor.MOST_AWAITED;
   }
 
-  /** Whether the last look left some of the listed changes for this one. */
+  /** Whether the last look left work for the next. */
   boolean isHalfway() {
-    return resume != null;
+    return resume != null || moved || runs.tenants.isHalfway();
+  }
+
+  String tenants() {
+    return runs.tenants.packed();
   }
 
   private static CompletableFuture<Void> answered(Stream<Asked> asked) {
@@ -165,21 +177,17 @@ final class SecondEvents {
       asked.add(
           ask(new Place(Math.min(kept.first() - 1, run.until.group()), Place.LAST_INDEX), null));
     }
-    Place scanned = run.from;
-    for (Entry entry : kept.entries()) {
-      for (SavedChange change : entry.changes()) {
-        Place place = Place.of(change);
-        if (place.compareTo(run.until) > 0 || asked.size() == most) {
-          return new Stretch(ends, asked, scanned);
-        }
-        if (place.compareTo(run.from) >= 0) {
-          scanned = after(place);
-          if (runs.holds(run, change)) {
-            asked.add(ask(place, change));
-          }
-        }
-      }
-    }
+    Place scanned =
+        source.scan(
+            kept.entries(),
+            run.from,
+            run.until,
+            () -> asked.size() == most,
+            change -> {
+              if (runs.holds(run, change)) {
+                asked.add(ask(Place.of(change), change));
+              }
+            });
     return new Stretch(ends, asked, scanned);
   }
 
@@ -189,16 +197,19 @@ final class SecondEvents {
         asked ->
             asked.installed.join() && take.test(new Event(asked.place.group(), asked.change, true));
     if (askedOfSum != null && told.test(askedOfSum)) {
-      runs.summed = 0;
+      runs.toldThrough(askedOfSum.place.group());
     }
     // Changes that are set aside out of order would need a run each.
     boolean oldest = true;
     for (Stretch stretch : stretches) {
       Run run = stretch.ends.run;
+      Place before = run.from;
       advance(stretch, told, run.takesAll() ? oldest : stretch.ends.lastInstalled());
+      moved |= !run.isEmpty() && !run.from.equals(before);
       oldest &= !run.takesAll() || run.isEmpty();
     }
     runs.dropEmpty();
+    runs.tenants.tell(take, runs::addToRun);
     for (Asked asked : askedOfList) {
       if (told.test(asked)) {
         listed.remove(asked.place);
@@ -216,7 +227,8 @@ final class SecondEvents {
           asked.installed.join()
               ? told.test(asked)
               : (setsAside || asked.change == null)
-                  && runs.setAside(asked.place, asked.change, true);
+                  && (runs.setAside(asked.place, asked.change, true)
+                      || runs.addToTenant(asked.change));
       if (!passed) {
         run.from = asked.change == null ? run.from : asked.place;
         return;
@@ -238,7 +250,7 @@ final class SecondEvents {
 
   /** Ends the look. What the list has no room for goes into runs. */
   Stream<Awaited> owed() {
-    int room = isLong() ? PackedPlaces.fitting(listed, listBits) : 0;
+    int room = isLong() ? PackedPlaces.fitting(listed, listBits - runs.tenants.bits()) : 0;
     while (isLong() && listed.size() > room) {
       Place oldest = listed.removeFirst();
       runs.add(oldest, changeAt(oldest));

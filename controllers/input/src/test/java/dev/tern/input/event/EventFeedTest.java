@@ -1,5 +1,6 @@
 package dev.tern.input.event;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -60,12 +61,16 @@ class EventFeedTest {
     IntStream.range(0, changes).forEach(i -> groupOf.put(created - i, groups.history.newest()));
   }
 
-  private List<String> look(int limit, long nowNanos) {
+  private List<EventFeed.Event> events(int limit, long nowNanos) {
     EventFeed feed = listIsShort ? new EventFeed(source, level, 0) : new EventFeed(source, level);
     EventFeed.Page page = feed.look(EventCursor.parse(cursor), limit, nowNanos).join();
     cursor = page.cursor().toString();
     assertThat(cursor.length()).isLessThan(15_000);
-    return page.events().stream()
+    return page.events();
+  }
+
+  private List<String> look(int limit, long nowNanos) {
+    return events(limit, nowNanos).stream()
         .map(
             event ->
                 event.change() == null
@@ -192,10 +197,18 @@ class EventFeedTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void withNoRoomLeftEachChangeStillGetsItsOwnEventAndNoneMoreThanTwo(int seed) {
+    level = FeatureLevel.MENDED;
     listIsShort = true;
     List<String> told = toldAfterAScatteredFault(seed);
     assertThat(told.stream().collect(groupingBy(event -> event, counting())).values())
         .containsOnly(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void theSetOfTenantsSparesThoseRepeats(int seed) {
+    listIsShort = true;
+    assertThat(toldAfterAScatteredFault(seed)).doesNotHaveDuplicates();
   }
 
   private List<String> toldAfterAScatteredFault(int seed) {
@@ -248,7 +261,6 @@ class EventFeedTest {
   }
 
   @Test
-  @KnownBug("second-events-wait-past-a-full-cursor")
   void norDoTheyOnceTheListIsFull() {
     listIsShort = true;
     IntStream.rangeClosed(1, 900).forEach(held::add);
@@ -259,7 +271,104 @@ class EventFeedTest {
     held.removeIf(n -> n % 2 == 0);
     List<String> told = drain();
     assertThat(told).doesNotHaveDuplicates().allMatch(event -> Integer.parseInt(event) % 2 == 0);
-    KnownBugs.demand(() -> assertThat(told).hasSize(450));
+    assertThat(told).hasSize(450);
+    held.clear();
+    assertThat(drain()).hasSize(450).doesNotHaveDuplicates();
+    assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("second-events-wait-past-a-full-cursor")
+  void norOnceTheSetOfTenantsIsFullToo() {
+    listIsShort = true;
+    int count = TenantSet.MOST_BITS / 2 + 500;
+    IntStream.rangeClosed(1, count).forEach(held::add);
+    while (created < count) {
+      addGroup(100);
+    }
+    assertThat(drain()).hasSize(count);
+    int late = count - 300;
+    held.remove(late);
+    KnownBugs.demand(() -> assertThat(drain(100)).containsExactly("" + late));
+  }
+
+  @Test
+  void aGroupThatIsLargerThanARunsShareOfALookStopsNoRun() {
+    listIsShort = true;
+    String[] tenants =
+        IntStream.rangeClosed(1, 90).mapToObj(String::valueOf).toArray(String[]::new);
+    addGroup(tenants.length);
+    drain();
+    IntStream.rangeClosed(1, tenants.length).forEach(held::add);
+    for (int round = 0; round < 6; round++) {
+      groups.describe("round " + round, tenants);
+      addGroup(round == 1 ? 2000 : 1);
+    }
+    assertThat(drain()).filteredOn(event -> event.endsWith(" late")).hasSize(540);
+    held.clear();
+    assertThat(drain()).hasSize(540);
+  }
+
+  @Test
+  void changesThatHaveLeftTheHistoryAreToldThoughSomeSwitchIsAlwaysAway() {
+    listIsShort = true;
+    List<String> told = new ArrayList<>();
+    for (int outage = 0; outage < 4; outage++) {
+      IntStream.rangeClosed(created + 1, created + 300).forEach(held::add);
+      addGroup(300);
+      drain();
+      groups.history.restart(groups.history.newest());
+      drain();
+      held.removeIf(n -> n <= created - 300);
+      told.addAll(drain());
+    }
+    assertThat(told).containsExactly("group 1", "group 2", "group 3");
+  }
+
+  /** A third of the tenants wait throughout, others for a while. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void whileAZoneIsAwayOtherTenantsGetTheirSecondEvents(int seed) {
+    listIsShort = true;
+    var random = new Random(seed);
+    addGroup(600);
+    drain();
+    IntStream.rangeClosed(1, 200).forEach(n -> held.add(3 * n));
+    Set<String> owed = new HashSet<>();
+    Runnable follow =
+        () -> {
+          for (EventFeed.Event event : events(1 + random.nextInt(300), later())) {
+            String tenant = Groups.tenantOf(requireNonNull(event.change()));
+            assertThat(event.installed()).isNotEqualTo(held.contains(Integer.parseInt(tenant)));
+            var _ =
+                event.installed()
+                    ? owed.remove(tenant + "@" + event.group())
+                    : owed.add(tenant + "@" + event.group());
+          }
+        };
+    for (int step = 0; step < 400; step++) {
+      groups.describe(
+          "step " + step,
+          random
+              .ints(1, 601)
+              .distinct()
+              .limit(20)
+              .mapToObj(String::valueOf)
+              .toArray(String[]::new));
+      random.ints(5, 1, 601).forEach(held::add);
+      held.removeIf(n -> n % 3 != 0 && random.nextInt(30) == 0);
+      follow.run();
+    }
+    assertThat(EventCursor.parse(cursor).tenants()).isNotEmpty();
+    held.removeIf(n -> n % 3 != 0);
+    IntStream.range(0, 300).forEach(_ -> follow.run());
+    assertThat(owed)
+        .isNotEmpty()
+        .allMatch(change -> Integer.parseInt(change.split("@", -1)[0]) % 3 == 0);
+    held.clear();
+    IntStream.range(0, 300).forEach(_ -> follow.run());
+    assertThat(owed).isEmpty();
+    assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
   }
 
   @Test
@@ -289,8 +398,12 @@ class EventFeedTest {
 
   /** Gives what is told until the feed has been quiet for a while. */
   private List<String> drain() {
+    return drain(50);
+  }
+
+  private List<String> drain(int looks) {
     List<String> told = new ArrayList<>();
-    for (int quiet = 0; quiet < 50; ) {
+    for (int quiet = 0; quiet < looks; ) {
       quiet = told.addAll(look(1000, later())) ? 0 : quiet + 1;
     }
     return told;
