@@ -89,6 +89,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [one-entry](one-entry.md) | One function gives a resource's rules, where they go and what they depend on |
 | [honest-work](honest-work.md) | Timing heavy work from its first sending; how long commands wait; delay and loss without netem |
 | [clearing-fields](clearing-fields.md) | A list of fields to clear, since generated clients cannot be trusted with null |
+| [following-a-switch](following-a-switch.md) | The feed's filter for one switch, who is woken, and second events while a zone is away |
 | [true-answers](true-answers.md) | The status in an outage, pending switches, fresh rules, and the event feed in a rolling restart |
 | [separate-machines](separate-machines.md) | Runs on 25 to 74 machines; slow switches neither starve nor make the API refuse |
 | [what-the-user-wrote](what-the-user-wrote.md) | Blanks in files, puts that keep the switch, running guests, labels, and generated clients |

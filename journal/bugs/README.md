@@ -30,7 +30,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [sctp-ports-pass-as-one-flow](sctp-ports-pass-as-one-flow.md): On Open vSwitch 3.1's user-space datapath, an SCTP peer reaches all of a guest's SCTP ports
-- [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of changes of over 100 tenants held up, a second event can wait for another tenant's switch
+- [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of tenants held up, a second event can wait for another tenant's switch
 - [slow-switches-unseen-in-mid-upgrade](slow-switches-unseen-in-mid-upgrade.md): In the middle of an upgrade, admission does not see that the switches are slow
 - [stranded-claim-is-not-followed](stranded-claim-is-not-followed.md): A shared address forgets its owner if no agent can repeat the claim
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
@@ -160,6 +160,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [labels-have-no-bound](labels-have-no-bound.md): One tenant's labels could fill the heap, and all tenants' could outgrow a snapshot's block
 - [lagging-sender-loses-shared-address-in-migration](lagging-sender-loses-shared-address-in-migration.md): A migration's end lost packets to a shared address
 - [large-gateway-ping-dropped-by-icmp-type](large-gateway-ping-dropped-by-icmp-type.md): A large ping to the gateway failed under a rule with an ICMP type
+- [large-group-stops-second-events](large-group-stops-second-events.md): A large group, or outages that overlapped, stopped second events
 - [large-packets-vanish-between-networks](large-packets-vanish-between-networks.md): Large packets vanish between a tenant's networks whose MTUs differ
 - [last-moment-of-log-is-lost-unseen](last-moment-of-log-is-lost-unseen.md): A disk that lost the last 0.1 s of its log in a power loss did not count as damaged
 - [last-sharer-gets-nothing](last-sharer-gets-nothing.md): The only port that listed an address got none of its packets
