@@ -28,6 +28,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [apply-thread](apply-thread.md) | Overlapping cache misses on one thread, against a second thread; the input controllers' collector |
 | [state-as-bytes](state-as-bytes.md) | Each tenant as one array; looking ahead over commands; what a change says that it did |
 | [number-reuse](number-reuse.md) | Confirmations may refuse a change, but never alter an allocation |
+| [absent-switches](absent-switches.md) | What may be allocated while switches stay away, and after a restore |
 | [overload](overload.md) | Refusing changes by the work that is saved but not yet written |
 | [event-feed](event-feed.md) | A cursor that resumes on any node, and that no dead switch blocks |
 | [streams](streams.md) | Markers that prove a group whole, whichever replica sends it |

@@ -15,7 +15,7 @@ This page adds what has no such test: limits that follow from the design, misses
 | The cluster file's token ends only with its hash in that file | It must work with no log |
 | A forgotten switch that returns with its old rules can reach another tenant's network. A port that 0.2.0 bound serves whichever interface has its number | Both are the operator's word |
 | Beside a switch that is not adopted yet, a restored cluster can repeat a tunnel key, if the old one made over 4 million networks after the backup | It cannot know what a lost cluster gave out |
-| After a restore or a recovery, an outside address can still lead to the tenant that [lost it](bugs/lost-outside-address-goes-to-another-tenant.md), if an operator names it for another, if only the lost history had its gateway, or if the new one began below feature level 6 | It cannot know what a lost cluster gave out, and an older member would not hold addresses back |
+| After a restore or a recovery, an outside address can still lead to the tenant that [lost it](bugs/lost-gateway-keeps-an-address.md), if an operator names it for another, or if its gateway joined the network in the lost history and is not listed again. Until the cluster has feature level 7, only the gateways in the backup count | It cannot know what a lost cluster gave out, and a member of 0.5.0 would not hold more back |
 | A change that puts a port on a switch that has long confirmed nothing can get a 503 `unsettled` | The switch may hold [another tenant's rules](bugs/absent-shard-fills-heap.md) for the number |
 | Until a switch has the new rules, packets to and from it have the faults of the release that wrote them | Finish the upgrade |
 | Tunnels are neither encrypted nor authenticated | That would be a new feature |

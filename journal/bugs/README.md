@@ -15,7 +15,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [long-revocation-waits-for-room](long-revocation-waits-for-room.md): A tenant that has filled twice its room for kept answers cannot take a rule from a large group
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
-- [old-backup-holds-every-outside-address](old-backup-holds-every-outside-address.md): After the restore of a busy 0.4.0 backup, no outside address can be given back before the adoption
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-export-with-reserved-mac-is-refused](old-export-with-reserved-mac-is-refused.md): An export of 0.4.0 is refused if a port has a newly reserved MAC
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member or witness is in reach
@@ -76,6 +75,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [cut-driver-hides-dead-agent](cut-driver-hides-dead-agent.md): An input controller that did not hear a switch's driver showed none of that switch's trouble
 - [cut-off-shard-gets-all-refused](cut-off-shard-gets-all-refused.md): A chassis shard that had lost only the logical layer got every tenant refused
 - [dead-gateway-never-replaced](dead-gateway-never-replaced.md): A dead gateway was never replaced if its tenants were large
+- [dead-hypervisor-stops-outside-addresses](dead-hypervisor-stops-outside-addresses.md): After an upgrade from 0.4.0, one dead hypervisor stopped every allocation of an outside address
 - [dead-new-tier-pages-nobody](dead-new-tier-pages-nobody.md): In the middle of an upgrade, a dead shard of the new tier paged nobody
 - [deaf-input-admits-everything](deaf-input-admits-everything.md): An input controller that heard no chassis controller admitted changes without limit
 - [deaf-input-silences-alerts](deaf-input-silences-alerts.md): One input controller that heard no chassis controller silenced the alerts on switches
@@ -175,6 +175,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [long-switch-name-fits-no-certificate](long-switch-name-fits-no-certificate.md): `tern certs` refused a long name of a switch with a library's words
 - [lost-change-waits-for-adoption](lost-change-waits-for-adoption.md): The steps of a restore did not say that some lost changes must wait for the adoption
 - [lost-fail-mode-joins-tenants](lost-fail-mode-joins-tenants.md): Tenants reached each other when a bridge's `fail_mode` was changed
+- [lost-gateway-keeps-an-address](lost-gateway-keeps-an-address.md): After a restore, a gateway that the backup did not list kept serving an address that another tenant got
 - [lost-outside-address-goes-to-another-tenant](lost-outside-address-goes-to-another-tenant.md): After a restore, a lost floating IP went to another tenant while its gateway still served the first
 - [lost-revision-revives-deleted-port](lost-revision-revives-deleted-port.md): After a restore, a write with a lost write's revision made a deleted port again
 - [lower-layers-forget-new-inputs](lower-layers-forget-new-inputs.md): The lower layers forgot new input controllers, and did not follow one that had moved
@@ -212,6 +213,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [null-guard-is-no-guard](null-guard-is-no-guard.md): A guard that was null or blank counted as no guard
 - [null-in-rule-allows-everyone](null-in-rule-allows-everyone.md): `remote_cidr: null` in the API opened a port to everyone
 - [null-names-a-tenant](null-names-a-tenant.md): `tenant: null` at the top of a file named a tenant called "null"
+- [old-backup-holds-every-outside-address](old-backup-holds-every-outside-address.md): After the restore of a busy 0.4.0 backup, no outside address can be given back before the adoption
 - [old-change-waits-for-strangers-switch](old-change-waits-for-strangers-switch.md): A wait for an old change was thought to hang on a dead switch that never carried its tenant
 - [old-copy-of-a-change-is-proposed](old-copy-of-a-change-is-proposed.md): A member that woke from a long pause proposed changes that had been retried elsewhere long before
 - [old-disks-say-installed](old-disks-say-installed.md): With old copies of the disks, a disabled port was called installed and still got traffic

@@ -1,6 +1,6 @@
 # After the restore of a busy 0.4.0 backup, no outside address can be given back before the adoption
 
-Status: open
+Status: fixed
 
 **Found by** the tester of [the fix for a retired gateway](retired-gateway-escapes-the-upgrade.md), which caused it.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause** The restored cluster rises to level 6 before the adoption. `holdAddressesOfFormerGateways` then marks each switch with an unconfirmed seat, and an unadopted one cannot confirm.
 
-**Tried** Nothing, as no time was left for a full CI run. The fix stays, since it closes a leak. The manual now says to send the outside addresses separately.
+**Fix** At level 7 the marks of [switches that had only lost a port](dead-hypervisor-stops-outside-addresses.md) go. What is left counts as a lost history's, so an operator may name an address.
 
-**Test** None.
+**Test** `HeldRangesTest.anOperatorGivesAnAddressBackAfterTheRestoreOfABusyOlderBackup`.

@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** `tern restore` clears the field as it copies an image of versions 1 to 5, also on deleted switches. Every member starts from that copy, whatever its release.
 `OlderImages` holds one block at a time. Patches in the leader's first entry were rejected, since they would miss deleted switches.
+Since 0.6.0 a restore begins at level 6 or above, whose first entry ends adoptions, and that copy is gone.
 
 **Test.** `DeletedSwitchesTest.noAdoptionOutlastsTheRestoreOfAnOlderBackup`, and `StoredFormatTest`, which now restores each release's backup with the command. Both fail without the fix.
 On a running cluster with one member of 0.4.0, a switch and a deleted one kept their rules after this release's `tern restore`, and lost them after that of 0.4.0.

@@ -124,11 +124,15 @@ public final class ConfigMachine {
     if (state.levels.current() >= FeatureLevel.MENDED) {
       state.numbers.released().forEach(each -> each.skip(first - state.revision));
       state.histories.add(new HistoryStarts.Start(first, position().group(), begun));
-      state.numbers.addresses.releaseFromLostHistory(state.store, first);
     }
     state.position = new Position(position().cluster(), first, position().chain());
     state.revision = first;
     state.historyBegan = first;
+    if (state.levels.current() >= FeatureLevel.REGION) {
+      state.suspectLostHistory();
+    } else if (state.levels.current() == FeatureLevel.MENDED) {
+      state.numbers.addresses.releaseFromLostHistory(state.store, first);
+    }
     if (state.levels.current() >= FeatureLevel.GUESTS) {
       state.tokens.revokeEverything();
     }

@@ -147,7 +147,7 @@ final class LookAhead {
 
   /** The ports as they are, or the keys and ids that new ones will get. */
   private void ports(Guess[] guesses, int count) {
-    int firstKey = numbers.keys(Kind.PORT).last();
+    int firstKey = numbers.lastKey(Kind.PORT);
     int key = firstKey;
     for (int i = 0; i < count; i++) {
       Guess guess = guesses[i];

@@ -161,6 +161,12 @@ final class OpenGroup implements Transaction.Effects {
       state.numbers.addresses.releaseFromDownGateways(state.store, state.position.group());
       holdAddressesOfFormerGateways();
     }
+    if (before < FeatureLevel.REGION && level >= FeatureLevel.REGION) {
+      state.numbers.holdByRange(state.store);
+      if (state.historyBegan != 0) {
+        state.suspectLostHistory();
+      }
+    }
     if (fresh) {
       distrustNumbers();
     }
@@ -170,12 +176,7 @@ final class OpenGroup implements Transaction.Effects {
   }
 
   private void holdAddressesOfFormerGateways() {
-    long[] datapaths =
-        Stream.concat(
-                state.store.after(Resource.SYSTEM_TENANT, Kind.SWITCH, "").map(Switch.class::cast),
-                state.tombstones.unsettled())
-            .mapToLong(Switch::datapathId)
-            .toArray();
+    long[] datapaths = state.datapaths().mapToLong(Switch::datapathId).toArray();
     Map<Long, IntSet> left =
         ReleasedOfports.departures(LongStream.of(datapaths), List.of(state.numbers.seats.released));
     for (long datapath : datapaths) {
@@ -269,7 +270,10 @@ final class OpenGroup implements Transaction.Effects {
       return;
     }
     long group = state.position.group() + 1;
-    heirs.forEach(heir -> state.numbers.addresses.registeredAgain(heir.node.datapathId(), group));
+    for (Heir heir : heirs) {
+      state.numbers.addresses.registeredAgain(heir.node.datapathId(), group);
+      state.numbers.ranges.registeredAgain(heir.node.datapathId(), group);
+    }
     for (ReleasedOfports released :
         heirs.isEmpty() ? List.<ReleasedOfports>of() : state.numbers.released()) {
       released.registeredAgain(heirs.stream().mapToLong(heir -> heir.node.datapathId()), group);

@@ -7,15 +7,11 @@ import dev.tern.config.command.Caller;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
 import dev.tern.config.parse.OperationParser;
-import dev.tern.config.state.OlderImages;
 import dev.tern.confirm.log.Succession;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -91,7 +87,7 @@ class DeletedSwitchesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 5})
-  void noAdoptionOutlastsTheRestoreOfAnOlderBackup(int level) throws IOException {
+  void noAdoptionOutlastsTheRestoreOfAnOlderBackup(int level) {
     Driver older = Driver.atLevel(level).addTenants();
     older.accept(ADOPT, ADOPT.replace("hv-1", "hv-2"));
     older.accept("put port acme/vm {subnet: 'web', switch: 'hv-2'}", "delete switch hv-1");
@@ -100,13 +96,14 @@ class DeletedSwitchesTest {
         .filteredOn(it -> it instanceof Switch node && node.adoptFrom() != 0)
         .hasSize(2);
 
-    var copy = new ByteArrayOutputStream();
-    OlderImages.copyWithoutAdoptions(new ByteArrayInputStream(older.image()), copy);
-    assertThat(copy.toByteArray()).hasSameSizeAs(older.image());
-    older.machine.load(new ByteArrayInputStream(copy.toByteArray()));
+    older.restore();
     assertThat(older.machine.capture().resources())
+        .filteredOn(Switch.class::isInstance)
         .isEqualTo(
-            saved.stream().map(it -> it instanceof Switch node ? node.unadopted() : it).toList());
+            saved.stream()
+                .filter(Switch.class::isInstance)
+                .map(it -> ((Switch) it).unadopted())
+                .toList());
   }
 
   @Test

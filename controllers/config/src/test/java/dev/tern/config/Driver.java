@@ -15,6 +15,7 @@ import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.View;
+import dev.tern.config.state.HistoryOpening;
 import dev.tern.config.state.Image;
 import dev.tern.config.store.Catalog;
 import dev.tern.model.Kind;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -209,6 +211,18 @@ public final class Driver {
 
   public void settle(Integer... lagging) {
     apply(new Command.Settle(machine.position().group(), List.of(lagging)));
+  }
+
+  /** Starts a new cluster from this one's state, as a leader does with a backup. */
+  public void restore() {
+    HistoryOpening opening = machine.openHistory(true, 1_800_000_000_000L, 0, new Random(1));
+    machine.takeId(machine.position().cluster() + 1);
+    var _ = machine.begin(opening.level());
+    assertThat(machine.startHistory(opening.timeMillis(), true)).isTrue();
+  }
+
+  public int key(String resource) {
+    return saved(resource).key();
   }
 
   public byte[] image() {

@@ -12,6 +12,7 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import dev.tern.node.FeatureLevel;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewaysTest {
-  private final Driver driver = Driver.withWayOut();
+  private Driver driver = Driver.withWayOut();
 
   private static String[] ops(int count, IntFunction<String> each) {
     return IntStream.range(0, count).mapToObj(each).toArray(String[]::new);
@@ -181,6 +182,7 @@ class GatewaysTest {
 
   @Test
   void aReleasedSeatDoesNotFreeAnEqualOfport() {
+    driver = Driver.atLevel(FeatureLevel.MENDED).addTenants().addWayOut();
     String take =
         " {switch: 'hv-1', ofport: "
             + driver.saved("router acme/edge").bindings().getFirst().seat()

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.consensus.disk.Backups;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -368,16 +367,12 @@ class ReplicatedLogTest {
     members.save("a", "after the backup");
     long oldId = members.running.get("a").machine().cluster();
     members.stop("a", "b", "c");
-    assertThatThrownBy(
-            () ->
-                Backups.restore(
-                    backup, members.cluster, "b", members.data("b"), InputStream::transferTo))
+    assertThatThrownBy(() -> Backups.restore(backup, members.cluster, "b", members.data("b")))
         .hasMessageContaining("is not empty");
     members.wipe("a");
     members.wipe("b");
     Path oldFolder = Files.move(members.data("c"), root.resolve("old"));
-    long newId =
-        Backups.restore(backup, members.cluster, "b", members.data("b"), InputStream::transferTo);
+    long newId = Backups.restore(backup, members.cluster, "b", members.data("b"));
     members.start("a", "b", "c");
     members.save("a", "new");
     assertThat(members.read("c")).containsExactly("kept", ListMachine.BREAK, "new");

@@ -27,7 +27,7 @@ import tools.jackson.databind.JsonNode;
 class AbsentShardTest {
   private static final int PORTS = 2000;
 
-  /** Each releases 4,000 numbers, and each switch's seats go round three times. */
+  /** Each releases 2,000 seats, and each switch's seats go round three times. */
   private static final int MOVES = 100;
 
   // Of six shards, the first and the fifth run on the first two chassis controllers.
@@ -42,6 +42,9 @@ class AbsentShardTest {
     try (var cluster = TestCluster.start(dir, 6, "--jvm=-Xmx192m", "--logical=1", "--chassis=3")) {
       addTenants(cluster);
       cluster.client().changeAndWait(allOn(AWAY.getFirst()));
+      addOutside(cluster, SERVED);
+      addOutside(cluster, AWAY.getLast());
+      cluster.client().changeAndWait(take("t", AWAY.getLast()));
       List<Node> chassis = cluster.select("chassis-0", "chassis-1");
       cluster.chaos().inflict(Fault.KILL, chassis);
 
@@ -49,8 +52,8 @@ class AbsentShardTest {
         assertThat(send(cluster, allOn(AWAY.get(move % 2)))).contains(ACCEPTED);
       }
       assertThat(send(cluster, take("t", SERVED))).contains(ACCEPTED);
-      assertThat(send(cluster, List.of(op("delete", "t", "port", "at-" + SERVED))))
-          .contains(ACCEPTED);
+      assertThat(send(cluster, giveUp(SERVED))).contains(ACCEPTED);
+      assertThat(send(cluster, giveUp(AWAY.getLast()))).contains(ACCEPTED);
       String patient = "/v1/changes?wait=installed&timeout=10m";
       JsonNode served = cluster.client().call("POST", patient, Map.of("ops", take("u", SERVED)));
       assertThat(served.path("installed").asBoolean()).isTrue();
@@ -60,7 +63,8 @@ class AbsentShardTest {
           cluster.client().call("POST", "/v1/changes?wait=installed&timeout=1s", concerned);
       assertThat(held.path("pending_switches").toString()).contains(AWAY.getFirst());
       assertThat(lastEventIsInstalled(cluster, held)).isFalse();
-      assertThat(send(cluster, take("u", AWAY.getLast()))).contains("another tenant had 1 ");
+      assertThat(send(cluster, take("u", AWAY.getLast())))
+          .contains("another tenant had 198.51.5.9");
 
       cluster.chaos().mend(chassis);
       JsonNode answer = cluster.client().changeAndWait(take("u", AWAY.getLast()));
@@ -78,14 +82,17 @@ class AbsentShardTest {
     try (var cluster = TestCluster.start(dir, hosts + 1, "--logical=1", "--chassis=1")) {
       addTenants(cluster);
       cluster.client().changeAndWait(allOn("hv-0"));
+      addOutside(cluster, "hv-0");
+      cluster.client().changeAndWait(take("t", "hv-0"));
       cluster.chaos().inflict(Fault.KILL, cluster.select("chassis:all"));
+      assertThat(send(cluster, giveUp("hv-0"))).contains(ACCEPTED);
       long before = backupBytes(cluster);
       for (int host = 1; host <= hosts; host++) {
         assertThat(send(cluster, allOn("hv-" + host))).contains(ACCEPTED);
       }
-      long most = before + 40L * 2 * PORTS * hosts;
+      long most = before + 40L * PORTS * hosts;
       assertThat(Waiting.until(Duration.ofSeconds(30), () -> backupBytes(cluster) < most)).isTrue();
-      assertThat(send(cluster, take("u", "hv-0"))).contains("another tenant had 1 ");
+      assertThat(send(cluster, take("u", "hv-0"))).contains("another tenant had 198.51.0.9");
     }
   }
 
@@ -110,9 +117,44 @@ class AbsentShardTest {
     return page.get("events").get(0).get("installed").asBoolean();
   }
 
+  /** An external network whose only gateway is the host. */
+  private static void addOutside(TestCluster cluster, String host) {
+    cluster
+        .client()
+        .changeAndWait(
+            List.of(
+                Map.of(
+                    "op",
+                    "put",
+                    "kind",
+                    "external_network",
+                    "name",
+                    host,
+                    "cidr",
+                    range(host) + "0/24",
+                    "switches",
+                    List.of(host))));
+  }
+
+  private static String range(String host) {
+    return "198.51." + host.substring("hv-".length()) + ".";
+  }
+
   private static List<?> take(String tenant, String host) {
     return List.of(
-        op("put", tenant, "port", "at-" + host, "subnet", "s", "switch", host, "ofport", 1));
+        op(
+            "put",
+            tenant,
+            "router",
+            "at-" + host,
+            "external_network",
+            host,
+            "external_ip",
+            range(host) + 9));
+  }
+
+  private static List<?> giveUp(String host) {
+    return List.of(op("delete", "t", "router", "at-" + host));
   }
 
   private static Map<String, Object> op(

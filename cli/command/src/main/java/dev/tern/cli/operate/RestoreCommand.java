@@ -1,7 +1,6 @@
 package dev.tern.cli.operate;
 
 import dev.tern.cli.common.OutputOptions;
-import dev.tern.config.state.OlderImages;
 import dev.tern.consensus.disk.Backups;
 import dev.tern.daemon.ClusterOption;
 import java.io.IOException;
@@ -43,8 +42,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    long cluster =
-        Backups.restore(backup, clusterFile.read(), name, data, OlderImages::copyWithoutAdoptions);
+    long cluster = Backups.restore(backup, clusterFile.read(), name, data);
     String id = HexFormat.of().toHexDigits(cluster);
     output.print(
         Map.of("cluster", id),

@@ -54,6 +54,7 @@ public final class Outlets {
 
   private final Store store;
   private final ReleasedAddresses released;
+  private final AddressGuard guard;
   private final int level;
   private final Drafts drafts;
   private final @Nullable Seating seating;
@@ -73,6 +74,7 @@ public final class Outlets {
   Outlets(State state, Drafts drafts, @Nullable Seating seating) {
     this.store = state.store;
     this.released = state.numbers.addresses;
+    this.guard = new AddressGuard(state, drafts.byOperator());
     this.level = state.levels.current();
     this.drafts = drafts;
     this.seating = seating;
@@ -95,6 +97,7 @@ public final class Outlets {
 
   /** Releases the addresses that have left their gateways. */
   void commit(long group) {
+    guard.commit(drafts, group);
     if (vacated.size() > 0) {
       released.release(drafts.all(), datapaths, group);
     }
@@ -165,11 +168,7 @@ public final class Outlets {
         network, ip, used ? place(it, network, sameUse && had && !moved ? old : null) : null);
   }
 
-  /**
-   * One that is taken is left for the save, which names its holder.
-   *
-   * @param vouched whether an operator named it, as in giving back what a lost history gave
-   */
+  /** One that is taken is left for the save, which names its holder. */
   private void checkReleased(
       ExternalNetwork network, int ip, int tenant, Field<?> field, boolean vouched) {
     if (store.isTaken(FloatingIpSchema.ADDRESSES.claim(network.key(), ip))) {
@@ -182,29 +181,10 @@ public final class Outlets {
                   + " passes from one tenant to another; release it in an earlier change")
           .in(field);
     }
-    if (released.allUnsettled(network)) {
-      throw new Refusal(
-              Problem.Code.UNSETTLED,
-              "a switch that was down at the upgrade may hold any free address of "
-                  + network.name()
-                  + "; retry once it is back, or is deleted and forgotten")
-          .in(field);
-    }
-    if (!vouched && released.anyLost(network)) {
-      throw new Refusal(
-              Problem.Code.UNSETTLED,
-              "since a restore or a recovery, a gateway may hold any free address of "
-                  + network.name()
-                  + "; retry once each is adopted and back, or is deleted and forgotten")
-          .in(field);
-    }
-    if (released.unsettled(ip, tenant)) {
-      throw new Refusal(
-              Problem.Code.UNSETTLED,
-              "another tenant had "
-                  + Addresses.ip(ip)
-                  + ", and a gateway has not confirmed its release yet; retry, or choose another address")
-          .in(field);
+    try {
+      guard.check(network, ip, tenant, vouched);
+    } catch (Refusal refusal) {
+      throw refusal.in(field);
     }
   }
 
@@ -299,7 +279,9 @@ public final class Outlets {
    */
   private int avoidHeld(Written it, ExternalNetwork network, Field<Integer> address, int ip) {
     Integer other =
-        it.draft().writtenBy >= 0 && released.unsettled(ip, it.tenant())
+        it.draft().writtenBy >= 0
+                && guard.holds(network, ip, it.tenant())
+                && !guard.holdsAll(network)
             ? search(it, network, Skipping.VACATED_AND_HELD)
             : null;
     if (other == null) {
@@ -328,7 +310,7 @@ public final class Outlets {
         && !store.isTaken(FloatingIpSchema.ADDRESSES.claim(network.key(), ip))
         && !spokenFor().contains(ip)
         && (skipping == Skipping.NOTHING || !vacated.containsKey(ip))
-        && (skipping != Skipping.VACATED_AND_HELD || !released.unsettled(ip, Resource.NO_KEY));
+        && (skipping != Skipping.VACATED_AND_HELD || !guard.holds(network, ip, Resource.NO_KEY));
   }
 
   private IntSet spokenFor() {

@@ -20,6 +20,7 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
+import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -50,7 +51,7 @@ final class PortAllocator {
   /** What the ports have so far. A lone port cannot clash with itself, and needs none. */
   private @Nullable Set<Claim> claimed;
 
-  /** The ofports that the change's ports had before it, with their tenants. */
+  /** The ofports that {@link #isGuarded} holds for before the change, with their tenants. */
   private final SmallMap vacated = new SmallMap();
 
   private final SmallMap lastOffsets = new SmallMap();
@@ -66,10 +67,18 @@ final class PortAllocator {
   /** Notes the ports' ofports, while the store is still as it was before the change. */
   void vacate(List<Draft> drafts) {
     for (Draft draft : drafts) {
-      if (draft.before instanceof Port old && old.binding() != null) {
+      if (draft.before instanceof Port old && old.binding() != null && isGuarded(old.binding())) {
         vacated.put(slot(old.binding().switchKey(), old.binding().ofport()), old.tenant());
       }
     }
+  }
+
+  /**
+   * Whether the switch may have rules that serve whatever interface has the ofport. A port that was
+   * plugged by number keeps that number as its zone for as long as it stays on the switch.
+   */
+  private boolean isGuarded(Port.Binding at) {
+    return level < FeatureLevel.REGION || at.zone() == at.ofport();
   }
 
   /** Fills in the drafts' fields. None of these ports may be in the store. */
@@ -98,7 +107,9 @@ final class PortAllocator {
   /** Releases the ofports that no port has now, and makes the next change carry on from here. */
   void commit(List<Draft> drafts, long group, long revision) {
     for (int i = 0; vacated.size() > 0 && i < drafts.size(); i++) {
-      if (drafts.get(i).after instanceof Port port && port.binding() != null) {
+      if (drafts.get(i).after instanceof Port port
+          && port.binding() != null
+          && isGuarded(port.binding())) {
         vacated.put(slot(port.binding().switchKey(), port.binding().ofport()), IN_USE);
       }
     }
@@ -153,7 +164,7 @@ final class PortAllocator {
             .in(PortSchema.OFPORT);
       }
       if (!store.isTaken(claim)) {
-        numbers.ofports.checkSettled(slot, port.tenant);
+        numbers.ofports.checkSettled(slot, port.tenant, port.switchKey);
       }
       var _ = claim(claim);
     }
@@ -262,7 +273,7 @@ final class PortAllocator {
         || !take(PortSchema.OFPORTS.claim(port.switchKey, ofport))) {
       return false;
     }
-    numbers.ofports.checkSettled(slot, port.tenant);
+    numbers.ofports.checkSettled(slot, port.tenant, port.switchKey);
     return true;
   }
 

@@ -4,6 +4,7 @@ import dev.tern.config.field.Field;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
+import dev.tern.config.numbers.FreedAhead;
 import dev.tern.config.numbers.Identities;
 import dev.tern.config.numbers.ReleasedOfports;
 import dev.tern.config.numbers.Seats;
@@ -46,6 +47,9 @@ public final class Seating {
    */
   private final SmallMap withoutOfport = new SmallMap();
 
+  /** Those that the ring of their switch will soon come to. */
+  private final SmallMap ahead = new SmallMap();
+
   private final SmallMap kept = new SmallMap();
   private final SmallMap last = new SmallMap();
 
@@ -74,7 +78,20 @@ public final class Seating {
           if (old.ofport() == 0 && level < FeatureLevel.MENDED) {
             withoutOfport.put(slot(node, old.seat()), 0);
           }
+          if (level >= FeatureLevel.REGION) {
+            noteIfAhead(node, old);
+          }
         }
+      }
+    }
+  }
+
+  private void noteIfAhead(Switch node, Binding old) {
+    int place = seats.last.getOrDefault(node.key(), -1);
+    FreedAhead.Ring ring = Seats.ringOf(node);
+    for (int number : new int[] {old.seat(), old.zone()}) {
+      if (place >= 0 && ring.isAhead(number, Seats.at(place))) {
+        ahead.put(slot(node, number), number);
       }
     }
   }
@@ -187,6 +204,18 @@ public final class Seating {
       }
     }
     seats.released.age(revision, ReleasedOfports.SHORT_REST, ReleasedOfports.mostResting(level));
+    for (int i = 0; i < last.size() && !seats.freed.isEmpty(); i++) {
+      int key = (int) last.key(i);
+      seats.freed.passed(
+          Seats.ringOf((Switch) store.get(Kind.SWITCH, key)),
+          Seats.at(seats.last.getOrDefault(key, last.value(i))),
+          Seats.at(last.value(i)));
+    }
+    for (int i = 0; i < ahead.size(); i++) {
+      if (!kept.containsKey(ahead.key(i))) {
+        seats.freed.add(ahead.key(i) - ahead.value(i), ahead.value(i));
+      }
+    }
     seats.last.putAll(last);
   }
 
@@ -195,26 +224,38 @@ public final class Seating {
     int key = node.key();
     int place = last.getOrDefault(key, seats.last.getOrDefault(key, -1));
     place = place < 0 ? identities.draw(key, Seats.COUNT) : place;
+    int resting = 0;
     for (int tried = full.containsKey(key) ? Seats.COUNT : 0; tried < Seats.COUNT; tried++) {
       place = place % Seats.COUNT + 1;
-      int seat = Binding.FIRST_SEAT + place - 1;
+      int seat = Seats.at(place);
       long slot = slot(node, seat);
       if (seat != ofport
           && !vacated.containsKey(slot)
           && !courtesy.passesOver(seats.released, slot, tenant)
           && !store.isTaken(PortSchema.SEATS.claim(key, seat))) {
-        if (seats.released.unsettled(slot, tenant)) {
-          throw new Refusal(
-                  Code.UNSETTLED,
-                  "an internal number is due to be reused, and the switch has not caught up; retry")
-              .in(PortSchema.SWITCH);
+        if (!seats.freed.contains(slot - seat, seat)) {
+          return take(node, place, tenant);
         }
-        last.put(key, place);
-        return seat;
+        resting = resting == 0 ? place : resting;
       }
+    }
+    if (resting != 0) {
+      return take(node, resting, tenant);
     }
     full.put(key, 0);
     throw new Refusal(Code.EXHAUSTED, "the switch has no free port number").in(PortSchema.SWITCH);
+  }
+
+  private int take(Switch node, int place, int tenant) {
+    if (seats.released.unsettled(slot(node, Seats.at(place)), tenant)) {
+      throw new Refusal(
+              Code.UNSETTLED,
+              "an internal number is due to be reused, and the switch has not caught up; retry")
+          .awaiting(node.key())
+          .in(PortSchema.SWITCH);
+    }
+    last.put(node.key(), place);
+    return Seats.at(place);
   }
 
   private Switch switchOf(Binding binding) {

@@ -10,7 +10,6 @@ import dev.tern.config.command.UpPorts;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
-import dev.tern.config.numbers.KeySpace;
 import dev.tern.config.numbers.Numbers;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.AddressPairs;
@@ -253,7 +252,7 @@ public final class Transaction {
   /** Records the allocations and releases, and passes on each resource that changed. */
   public void commit(Effects effects) {
     for (int i = 0; i < lastKeys.size(); i++) {
-      numbers.keys(Operation.KINDS.get((int) lastKeys.key(i))).advanceTo(lastKeys.value(i));
+      numbers.gaveOut(Operation.KINDS.get((int) lastKeys.key(i)), lastKeys.value(i));
     }
     ports.commit(drafts.of(Kind.PORT), group, revision);
     if (seating != null) {
@@ -263,7 +262,7 @@ public final class Transaction {
     adoptDeleted(effects);
     for (Draft draft : drafts.all()) {
       if (draft.replaced && draft.before != null) {
-        numbers.release(draft.before, group);
+        numbers.release(draft.before, group, levels.current());
       }
     }
     if (levels.current() >= FeatureLevel.MENDED) {
@@ -457,11 +456,11 @@ public final class Transaction {
     } else if (draft.live) {
       Kind kind = draft.name.kind();
       Kind sharing = kind == Kind.NETWORK ? Kind.ROUTER : kind == Kind.ROUTER ? Kind.NETWORK : kind;
-      KeySpace space = numbers.keys(kind);
-      int index = Math.min(Store.index(kind), Store.index(sharing));
+      int index = Store.index(Numbers.keyedAs(kind));
       draft.key =
-          space.next(
-              lastKeys.getOrDefault(index, space.last()),
+          numbers.nextKey(
+              kind,
+              lastKeys.getOrDefault(index, numbers.lastKey(kind)),
               key -> store.has(kind, key) || (sharing != kind && store.has(sharing, key)));
       lastKeys.put(index, draft.key);
     }

@@ -16,6 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param missing a name that stands for nothing, until {@code Catalog.explain} has looked for the
  *     nearest one
  * @param more further members of its JSON. No problem that is kept for a retry has any
+ * @param awaited the key of the switch whose confirmation would end a refusal of the type {@link
+ *     Code#UNSETTLED}, or {@link #EVERY_SWITCH}. It is 0 if that is not known, and is not shown
  */
 public record Problem(
     Code code,
@@ -24,8 +26,10 @@ public record Problem(
     @Nullable String subject,
     @Nullable String field,
     @Nullable ResourceName missing,
-    Map<String, Object> more) {
+    Map<String, Object> more,
+    int awaited) {
   public static final int NO_OP = -1;
+  public static final int EVERY_SWITCH = -1;
 
   public Problem(
       Code code,
@@ -34,7 +38,7 @@ public record Problem(
       @Nullable String subject,
       @Nullable String field,
       @Nullable ResourceName missing) {
-    this(code, reason, op, subject, field, missing, Map.of());
+    this(code, reason, op, subject, field, missing, Map.of(), 0);
   }
 
   public Problem(
@@ -97,7 +101,15 @@ public record Problem(
   }
 
   public Problem with(String member, Object value) {
-    return new Problem(code, reason, op, subject, field, missing, Map.of(member, value));
+    return new Problem(code, reason, op, subject, field, missing, Map.of(member, value), awaited);
+  }
+
+  Problem placed(int index, @Nullable String resource, @Nullable String path) {
+    return new Problem(code, reason, index, resource, path, missing, more, awaited);
+  }
+
+  Problem awaiting(int switchKey) {
+    return new Problem(code, reason, op, subject, field, missing, more, switchKey);
   }
 
   public Problem explained(String hint) {

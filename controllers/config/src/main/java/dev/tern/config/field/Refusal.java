@@ -44,14 +44,12 @@ public final class Refusal extends RuntimeException {
   public Refusal in(String step) {
     String rest = problem.field();
     String path = rest == null ? step : rest.startsWith("[") ? step + rest : step + "." + rest;
-    return new Refusal(
-        new Problem(
-            problem.code(),
-            problem.reason(),
-            problem.op(),
-            problem.subject(),
-            path,
-            problem.missing()));
+    return new Refusal(problem.placed(problem.op(), problem.subject(), path));
+  }
+
+  /** See {@link Problem#awaited}. */
+  public Refusal awaiting(int switchKey) {
+    return new Refusal(problem.awaiting(switchKey));
   }
 
   /** Names the operation, unless one is named already. */
@@ -59,12 +57,6 @@ public final class Refusal extends RuntimeException {
     return problem.op() != Problem.NO_OP
         ? this
         : new Refusal(
-            new Problem(
-                problem.code(),
-                problem.reason(),
-                op,
-                subject == null ? null : subject.toString(),
-                problem.field(),
-                problem.missing()));
+            problem.placed(op, subject == null ? null : subject.toString(), problem.field()));
   }
 }

@@ -97,6 +97,20 @@ final class FoldedReleases implements Section {
         : new Release(slot, ~page[number % PAGE], found.group, 0);
   }
 
+  void forEachSlot(LongConsumer action) {
+    byDatapath.forEach(
+        (at, datapath) -> {
+          for (int index = 0; index < PAGE; index++) {
+            int[] page = datapath.pages[index];
+            for (int i = 0; page != null && i < PAGE; i++) {
+              if (page[i] != 0) {
+                action.accept(at + (long) index * PAGE + i);
+              }
+            }
+          }
+        });
+  }
+
   /** Those that have left the datapath. The array is not to be written. */
   int[] tenantsOf(long datapath) {
     return byDatapath.getOrDefault(datapath, Datapath.EMPTY).tenants;

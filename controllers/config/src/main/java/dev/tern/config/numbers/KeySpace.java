@@ -1,5 +1,6 @@
 package dev.tern.config.numbers;
 
+import dev.tern.config.field.Problem;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.node.Wire;
@@ -29,8 +30,13 @@ public final class KeySpace {
     return last;
   }
 
-  /** The first key after {@code after} that is not in use. It changes nothing. */
-  public int next(int after, IntPredicate inUse) {
+  /**
+   * The first key after {@code after} that is not in use. It changes nothing.
+   *
+   * @param resting tells the keys that are given out only if no other is left
+   */
+  public int next(int after, IntPredicate inUse, IntPredicate resting) {
+    boolean anyRests = false;
     int key = after;
     for (int tried = 0; tried < most; tried++) {
       int from = key;
@@ -39,14 +45,20 @@ public final class KeySpace {
         break;
       }
       if ((half(key) != half(from) && halfReleasedAt[half(key)] > settled)
-          || releasedAt.containsKey(key)) {
+          || (releasedAt.containsKey(key) && !resting.test(key))) {
         throw new Refusal(
-            Code.UNSETTLED,
-            "an internal key is due to be reused, and a switch has not caught up yet; retry");
+                Code.UNSETTLED,
+                "an internal key is due to be reused, and a switch has not caught up yet; retry")
+            .awaiting(Problem.EVERY_SWITCH);
       }
-      if (!inUse.test(key)) {
+      if (resting.test(key)) {
+        anyRests = true;
+      } else if (!inUse.test(key)) {
         return key;
       }
+    }
+    if (anyRests) {
+      return next(after, inUse, _ -> false);
     }
     throw new Refusal(Code.EXHAUSTED, "the cluster has no key left for a resource of this kind");
   }
@@ -55,7 +67,7 @@ public final class KeySpace {
     return most;
   }
 
-  public void advanceTo(int key) {
+  void advanceTo(int key) {
     last = key;
   }
 
@@ -73,6 +85,11 @@ public final class KeySpace {
     while (!releasedAt.isEmpty() && releasedAt.get(releasedAt.firstIntKey()) <= settled) {
       releasedAt.removeFirstLong();
     }
+  }
+
+  /** The last group that every switch is known to have confirmed. */
+  long settled() {
+    return settled;
   }
 
   boolean awaitsSettling() {

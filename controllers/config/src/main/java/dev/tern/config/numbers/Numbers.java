@@ -1,15 +1,20 @@
 package dev.tern.config.numbers;
 
+import dev.tern.config.store.Store;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
+import dev.tern.node.FeatureLevel;
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * What allocation remembers beyond the resources: where it stopped, and what may not be reused yet.
@@ -30,6 +35,8 @@ public final class Numbers {
   public final ReleasedOfports ofports;
   public final Seats seats;
   public final ReleasedAddresses addresses;
+  public final HeldRanges ranges;
+  public final FreedAhead freedKeys;
   private final Map<Kind, KeySpace> spaces;
 
   public Numbers() {
@@ -39,6 +46,8 @@ public final class Numbers {
         new ReleasedOfports(),
         new Seats(),
         new ReleasedAddresses(),
+        new HeldRanges(),
+        new FreedAhead(),
         spaces(kind -> new KeySpace(kind == Kind.NETWORK ? LAST_VNI : Integer.MAX_VALUE)));
   }
 
@@ -48,27 +57,63 @@ public final class Numbers {
       ReleasedOfports ofports,
       Seats seats,
       ReleasedAddresses addresses,
+      HeldRanges ranges,
+      FreedAhead freedKeys,
       Map<Kind, KeySpace> spaces) {
     this.lastOffsets = lastOffsets;
     this.lastOfports = lastOfports;
     this.ofports = ofports;
     this.seats = seats;
     this.addresses = addresses;
+    this.ranges = ranges;
+    this.freedKeys = freedKeys;
     this.spaces = spaces;
   }
 
-  public KeySpace keys(Kind kind) {
-    return Objects.requireNonNull(spaces.get(kind == Kind.ROUTER ? Kind.NETWORK : kind));
+  /** The kind whose keys this one shares, or else itself. */
+  public static Kind keyedAs(Kind kind) {
+    return kind == Kind.ROUTER ? Kind.NETWORK : kind;
+  }
+
+  private KeySpace keys(Kind kind) {
+    return Objects.requireNonNull(spaces.get(keyedAs(kind)));
+  }
+
+  private FreedAhead.Ring ringOf(Kind kind) {
+    return new FreedAhead.Ring((long) keyedAs(kind).id() << Integer.SIZE, 1, keys(kind).most());
+  }
+
+  public int lastKey(Kind kind) {
+    return keys(kind).last();
+  }
+
+  /** See {@link KeySpace#next}. */
+  public int nextKey(Kind kind, int after, IntPredicate inUse) {
+    long base = ringOf(kind).base();
+    return keys(kind).next(after, inUse, key -> freedKeys.contains(base, key));
+  }
+
+  /** Makes the next change carry on from this key. */
+  public void gaveOut(Kind kind, int key) {
+    if (!freedKeys.isEmpty()) {
+      freedKeys.passed(ringOf(kind), lastKey(kind), key);
+    }
+    keys(kind).advanceTo(key);
   }
 
   /** Notes that a resource is gone. */
-  public void release(Resource deleted, long group) {
+  public void release(Resource deleted, long group, int level) {
     keys(deleted.kind()).release(deleted.key(), group);
+    FreedAhead.Ring ring = ringOf(deleted.kind());
+    if (level >= FeatureLevel.REGION && ring.isAhead(deleted.key(), lastKey(deleted.kind()))) {
+      freedKeys.add(ring.base(), deleted.key());
+    }
     if (deleted instanceof Subnet) {
       lastOffsets.remove(deleted.key());
-    } else if (deleted instanceof Switch) {
+    } else if (deleted instanceof Switch node) {
       lastOfports.remove(deleted.key());
       seats.last.remove(deleted.key());
+      seats.freed.drop(Seats.ringOf(node));
     }
   }
 
@@ -89,11 +134,38 @@ public final class Numbers {
   }
 
   /**
-   * Who has left a switch shows in both. Among the ofports alone, an equal number of another
-   * tenant's can hide it.
+   * Who has left a switch shows among the seats, and for the oldest releases only among the
+   * ofports.
    */
   public List<ReleasedOfports> released() {
     return List.of(ofports, seats.released);
+  }
+
+  /** The last group that every switch is known to have confirmed. */
+  public long settledEverywhere() {
+    return keys(Kind.SWITCH).settled();
+  }
+
+  /**
+   * Level 6 held whole networks by their keys, also for a switch that had only lost a port. This
+   * holds their ranges instead, and only for what may have been a gateway.
+   */
+  public void holdByRange(Store store) {
+    // Below level 6, a seat that went with no ofport was also entered among the ofports.
+    LongSet gateways = new LongOpenHashSet();
+    seats.released.forEachUnsettledSlot(
+        slot -> {
+          if (ofports.unsettled(slot, Resource.NO_KEY)) {
+            gateways.add(ReleasedOfports.datapathOf(slot));
+          }
+        });
+    addresses.takeWholeNetworks(
+        store,
+        (held, group) -> {
+          if (held.lost() || gateways.contains(ReleasedOfports.slot(held.datapath(), 0))) {
+            ranges.hold(held, group);
+          }
+        });
   }
 
   public void settleKeys(long group) {
@@ -104,6 +176,7 @@ public final class Numbers {
     return ofports.awaitsSettling()
         || seats.released.awaitsSettling()
         || addresses.awaitsSettling()
+        || ranges.awaitsSettling()
         || spaces.values().stream().anyMatch(KeySpace::awaitsSettling);
   }
 
@@ -114,6 +187,8 @@ public final class Numbers {
         ofports.copy(),
         seats.copy(),
         addresses.copy(),
+        ranges.copy(),
+        freedKeys.copy(),
         spaces(kind -> keys(kind).copy()));
   }
 
@@ -152,7 +227,7 @@ public final class Numbers {
   private static Map<Kind, KeySpace> spaces(Function<Kind, KeySpace> make) {
     Map<Kind, KeySpace> spaces = new EnumMap<>(Kind.class);
     for (Kind kind : Kind.values()) {
-      if (kind != Kind.ROUTER) {
+      if (keyedAs(kind) == kind) {
         spaces.put(kind, make.apply(kind));
       }
     }

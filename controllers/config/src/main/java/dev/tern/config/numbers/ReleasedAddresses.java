@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.Store;
 import dev.tern.config.table.Section;
+import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Outlet;
@@ -19,7 +20,9 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
@@ -31,7 +34,10 @@ import org.pcollections.TreePMap;
  * It is kept from {@link FeatureLevel#MENDED} on.
  */
 public final class ReleasedAddresses implements Section {
-  /** No host has it. Its entries have an external network in place of a tenant. */
+  /**
+   * No host has it. Its entries have an external network in place of a tenant. Only level 6 has
+   * them: see {@link HeldRanges}.
+   */
   private static final int ANY_ADDRESS = 0;
 
   /** The same for those that a lost history gave out. */
@@ -126,16 +132,39 @@ public final class ReleasedAddresses implements Section {
         .anyMatch(held -> held.containsKey(place(ANY_ADDRESS, network.key())));
   }
 
-  /** Whether a gateway may still hold the address for another tenant. */
-  public boolean unsettled(int ip, int taker) {
-    return byDatapath.values().stream()
-        .anyMatch(
-            held -> {
-              Long first = held.ceilingKey(place(ip, 0));
-              Long other =
-                  first != null && first == place(ip, taker) ? held.higherKey(first) : first;
-              return other != null && other >> Integer.SIZE == ip;
-            });
+  /** Takes out the entries that stand for a whole network, and passes each on with its group. */
+  void takeWholeNetworks(Store store, ObjLongConsumer<HeldRanges.Held> action) {
+    byDatapath.forEach(
+        (datapath, held) -> {
+          var left = new TreeMap<>(held);
+          for (int any : List.of(ANY_ADDRESS, ANY_LOST)) {
+            var whole = left.subMap(place(any, 0), true, place(any, Integer.MAX_VALUE), true);
+            whole.forEach(
+                (place, group) -> {
+                  Cidr range =
+                      store.find(Kind.EXTERNAL_NETWORK, place.intValue())
+                              instanceof ExternalNetwork network
+                          ? network.cidr()
+                          : new Cidr(0, 0);
+                  action.accept(new HeldRanges.Held(datapath, range, any == ANY_LOST), group);
+                });
+            whole.clear();
+          }
+          replace(datapath, left);
+        });
+  }
+
+  /** A datapath that may still hold the address for another tenant, or null. */
+  public @Nullable Long holder(int ip, int taker) {
+    for (var each : byDatapath.entrySet()) {
+      TreePMap<Long, Long> held = each.getValue();
+      Long first = held.ceilingKey(place(ip, 0));
+      Long other = first != null && first == place(ip, taker) ? held.higherKey(first) : first;
+      if (other != null && other >> Integer.SIZE == ip) {
+        return each.getKey();
+      }
+    }
+    return null;
   }
 
   public void settle(long group, LongStream laggingDatapaths) {
@@ -160,6 +189,10 @@ public final class ReleasedAddresses implements Section {
         .getOrDefault(datapath, TreePMap.empty())
         .forEach((place, group) -> left.put(place, groups.applyAsLong(group)));
     left.values().removeIf(group -> group == 0);
+    replace(datapath, left);
+  }
+
+  private void replace(long datapath, TreeMap<Long, Long> left) {
     byDatapath =
         left.isEmpty()
             ? byDatapath.minus(datapath)

@@ -20,12 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an ofport from passing to another tenant while its switch may still hold the old tenant's
- * rules for it.
+ * rules for it. Seats are kept in the same way. From {@link FeatureLevel#REGION} on, an ofport
+ * counts only if rules have gone by it, as those of release 0.2.0 did.
  *
  * <p>Which number a port gets must follow from the accepted changes alone, and how far a switch has
  * got does not. So there are two tests. A released number <em>rests</em> for a fixed count of
@@ -164,7 +166,13 @@ public final class ReleasedOfports {
         });
   }
 
-  public void checkSettled(long slot, int taker) {
+  /** It may pass on a slot twice. */
+  void forEachUnsettledSlot(LongConsumer action) {
+    forEachUnsettled(each -> action.accept(each.release.slot));
+    folded.forEachSlot(action);
+  }
+
+  public void checkSettled(long slot, int taker, int switchKey) {
     Release release = unsettled(slot);
     if (release != null && release.tenant != taker) {
       throw new Refusal(
@@ -174,6 +182,7 @@ public final class ReleasedOfports {
                   + " until group "
                   + release.group
                   + ", which the switch has not confirmed yet; retry, or choose another number")
+          .awaiting(switchKey)
           .in(PortSchema.OFPORT);
     }
   }

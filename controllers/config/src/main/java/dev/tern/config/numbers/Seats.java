@@ -1,6 +1,7 @@
 package dev.tern.config.numbers;
 
 import dev.tern.model.Port.Binding;
+import dev.tern.model.Switch;
 import io.netty.buffer.ByteBuf;
 
 /** What {@code Seating} remembers from one change to the next. */
@@ -11,14 +12,26 @@ public final class Seats {
   public final Cursors last;
 
   public final ReleasedOfports released;
+  public final FreedAhead freed;
 
   Seats() {
-    this(new Cursors(), new ReleasedOfports());
+    this(new Cursors(), new ReleasedOfports(), new FreedAhead());
   }
 
-  private Seats(Cursors last, ReleasedOfports released) {
+  private Seats(Cursors last, ReleasedOfports released, FreedAhead freed) {
     this.last = last;
     this.released = released;
+    this.freed = freed;
+  }
+
+  public static FreedAhead.Ring ringOf(Switch node) {
+    return new FreedAhead.Ring(
+        ReleasedOfports.slot(node.datapathId(), 0), Binding.FIRST_SEAT, Binding.LAST_OFPORT);
+  }
+
+  /** The seat at a place of {@link #last}. */
+  public static int at(int place) {
+    return Binding.FIRST_SEAT + place - 1;
   }
 
   /** Passes over the seats that the old cluster is likely to have given out after the backup. */
@@ -27,7 +40,7 @@ public final class Seats {
   }
 
   Seats copy() {
-    return new Seats(last.copy(), released.copy());
+    return new Seats(last.copy(), released.copy(), freed.copy());
   }
 
   public void write(ByteBuf out) {

@@ -9,11 +9,11 @@ import java.util.random.RandomGenerator;
 
 /**
  * What a leader puts in the entry that starts a new history, so that {@code
- * ConfigMachine.startHistory} does its whole job at any level and with any clock. Every release
- * since 0.3.0 applies such an entry alike.
+ * ConfigMachine.startHistory} does its whole job at any level and with any clock. Release 0.5.0
+ * applies such an entry alike.
  *
  * @param timeMillis what the numbers jump by: the clock, or a later time if that would not clear
- *     what is lost. At level 5 it may be a tenth of that
+ *     what is lost
  * @param level the one for a restored cluster to begin at
  * @param skips false if the level is too low for numbers to skip. The commands then raise it, and
  *     another history must follow
@@ -30,19 +30,18 @@ public record HistoryOpening(long timeMillis, int level, List<Command> commands,
 
   private static final long LEAST_AFTER_A_JUMP = 10_000_000_000_000L;
 
-  /** A chassis controller of 0.4.0 disowns a switch that was registered in a later group. */
-  private static final long NARROW_LIMIT = 1L << 48;
-
-  /** Level 5 may have such controllers. A tenth of the clock keeps under their limit until 2059. */
-  private static final int NARROW_SLOWDOWN = 10;
+  /** Makes room for the numbers that were lost unseen: 17 minutes' worth. */
+  private static final long STRIDE_MILLIS = 1 << 20;
 
   public static HistoryOpening of(
       State state, boolean restored, long nowMillis, long witnessed, RandomGenerator random) {
-    int level = Math.max(state.levels.current(), FeatureLevel.HISTORY);
-    boolean skips = restored || state.levels.current() == level;
+    int level =
+        restored ? Math.max(state.levels.current(), FeatureLevel.MENDED) : state.levels.current();
     List<Command> commands = new ArrayList<>();
-    if (!skips) {
-      commands.add(new Command.RaiseLevel(level));
+    if (level < FeatureLevel.MENDED) {
+      // No older release upgrades live, so every member knows the top. Only that holds outside
+      // addresses back afterwards.
+      commands.add(new Command.RaiseLevel(FeatureLevel.TOP));
     }
     if (level < FeatureLevel.GUESTS) {
       for (Grant grant : state.tokens.all()) {
@@ -53,25 +52,13 @@ public record HistoryOpening(long timeMillis, int level, List<Command> commands,
     if (witnessed / numbersPerMilli(level) < LAST_BELIEVED_MILLIS) {
       highest = Math.max(highest, witnessed);
     }
-    // A forced recovery that has heard no lower layer has only the clock to clear 16 lost digits.
-    boolean narrow =
-        level == FeatureLevel.GUESTS && highest < NARROW_LIMIT && (restored || witnessed != 0);
-    int slowdown = narrow ? NARROW_SLOWDOWN : 1;
-    long reached = highest / (numbersPerMilli(level) / slowdown);
+    long reached = highest / numbersPerMilli(level);
     // The stride has a random part, since a lost history may have begun from the same state.
     long timeMillis =
         nowMillis > reached - BEHIND_MILLIS
             ? Math.max(nowMillis, reached + MARGIN_MILLIS)
-            : reached + strideMillis(level) + random.nextLong(strideMillis(level));
-    return new HistoryOpening(timeMillis / slowdown, level, commands, skips);
-  }
-
-  /**
-   * Makes room for the numbers that were lost unseen: 17 minutes' worth. Level 4 gets only a
-   * minute's worth, since its log cannot take an earlier time afterwards.
-   */
-  private static long strideMillis(int level) {
-    return level < FeatureLevel.GUESTS ? 1 << 16 : 1 << 20;
+            : reached + STRIDE_MILLIS + random.nextLong(STRIDE_MILLIS);
+    return new HistoryOpening(timeMillis, level, commands, level >= FeatureLevel.HISTORY);
   }
 
   /**

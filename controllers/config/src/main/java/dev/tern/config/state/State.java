@@ -7,12 +7,15 @@ import dev.tern.config.command.UpPorts;
 import dev.tern.config.numbers.Identities;
 import dev.tern.config.numbers.Numbers;
 import dev.tern.config.numbers.ReleasedOfports;
+import dev.tern.config.schema.SwitchSchema;
 import dev.tern.config.store.Notes;
 import dev.tern.config.store.Store;
 import dev.tern.config.table.Section;
 import dev.tern.config.table.StoredTable;
 import dev.tern.confirm.log.Departures;
+import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.stream.Position;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -91,6 +94,9 @@ public final class State {
     sections.put(11, numbers.ofports.folded);
     sections.put(12, numbers.seats.released.folded);
     sections.put(13, rooms);
+    sections.put(20, numbers.ranges);
+    sections.put(21, numbers.freedKeys);
+    sections.put(22, numbers.seats.freed);
     return sections;
   }
 
@@ -115,6 +121,7 @@ public final class State {
         released.settle(group, behind.stream().mapToLong(Switch::datapathId), levels.current());
       }
       numbers.addresses.settle(group, behind.stream().mapToLong(Switch::datapathId));
+      numbers.ranges.settle(group, behind.stream().mapToLong(Switch::datapathId));
     }
     if (lagging.isEmpty()) {
       numbers.settleKeys(group);
@@ -122,6 +129,39 @@ public final class State {
     }
     tombstones.settle(group, lagging);
     successions.settle(group, lagging);
+  }
+
+  /** The switch or the tombstone that has the datapath, if any. */
+  public @Nullable Switch switchWith(long datapath) {
+    return store.owner(SwitchSchema.claimOf(datapath)) instanceof Switch node
+        ? node
+        : tombstones
+            .unsettled()
+            .filter(each -> each.datapathId() == datapath)
+            .findAny()
+            .orElse(null);
+  }
+
+  /** Every switch, and the deleted ones that may still have rules. */
+  public Stream<Switch> datapaths() {
+    return Stream.concat(
+        store.after(Resource.SYSTEM_TENANT, Kind.SWITCH, "").map(Switch.class::cast),
+        tombstones.unsettled());
+  }
+
+  /** The lost history may have made a gateway of any switch that is not known to have left it. */
+  public void suspectLostHistory() {
+    datapaths()
+        .forEach(
+            node -> {
+              long group = Math.max(historyBegan, node.createdGroup());
+              if (group > numbers.settledEverywhere()) {
+                numbers.ranges.suspect(node.datapathId(), group);
+              }
+            });
+    store
+        .after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "")
+        .forEach(network -> numbers.ranges.listedBy((ExternalNetwork) network, store));
   }
 
   /** Those of the keys that belong to a switch or a tombstone. */

@@ -8,12 +8,18 @@ import dev.tern.config.command.Caller;
 import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
 import dev.tern.config.parse.OperationParser;
+import dev.tern.node.FeatureLevel;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class AllocationTest {
-  private final Driver driver = Driver.withTenants();
+  private Driver driver = Driver.withTenants();
+
+  /** Later levels guard only those that rules have gone by. */
+  private void guardEveryOfport() {
+    driver = Driver.atLevel(FeatureLevel.MENDED).addTenants();
+  }
 
   @Test
   void addressesRiseAndWrapAndRunOut() {
@@ -60,6 +66,7 @@ class AllocationTest {
 
   @Test
   void anOfportPassesToAnotherTenantOnlyOnceItsSwitchHasLetGo() {
+    guardEveryOfport();
     String take = "put port bolt/b {subnet: 'web', switch: 'hv-1', ofport: 5}";
     driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1', ofport: 5}");
     assertThat(driver.refuse("delete port acme/a", take))
@@ -79,6 +86,7 @@ class AllocationTest {
 
   @Test
   void aMigrationPassesOverAnotherTenantsOldOfportUntilItHasRested() {
+    guardEveryOfport();
     driver.accept(
         "put port acme/a {subnet: 'web', switch: 'hv-1', ofport: 5}",
         "put port acme/b {subnet: 'web', switch: 'hv-1', ofport: 6}",
@@ -99,6 +107,7 @@ class AllocationTest {
 
   @Test
   void registeringASwitchAgainDoesNotFreeItsOfports() {
+    guardEveryOfport();
     driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1'}");
     driver.accept("delete switch hv-1 {cascade: true}");
     driver.accept(
@@ -118,6 +127,7 @@ class AllocationTest {
   /** The old key's shard forgets the switch at once, before the new key's reports it as lagging. */
   @Test
   void progressFromBeforeASwitchWasRegisteredAgainDoesNotFreeItsOfports() {
+    guardEveryOfport();
     driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1', ofport: 5}");
     driver.accept("delete switch hv-1 {cascade: true}");
     long deleted = driver.machine.position().group();
@@ -135,17 +145,19 @@ class AllocationTest {
     KeySpace keys = new KeySpace(8);
     keys.advanceTo(3);
     keys.release(1, 10);
-    assertThat(keys.next(3, _ -> false)).isEqualTo(4);
+    assertThat(keys.next(3, _ -> false, _ -> false)).isEqualTo(4);
     keys.advanceTo(8);
     keys.release(3, 20);
-    assertThatThrownBy(() -> keys.next(8, _ -> false)).hasMessageContaining("has not caught up");
+    assertThatThrownBy(() -> keys.next(8, _ -> false, _ -> false))
+        .hasMessageContaining("has not caught up");
     keys.settle(10);
-    assertThat(keys.next(8, _ -> false)).isEqualTo(1);
+    assertThat(keys.next(8, _ -> false, _ -> false)).isEqualTo(1);
     keys.advanceTo(1);
-    assertThatThrownBy(() -> keys.next(1, Set.of(2)::contains))
+    assertThatThrownBy(() -> keys.next(1, Set.of(2)::contains, _ -> false))
         .hasMessageContaining("has not caught up");
     keys.settle(20);
-    assertThat(keys.next(1, Set.of(2)::contains)).isEqualTo(3);
-    assertThatThrownBy(() -> keys.next(1, _ -> true)).hasMessageContaining("no key left");
+    assertThat(keys.next(1, Set.of(2)::contains, _ -> false)).isEqualTo(3);
+    assertThatThrownBy(() -> keys.next(1, _ -> true, _ -> false))
+        .hasMessageContaining("no key left");
   }
 }

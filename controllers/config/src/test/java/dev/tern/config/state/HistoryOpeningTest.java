@@ -34,7 +34,7 @@ class HistoryOpeningTest {
     assertThat(driver.machine.accessOf(token)).isNotNull();
     assertThat(recover(driver, NOW, 0)).isGreaterThanOrEqualTo(10 * NOW);
     assertThat(driver.machine.accessOf(token)).isNull();
-    assertThat(driver.machine.levels().current()).isEqualTo(Math.max(level, FeatureLevel.HISTORY));
+    assertThat(driver.machine.levels().current()).isEqualTo(FeatureLevel.TOP);
   }
 
   @ParameterizedTest
@@ -50,7 +50,7 @@ class HistoryOpeningTest {
 
   @Test
   void anAllocationStillPassesOverAnOfportThatTheSwitchHasYetToLetGo() {
-    Driver driver = Driver.withTenants();
+    Driver driver = Driver.atLevel(FeatureLevel.MENDED).addTenants();
     driver.accept("put port acme/vm {subnet: 'web', switch: 'hv-1', ofport: 1}");
     driver.accept("delete port acme/vm");
     recover(driver, NOW, 0);
@@ -116,21 +116,6 @@ class HistoryOpeningTest {
     assertThat(recover(driver, NOW + 5000, 0)).isEqualTo(1000 * (NOW + 5000));
   }
 
-  /** The lower layers may be 0.4.0's, which keep the group that created a switch in 48 bits. */
-  @Test
-  void atLevel5TheNumbersFitTheOlderVersionRule() {
-    Driver driver = Driver.atLevel(FeatureLevel.GUESTS).addTenants();
-    HistoryOpening restore = driver.machine.openHistory(true, NOW, 0, random);
-    assertThat(driver.machine.startHistory(restore.timeMillis(), true)).isTrue();
-    long last = driver.machine.position().group();
-    assertThat(last).isEqualTo(100 * NOW);
-    for (long clock : new long[] {NOW + 1, NOW + 5000, 0}) {
-      long seen = last + 50_000;
-      last = recover(driver, clock, seen);
-      assertThat(last).isStrictlyBetween(seen, 1L << 48);
-    }
-  }
-
   @Test
   void atLevel5TheNumbersStillPassAnEarlierRecoveryOfRelease040() {
     long lost = 1000 * (NOW - 60_000);
@@ -144,7 +129,8 @@ class HistoryOpeningTest {
   @Test
   void aRevisionOfAWiderHistoryRevivesNothing() {
     Driver driver = Driver.atLevel(FeatureLevel.GUESTS).addTenants();
-    recover(driver, NOW, 1);
+    // Release 0.5.0 took a tenth of the clock at this level.
+    assertThat(driver.machine.startHistory(NOW / 10, false)).isTrue();
     driver.apply(new Command.RaiseLevel(FeatureLevel.MENDED));
     driver.accept("put network acme/gone");
     driver.accept("delete network acme/gone");
@@ -153,10 +139,10 @@ class HistoryOpeningTest {
   }
 
   @Test
-  void aRestoreKeepsTheBackupsLevelIfThatCanSkip() {
+  void aRestoreBeginsAtALevelThatRelease050Knows() {
     for (int level = FeatureLevel.FIRST; level <= FeatureLevel.TOP; level++) {
       HistoryOpening opening = Driver.atLevel(level).machine.openHistory(true, NOW, 0, random);
-      assertThat(opening.level()).isEqualTo(Math.max(level, FeatureLevel.HISTORY));
+      assertThat(opening.level()).isEqualTo(Math.max(level, FeatureLevel.MENDED));
       assertThat(opening.skips()).isTrue();
     }
   }

@@ -21,11 +21,6 @@ import java.util.Set;
 public final class Backups {
   private static final Set<String> HARMLESS = Set.of("lock", "lost+found");
 
-  /** Writes the image from which the new cluster starts, given the backup's. */
-  public interface ImageCopy {
-    void copy(InputStream from, OutputStream to) throws IOException;
-  }
-
   private Backups() {}
 
   /** Saves a download, readable by its owner only. The file appears only if it is whole. */
@@ -48,8 +43,8 @@ public final class Backups {
    *
    * @return the new cluster's id
    */
-  public static long restore(
-      Path backup, ClusterFile cluster, String name, Path data, ImageCopy copy) throws IOException {
+  public static long restore(Path backup, ClusterFile cluster, String name, Path data)
+      throws IOException {
     if (!cluster.inputs().contains(cluster.member(name))) {
       throw new IllegalArgumentException(name + " is not an input controller");
     }
@@ -63,7 +58,7 @@ public final class Backups {
         throw new IOException(data + " is not empty; move it away first");
       }
       long clusterId = UniqueIds.next();
-      writeSnapshot(source, copy, clusterId, cluster, data.resolve(Recovery.SNAPSHOT_FOLDER));
+      writeSnapshot(source, clusterId, cluster, data.resolve(Recovery.SNAPSHOT_FOLDER));
       new Vote(name, clusterId, 1, name).write(data.resolve(Vote.FILE));
       handToOwner(data);
       return clusterId;
@@ -85,8 +80,7 @@ public final class Backups {
   }
 
   private static void writeSnapshot(
-      SnapshotFile source, ImageCopy copy, long clusterId, ClusterFile cluster, Path folder)
-      throws IOException {
+      SnapshotFile source, long clusterId, ClusterFile cluster, Path folder) throws IOException {
     var builder = SnapshotMeta.newBuilder().setLastIncludedIndex(1).setLastIncludedTerm(1);
     for (Member input : cluster.inputs()) {
       builder.addPeers(PeerNames.id(input.name()).toString());
@@ -99,7 +93,7 @@ public final class Backups {
     SnapshotWriter writer = new LocalSnapshotStorage(folder.toString(), "", options).create();
     try (InputStream image = source.openImage()) {
       SnapshotFile.create(
-          Path.of(writer.getPath()), header.describing(meta), out -> copy.copy(image, out), null);
+          Path.of(writer.getPath()), header.describing(meta), image::transferTo, null);
     }
     writer.addFile(SnapshotFile.NAME);
     writer.saveMeta(meta);

@@ -99,11 +99,14 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
       return explain(call, bytes, problem);
     }
     return settler
-        .settle()
+        .settleFor(problem)
         .thenComposeAsync(
-            _ -> pass(call, configuration.prepare(Command.decode(bytes), bytes, false)),
-            workers.bulk(call))
-        .thenCompose(ifRefused(call, second -> explain(call, bytes, second)));
+            mayPass ->
+                mayPass
+                    ? pass(call, configuration.prepare(Command.decode(bytes), bytes, false))
+                        .thenCompose(ifRefused(call, second -> explain(call, bytes, second)))
+                    : completedFuture(new Result.Refused(problem)),
+            workers.bulk(call));
   }
 
   /** The caller's room for kept answers is full, and will be for up to ten minutes. */

@@ -12,15 +12,18 @@ import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
 import dev.tern.config.field.Problem;
 import dev.tern.config.parse.OperationParser;
+import dev.tern.confirm.tier.Settled;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.api.CheckedApi;
+import dev.tern.input.health.Settler;
 import dev.tern.input.http.Call;
 import dev.tern.input.http.InputMetrics;
 import dev.tern.input.http.Responses;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
 import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Tuning;
 import dev.tern.node.http.Conditions;
@@ -49,6 +52,13 @@ class SubmitterTest {
   private Caller caller = Caller.OPERATOR;
   private final HttpHeaders headers = new DefaultHttpHeaders();
   private long timeMillis;
+  private int logged;
+  private List<Integer> lagging = List.of();
+  private final Settler settler =
+      new Settler(
+          answer -> answer.accept(new Settled(machine.position().group(), lagging)),
+          configuration,
+          () -> false);
   private Duration age = Duration.ZERO;
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
@@ -74,6 +84,7 @@ class SubmitterTest {
   }
 
   private Result apply(byte[] command) {
+    logged++;
     return machine.apply(timeMillis, List.of(command)).results().getFirst();
   }
 
@@ -102,7 +113,7 @@ class SubmitterTest {
   }
 
   private Result send(String key, String... ops) {
-    return new Submitter(configuration, null, workers, save -> save.apply(0))
+    return new Submitter(configuration, settler, workers, save -> save.apply(0))
         .submit(call(), change(key, ops), false)
         .join();
   }
@@ -124,6 +135,29 @@ class SubmitterTest {
     var retried = (Result.Accepted) send("key", group(verb, "'revision': 1"));
     assertThat(retried.group()).isEqualTo(first.group());
     assertKeyReused(send("key", put("network", "t/other", "'revision': 1")));
+  }
+
+  @Test
+  void aRefusalIsTriedAgainOnlyIfItsSwitchHasCaughtUp() {
+    machine.found(1);
+    String outside = "'external_network': 'out', 'external_ip': '203.0.113.9'";
+    send(
+        null,
+        put(
+            "switch",
+            "hv",
+            "'address': 'tcp:h:1', 'datapath_id': '0000000000000001', 'tunnel_ip': '172.16.0.1'"),
+        put("external_network", "out", "'cidr': '203.0.113.0/24', 'switches': ['hv']"),
+        put("tenant", "t", ""),
+        put("tenant", "u", ""),
+        put("router", "t/r", outside));
+    send(null, put("router", "t/r", ""));
+    lagging = machine.switches().map(Resource::key).toList();
+    logged = 0;
+    assertThat(send(null, put("router", "u/r", outside))).isInstanceOf(Result.Refused.class);
+    assertThat(logged).isOne();
+    lagging = List.of();
+    assertThat(send(null, put("router", "u/r", outside))).isInstanceOf(Result.Accepted.class);
   }
 
   @Test
