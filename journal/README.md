@@ -77,6 +77,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [views](views.md) | Reads and dry runs off the apply thread; ETags |
 | [one-copy](one-copy.md) | Holding the state once, in tables that reads and dry runs share |
 | [held-bytes](held-bytes.md) | One bound on the bodies and answers in memory |
+| [room-to-revoke](room-to-revoke.md) | Revoking when there is no room for the answer |
 | [work](work.md) | One measure of work; budgets and turns in place of limits on requests |
 | [bullies](bullies.md) | Cheap subnet moves and prices; what still bounds the times beside bullies |
 | [queues](queues.md) | Fair queues in place of turns and prices; measuring work afterwards; the baton for large changes |

@@ -83,3 +83,14 @@ each released port number and seat was later searched for again, only to be remo
 
 `config/` is still one package. The schemas, drafts and store use each other's insides, so a split would have
 made most of that public. `package-info.java` lists the jobs instead.
+
+## Effects are declared too
+
+By 0.5.0, `Drafts`, `SubnetMove`, `Transaction`, `Outlets` and two classes of the commands each knew the floating IP by name, and the compiler pointed to none of them.
+`Revocations.takesAway` [missed most ways to take access away](bugs/strangers-get-revocation-refused.md).
+
+Now `KindFields` gives out no field until it has declared its `Dependants`, its `Allocation` and its `Loss`, and a schema's constructor asks the same of the kind.
+Optional builder methods would have been shorter, but a forgotten one compiles. Hooks on the kind alone would have let a new field pass unjudged.
+
+The first plan had one sort of dependant. That changed what level 6 counts: a port's floating IP is reached without counting towards a change's size, and a switch's `ovsdb` reaches its ports only when first set.
+So there are several sorts. `OlderRevocations` keeps the old list for the replay of old logs.

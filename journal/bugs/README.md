@@ -11,9 +11,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
-- [lane-flood-refuses-other-large-tenants](lane-flood-refuses-other-large-tenants.md): An operator's burst for one busy tenant can get another tenant refused
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
-- [long-revocation-waits-for-room](long-revocation-waits-for-room.md): A tenant that has filled twice its room for kept answers cannot take a rule from a large group
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-export-with-reserved-mac-is-refused](old-export-with-reserved-mac-is-refused.md): An export of 0.4.0 is refused if a port has a newly reserved MAC
@@ -159,6 +157,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [kernel-drops-errors-to-the-outside](kernel-drops-errors-to-the-outside.md): On the kernel datapath, ICMP errors about a connection to the outside never left
 - [labels-have-no-bound](labels-have-no-bound.md): One tenant's labels could fill the heap, and all tenants' could outgrow a snapshot's block
 - [lagging-sender-loses-shared-address-in-migration](lagging-sender-loses-shared-address-in-migration.md): A migration's end lost packets to a shared address
+- [lane-flood-refuses-other-large-tenants](lane-flood-refuses-other-large-tenants.md): An operator's burst for one busy tenant can get another tenant refused
 - [large-gateway-ping-dropped-by-icmp-type](large-gateway-ping-dropped-by-icmp-type.md): A large ping to the gateway failed under a rule with an ICMP type
 - [large-group-stops-second-events](large-group-stops-second-events.md): A large group, or outages that overlapped, stopped second events
 - [large-packets-vanish-between-networks](large-packets-vanish-between-networks.md): Large packets vanish between a tenant's networks whose MTUs differ
@@ -172,6 +171,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [living-switch-is-called-deleted](living-switch-is-called-deleted.md): After its datapath id was corrected, the status called a living switch deleted
 - [local-upgrade-empties-switches](local-upgrade-empties-switches.md): `tern upgrade` emptied every switch of a local cluster
 - [long-pause-applies-change-again](long-pause-applies-change-again.md): A member that was paused for 11 minutes applied a retried change again
+- [long-revocation-waits-for-room](long-revocation-waits-for-room.md): A tenant that has filled twice its room for kept answers cannot take a rule from a large group
 - [long-switch-name-fits-no-certificate](long-switch-name-fits-no-certificate.md): `tern certs` refused a long name of a switch with a library's words
 - [lost-change-waits-for-adoption](lost-change-waits-for-adoption.md): The steps of a restore did not say that some lost changes must wait for the adoption
 - [lost-fail-mode-joins-tenants](lost-fail-mode-joins-tenants.md): Tenants reached each other when a bridge's `fail_mode` was changed
@@ -353,6 +353,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [status-page-misleads](status-page-misleads.md): The status page called a paused or deleted switch up to date, and hid that nothing was installed
 - [status-says-refused-changes-are-saved](status-says-refused-changes-are-saved.md): Beside a dead logical shard, the status said that changes were saved, while nearly all got a 429
 - [status-wrong-after-replacing-input](status-wrong-after-replacing-input.md): After an input controller was replaced, the status advised starting the removed one
+- [strangers-get-revocation-refused](strangers-get-revocation-refused.md): Four tenants within their limits kept another from revoking for ten minutes
 - [stray-external-ip-is-refused-only-when-repeated](stray-external-ip-is-refused-only-when-repeated.md): An outside address that a put named was dropped or replaced, and the repeat got a 400
 - [stray-in-version-table-blocks-changes](stray-in-version-table-blocks-changes.md): A rule in the version's table that no dump can spell kept its switch from getting changes
 - [subnet-move-outlasts-40-seconds](subnet-move-outlasts-40-seconds.md): Guests were back 53 s after a subnet's move, not 40

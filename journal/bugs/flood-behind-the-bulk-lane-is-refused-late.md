@@ -20,4 +20,4 @@ Telling the other controllers of an overload through the log was not built. One 
 
 **Test.** `AdmissionTest.anOperatorsFloodThatWaitsForTheBulkLaneIsAnOverload` and `changesThatWereToldToStayAreNotStarvedByTheFloodBehindThem`. `OverloadTest` keeps its limits. CI now runs it alone, since on ten cores it fails now and then only because its processes starve.
 
-**Cost.** An operator who has over 256 changes waiting for one tenant, while that tenant's large changes are late, gets 429s after 0.7 s where some would have been saved after up to 4.5 s. So [can other tenants](lane-flood-refuses-other-large-tenants.md).
+**Cost.** An operator who has over 256 changes waiting for one tenant, while that tenant's large changes are late, gets 429s after 0.7 s where some would have been saved after up to 4.5 s. So [could other tenants](lane-flood-refuses-other-large-tenants.md), until 0.6.0.

@@ -1,6 +1,6 @@
 # An operator's burst for one busy tenant can get another tenant refused
 
-Status: open
+Status: fixed
 
 **Found by** the tester of [the fix for late refusals](flood-behind-the-bulk-lane-is-refused-late.md), which caused it.
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause** The long line marks the whole controller as overloaded, which cuts every wait to 0.7 s.
 
-**Tried** Nothing, as no time was left for a full CI run. The fix stays, since without it thousands of refusals can break their stated time. Shortening only that line's wait may mend both.
+**Fix** The long line no longer counts as an overload of the controller. For 6 s it shortens the wait of the operators' lines that have more than four changes waiting for the lane, and of no other.
+Shortening only the long line itself would bring the late refusals back: in an overload, the operators' changes to several heavy tenants stand there together.
 
-**Test** None.
+**Test** `AdmissionTest.suchAFloodLeavesAnotherTenantsChangeItsWait`.

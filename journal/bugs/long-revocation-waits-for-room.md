@@ -1,6 +1,6 @@
 # A tenant that has filled twice its room for kept answers cannot take a rule from a large group
 
-Status: open
+Status: fixed
 
 **Found by** the tester of [the bound on those answers](revocations-fill-heap-with-answers.md), which caused it.
 
@@ -8,7 +8,8 @@ Status: open
 
 **Cause** The answer repeats the whole group, and is kept for the key. Past 32 MiB only deletions and short answers pass.
 
-**Tried** The last 8 MiB are now kept for changes that add no rule. The same tester then got the 429 at the 171st removal in place of the first. The bound stays, since without it one tenant can end all input controllers.
-Keeping a shorter answer would give a retry another answer than the first. A request without a key passes, but the commands always send one, as they retry.
+**Tried** The last 8 MiB were kept for changes that add no rule. The tester then got the 429 at the 171st removal in place of the first.
 
-**Test** `IdempotencyTest.anyNumberOfRulesCanBeTakenFromALargeGroup`, which is expected to fail.
+**Fix** From level 7, a revocation whose answer finds no room is [answered without its resources](../room-to-revoke.md), the first time and for each retry.
+
+**Test** `IdempotencyTest.anyNumberOfRulesCanBeTakenFromALargeGroup`, which was an expected failure.

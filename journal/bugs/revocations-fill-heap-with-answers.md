@@ -14,4 +14,4 @@ Alone, a stricter test of what takes away would not do: a tenant can give a rule
 
 **Test** `IdempotencyTest.writesThatTakeSomethingAwayHaveABoundToo`, which fails without the fix, and `replacingRulesLeavesRoomForTakingOneAway`.
 
-**Cost** A tenant that has filled twice its room must send a longer revocation without a key, such as that of a rule of a large group, for up to ten minutes. The commands always send one. That is [an open bug](long-revocation-waits-for-room.md).
+**Cost** A tenant that has filled twice its room must send a longer revocation without a key, such as that of a rule of a large group, for up to ten minutes. The commands always send one. [Level 7 ends that](long-revocation-waits-for-room.md).

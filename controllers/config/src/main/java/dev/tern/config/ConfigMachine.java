@@ -3,6 +3,7 @@ package dev.tern.config;
 import dev.tern.config.change.DryRun;
 import dev.tern.config.change.GuestSight;
 import dev.tern.config.command.AnswerRooms;
+import dev.tern.config.command.AnswerSpace;
 import dev.tern.config.command.Answers;
 import dev.tern.config.command.Budget;
 import dev.tern.config.command.Caller;
@@ -448,9 +449,9 @@ public final class ConfigMachine {
         Access access = authenticate(caller);
         Answers.Key key = logged.key(access);
         return key == null
-            ? first(logged, access, change, group, false)
+            ? first(logged, access, change, group, AnswerSpace.ENOUGH)
             : state.answers.answer(
-                access, key, change.ops(), full -> first(logged, access, change, group, full));
+                access, key, change.ops(), room -> first(logged, access, change, group, room));
       }
       case Command.OnBehalf call -> {
         return onBehalf(call, logged.cameAt, group, timeMillis);
@@ -530,15 +531,14 @@ public final class ConfigMachine {
   }
 
   /** Tries a change that has no answer yet. */
-  private Result first(Logged logged, Access access, Change change, OpenGroup group, boolean full) {
+  private Result first(
+      Logged logged, Access access, Change change, OpenGroup group, AnswerSpace room) {
     state.answers.checkAge(logged.cameAt);
-    logged.reserveIsFull = full && !state.answers.takesRefusal(access);
-    if (logged.reserveIsFull
+    if (!room.takesRefusal()
         && (logged.refusal != null || state.levels.current() < FeatureLevel.GUESTS)) {
-      throw Answers.full();
+      throw Answers.full("");
     }
-    logged.takesOnlyShortAnswer = full && !state.answers.takesLongRevocation(access);
-    logged.roomIsFull = full;
+    logged.room = room;
     return logged.refusal == null
         ? group.submit(access, change, logged)
         : new Result.Refused(logged.refusal);

@@ -4,6 +4,7 @@ import dev.tern.config.change.NetEffect;
 import dev.tern.config.change.Seating;
 import dev.tern.config.change.Transaction;
 import dev.tern.config.command.Altered;
+import dev.tern.config.command.AnswerSpace;
 import dev.tern.config.command.Answers;
 import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
@@ -77,16 +78,13 @@ final class OpenGroup implements Transaction.Effects {
   Result submit(Access access, Change change, @Nullable Logged logged) {
     long ticket = logged == null ? 0 : logged.ticket;
     Transaction transaction = Transaction.begin(state, access, change.ops(), ticket);
-    boolean full = logged != null && logged.roomIsFull;
+    AnswerSpace room = logged == null ? AnswerSpace.ENOUGH : logged.room;
     try {
       if (logged != null && logged.precondition != null) {
         logged.precondition.check(
             state.store, state.position.cluster(), access, change.ops().getFirst());
       }
-      transaction.mustTakeAway = full;
-      transaction.mustAnswerShortly = logged != null && logged.takesOnlyShortAnswer;
-      transaction.mustAddNoRule =
-          logged != null && logged.reserveIsFull && state.levels.current() >= FeatureLevel.MENDED;
+      transaction.room = room;
       transaction.mustSpare = logged != null && logged.sparing;
       transaction.sparesOnlyEnabled = logged != null && logged.sparesOnlyEnabled;
       transaction.sparesBlindly = logged != null && logged.sparesBlindly;
@@ -105,10 +103,10 @@ final class OpenGroup implements Transaction.Effects {
               change.ops(),
               ticket,
               new Result.Refused(
-                  (logged != null
-                              && logged.reserveIsFull
+                  (!room.takesRefusal()
                               && refusal.problem().code() != Problem.Code.RUNNING
-                          ? Answers.full()
+                              && refusal.problem().code() != Problem.Code.OVERLOADED
+                          ? Answers.full("")
                           : refusal)
                       .problem()));
       return cost.result();

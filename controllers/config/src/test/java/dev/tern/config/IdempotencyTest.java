@@ -10,8 +10,7 @@ import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.model.Kind;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
+import dev.tern.node.FeatureLevel;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,7 +21,7 @@ class IdempotencyTest {
   private static final String CREATE =
       "put port acme/a {subnet: 'web', switch: 'hv-1', filtered: null}";
 
-  private final Driver driver = Driver.withTenants();
+  private Driver driver = Driver.withTenants();
 
   @Test
   void aRetryGetsTheFirstAnswerAndAppliesNothing() {
@@ -96,7 +95,8 @@ class IdempotencyTest {
   }
 
   @Test
-  void writesThatTakeSomethingAwayHaveABoundToo() {
+  void atLevel6WritesThatTakeSomethingAwayHaveABoundToo() {
+    driver = Driver.atLevel(FeatureLevel.MENDED).addTenants();
     Caller.Token acme = Caller.Token.of("a");
     driver.apply(new Command.IssueToken("acme", acme));
     String rule = "{direction: 'ingress', remote_group: '" + "g".repeat(128) + "'}";
@@ -119,7 +119,8 @@ class IdempotencyTest {
   }
 
   @Test
-  void replacingRulesLeavesRoomForTakingOneAway() {
+  void atLevel6ReplacingRulesLeavesRoomForTakingOneAway() {
+    driver = Driver.atLevel(FeatureLevel.MENDED).addTenants();
     Caller.Token acme = Caller.Token.of("a");
     driver.apply(new Command.IssueToken("acme", acme));
     String rule = "{direction: 'ingress', remote_group: '" + "g".repeat(128) + "'}";
@@ -149,7 +150,6 @@ class IdempotencyTest {
   }
 
   @Test
-  @KnownBug("long-revocation-waits-for-room")
   void anyNumberOfRulesCanBeTakenFromALargeGroup() {
     Caller.Token acme = Caller.Token.of("a");
     driver.apply(new Command.IssueToken("acme", acme));
@@ -164,11 +164,9 @@ class IdempotencyTest {
       String remove =
           "patch security_group acme/wide {remove_rules: [" + rule.formatted(port) + "]}";
       Result answer = driver.send(acme, "k" + port, remove);
-      if (!(answer instanceof Result.Accepted)) {
-        assertThat(Driver.refused(answer)).startsWith("429");
-      }
-      KnownBugs.demand(() -> Driver.accepted(answer));
+      assertThat(driver.send(acme, "k" + port, remove)).isEqualTo(Driver.accepted(answer));
     }
+    assertThat(driver.machine.rememberedBytes()).isLessThan(33 << 20);
   }
 
   @Test

@@ -60,9 +60,6 @@ class ArchitectureTest {
               "clock http history publish trail admission replica health waits duty event status api route write",
           "cli", "common file parts change read operate local");
 
-  /** A kind builds its resources from the change that is being applied, which is above it. */
-  private static final String REACHES_UP = "dev.tern.config.schema";
-
   @Test
   void aPackageUsesOnlyThoseBelowIt() {
     PACKAGES.forEach(
@@ -81,13 +78,10 @@ class ArchitectureTest {
           for (int i = 0; i < order.size() - 1; i++) {
             noClasses()
                 .that()
-                .resideOutsideOfPackage(REACHES_UP)
-                .and()
                 .resideInAPackage(order.get(i))
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(order.subList(i + 1, order.size()).toArray(String[]::new))
-                .allowEmptyShould(true)
                 .check(TERN);
           }
         });

@@ -1,8 +1,10 @@
 package dev.tern.cli.parts;
 
 import dev.tern.cli.common.ResourceFinder;
+import dev.tern.config.field.Allocation;
 import dev.tern.config.field.ResourceName;
-import dev.tern.model.Kind;
+import dev.tern.config.schema.Schema;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,31 +22,26 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class LaterValues {
   /** An external network or a switch. */
-  private record Pool(String field, String name) {}
+  private record Pool(Allocation.Pool sort, String name) {}
 
-  private record Value(Pool pool, String text) {
-    /** Its text is empty if it is left out. */
-    static Optional<Value> of(JsonNode resource) {
-      Kind kind = ResourceFinder.nameOf(resource).kind();
-      String field = kind == Kind.PORT ? "switch" : "external_network";
-      return field(kind).isEmpty() || !resource.hasNonNull(field)
-          ? Optional.empty()
-          : Optional.of(
-              new Value(
-                  new Pool(field, ResourceFinder.composed(resource.path(field))),
-                  resource.path(field(kind)).asString("")));
-    }
-  }
+  /** Its text is empty if it is left out. */
+  private record Value(Pool pool, String text) {}
 
   private LaterValues() {}
 
-  private static String field(Kind kind) {
-    return switch (kind) {
-      case PORT -> "ofport";
-      case ROUTER -> "external_ip";
-      case FLOATING_IP -> "ip";
-      default -> "";
-    };
+  /** The resource's shared values, by their fields. */
+  private static Map<String, Value> valuesOf(JsonNode resource) {
+    Map<String, Value> values = new HashMap<>();
+    for (Schema.Allocated each : Schema.of(ResourceFinder.nameOf(resource).kind()).shared()) {
+      String field = each.field().name();
+      if (resource.hasNonNull(each.scope().name())) {
+        var pool =
+            new Pool(
+                each.from().pool(), ResourceFinder.composed(resource.path(each.scope().name())));
+        values.put(field, new Value(pool, resource.path(field).asString("")));
+      }
+    }
+    return values;
   }
 
   /**
@@ -60,17 +57,16 @@ public final class LaterValues {
     Map<Value, ResourceName> named = new HashMap<>();
     lastOnEachName(rest)
         .forEach(
-            (name, value) -> {
-              if (!value.text.isEmpty()) {
-                named.put(value, name);
-              }
-            });
+            (name, values) ->
+                values.stream()
+                    .filter(it -> !it.text.isEmpty())
+                    .forEach(it -> named.put(it, name)));
     Set<Pool> pools = named.keySet().stream().map(Value::pool).collect(Collectors.toSet());
     Set<ResourceName> leaving = new HashSet<>();
     lastOnEachName(part)
         .forEach(
-            (name, value) -> {
-              if (value.text.isEmpty() && pools.contains(value.pool)) {
+            (name, values) -> {
+              if (values.stream().anyMatch(it -> it.text.isEmpty() && pools.contains(it.pool))) {
                 leaving.add(name);
               }
             });
@@ -79,28 +75,26 @@ public final class LaterValues {
     }
     for (JsonNode resource : dryRun.get().path("resources")) {
       ResourceName name = ResourceFinder.nameOf(resource);
-      Optional<Value> taken = Value.of(resource).filter(named::containsKey);
-      if (leaving.contains(name) && taken.isPresent()) {
-        return Optional.of(
-            "%s would have %s %s, which %s names in a later part; name each %s in the files, as an export does"
-                .formatted(
-                    name,
-                    field(name.kind()),
-                    taken.get().text,
-                    named.get(taken.get()),
-                    name.kind() == Kind.PORT ? "ofport" : "outside address"));
+      for (var each : valuesOf(resource).entrySet()) {
+        Value taken = each.getValue();
+        if (leaving.contains(name) && named.containsKey(taken)) {
+          return Optional.of(
+              "%s would have %s %s, which %s names in a later part; name each %s in the files, as an export does"
+                  .formatted(
+                      name, each.getKey(), taken.text, named.get(taken), taken.pool.sort.noun));
+        }
       }
     }
     return Optional.empty();
   }
 
-  private static Map<ResourceName, Value> lastOnEachName(List<ObjectNode> ops) {
-    Map<ResourceName, Value> values = new HashMap<>();
+  private static Map<ResourceName, Collection<Value>> lastOnEachName(List<ObjectNode> ops) {
+    Map<ResourceName, Collection<Value>> values = new HashMap<>();
     for (ObjectNode op : ops) {
       ResourceName name = ResourceFinder.nameOf(op);
       values.remove(name);
       if (!ResourceFinder.is("delete", op)) {
-        Value.of(op).ifPresent(value -> values.put(name, value));
+        values.put(name, valuesOf(op).values());
       }
     }
     return values;

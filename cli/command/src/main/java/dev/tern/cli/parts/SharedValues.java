@@ -1,7 +1,8 @@
 package dev.tern.cli.parts;
 
+import dev.tern.config.field.Allocation.Pool;
 import dev.tern.config.field.ResourceName;
-import dev.tern.model.Kind;
+import dev.tern.config.schema.Schema;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -12,38 +13,24 @@ import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Outside addresses and ofports are shared among tenants. What leaves one out could be given the
- * value that a later one of the {@link Parts} names.
+ * Some values, such as outside addresses and ofports, are shared among tenants. What leaves one out
+ * could be given the value that a later one of the {@link Parts} names.
  */
 final class SharedValues {
-  private enum Value {
-    ADDRESS("external_network"),
-    OFPORT("switch");
-
-    /** The field with which a resource needs such a value. */
-    private final String neededWith;
-
-    Value(String neededWith) {
-      this.neededWith = neededWith;
-    }
-  }
 
   private final Set<ResourceName> naming = new HashSet<>();
   private final Set<ResourceName> leaving = new HashSet<>();
 
   SharedValues(Map<ResourceName, List<ObjectNode>> written) {
-    Map<Value, Set<ResourceName>> named = new EnumMap<>(Value.class);
-    Map<Value, Set<ResourceName>> leftOut = new EnumMap<>(Value.class);
+    Map<Pool, Set<ResourceName>> named = new EnumMap<>(Pool.class);
+    Map<Pool, Set<ResourceName>> leftOut = new EnumMap<>(Pool.class);
     written.forEach(
         (name, ops) -> {
-          Kind kind = name.kind();
-          if (kind == Kind.PORT || kind == Kind.ROUTER || kind == Kind.FLOATING_IP) {
-            Value value = kind == Kind.PORT ? Value.OFPORT : Value.ADDRESS;
-            if (give(
-                ops, kind == Kind.PORT ? "ofport" : kind == Kind.ROUTER ? "external_ip" : "ip")) {
-              named.computeIfAbsent(value, _ -> new HashSet<>()).add(name);
-            } else if (give(ops, value.neededWith)) {
-              leftOut.computeIfAbsent(value, _ -> new HashSet<>()).add(name);
+          for (Schema.Allocated value : Schema.of(name.kind()).shared()) {
+            if (give(ops, value.field().name())) {
+              named.computeIfAbsent(value.from().pool(), _ -> new HashSet<>()).add(name);
+            } else if (give(ops, value.scope().name())) {
+              leftOut.computeIfAbsent(value.from().pool(), _ -> new HashSet<>()).add(name);
             }
           }
         });

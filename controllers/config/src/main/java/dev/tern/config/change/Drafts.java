@@ -8,13 +8,10 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.ExternalNetworkSchema;
-import dev.tern.config.schema.FloatingIpSchema;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.Operation.Verb;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.schema.Schema;
-import dev.tern.config.schema.SecurityGroupSchema;
-import dev.tern.config.schema.SubnetSchema;
 import dev.tern.config.schema.SwitchSchema;
 import dev.tern.config.schema.TenantSchema;
 import dev.tern.config.schema.Views;
@@ -26,15 +23,10 @@ import dev.tern.config.state.Tombstones;
 import dev.tern.config.store.Catalog;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.Store;
-import dev.tern.model.Cidr;
-import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
-import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
-import dev.tern.model.Subnet;
-import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Suggestions;
@@ -90,6 +82,7 @@ public final class Drafts {
   private @Nullable Long2ObjectMap<Draft> reachedById;
 
   private final Function<Draft, @Nullable SubnetMove> planner;
+  private final Consequences consequences;
   private @Nullable SubnetMove move;
   private Spending.@Nullable Tab tab;
   private boolean lone;
@@ -108,6 +101,7 @@ public final class Drafts {
     this.access = access;
     this.revision = state.revision + 1;
     this.historyBegan = state.historyBegan;
+    this.consequences = new Consequences(this, store, level);
   }
 
   /** Returns the operations as an operator would have to write them for the same effect. */
@@ -129,13 +123,7 @@ public final class Drafts {
         throw refusal.at(taken.size(), op.target());
       }
     }
-    if (level >= FeatureLevel.GUESTS) {
-      followRanges();
-    }
-    reachDependants();
-    if (level >= FeatureLevel.MENDED) {
-      reachFloatingIps();
-    }
+    consequences.extend();
     for (Draft draft : all()) {
       if (draft.live) {
         var _ = draft.fields();
@@ -262,14 +250,11 @@ public final class Drafts {
   }
 
   /**
-   * Whether it puts a floating IP of an export. That has a revision, unless it is to overwrite the
-   * deletion of its tenant.
+   * Whether it puts what an export has with an outside address. That has a revision, unless it is
+   * to overwrite the deletion of its tenant.
    */
   private boolean putsBack(Operation op) {
-    if (level < FeatureLevel.MENDED
-        || op.verb() != Verb.PUT
-        || op.target().kind() != Kind.FLOATING_IP
-        || op.fields().get(FloatingIpSchema.IP) == null) {
+    if (level < FeatureLevel.MENDED || op.verb() != Verb.PUT || !Outlets.namesAddress(op)) {
       return false;
     }
     ResourceName tenant = ResourceName.ofTenant(op.target().tenant());
@@ -366,16 +351,15 @@ public final class Drafts {
     if (op.target().kind() == Kind.PORT) {
       PortEdits.write(draft, old, given, level);
       mentionParents(draft);
-    } else if (op.target().kind() == Kind.SECURITY_GROUP) {
-      draft.set(SecurityGroupSchema.edited(draft.fields()));
-    } else if (level >= FeatureLevel.MENDED
-        && (op.target().kind() == Kind.ROUTER || op.target().kind() == Kind.FLOATING_IP)) {
+    }
+    draft.set(Schema.of(op.target().kind()).edited(draft.fields()));
+    if (level >= FeatureLevel.MENDED) {
       Outlets.write(draft, op);
-    } else if (level >= FeatureLevel.GUESTS) {
-      draft.pinned |= given.mentions(SubnetSchema.GATEWAY_IP);
-    } else if (last.get(SubnetSchema.CIDR) != null
-        && !last.sameIn(draft.fields(), SubnetSchema.CIDR)) {
-      move(draft, last.require(SubnetSchema.CIDR), given);
+    }
+    if (level >= FeatureLevel.GUESTS) {
+      Consequences.pin(draft, given);
+    } else {
+      consequences.moveAtOnce(draft, last, given);
     }
   }
 
@@ -391,60 +375,8 @@ public final class Drafts {
     mention(port.name.referent(Kind.SUBNET, port.fields().require(PortSchema.SUBNET)), port);
   }
 
-  /**
-   * Takes the gateway and the ports along to each subnet's new range, once all operations are in,
-   * so that their order does not matter. An address that was given, or that still fits, stays. Any
-   * other keeps its offset.
-   */
-  private void followRanges() {
-    List<Draft> subnets = of(Kind.SUBNET);
-    for (int i = 0; i < subnets.size(); i++) {
-      Draft subnet = subnets.get(i);
-      if (!subnet.live || !(subnet.before instanceof Subnet old)) {
-        continue;
-      }
-      Cidr to = subnet.fields().require(SubnetSchema.CIDR);
-      if (to.equals(old.cidr())) {
-        continue;
-      }
-      follow(subnet, SubnetSchema.GATEWAY_IP, old.cidr(), to, subnet);
-      for (Draft port : carriesItsPorts(subnet) ? Set.<Draft>of() : dependants(subnet)) {
-        if (port.live
-            && port.continued() instanceof Port was
-            && was.subnet() == old.key()
-            && subnet.name.name().equals(port.fields().get(PortSchema.SUBNET))) {
-          follow(port, PortSchema.IP, old.cidr(), to, subnet);
-        }
-      }
-    }
-  }
-
-  private static void follow(Draft draft, Field<Integer> field, Cidr from, Cidr to, Draft subnet) {
-    Integer ip = draft.fields().get(field);
-    if (ip != null && !draft.pinned && !to.hasHost(ip)) {
-      shift(draft, field, from, to.base() - from.base(), subnet);
-    }
-  }
-
-  /**
-   * Below {@link FeatureLevel#GUESTS}, every address kept its offset, in the order of operations.
-   */
-  private void move(Draft subnet, Cidr from, Fields given) {
-    int distance = subnet.fields().require(SubnetSchema.CIDR).base() - from.base();
-    if (!given.mentions(SubnetSchema.GATEWAY_IP)) {
-      shift(subnet, SubnetSchema.GATEWAY_IP, from, distance, subnet);
-    }
-    if (carriesItsPorts(subnet)) {
-      return;
-    }
-    for (Draft port : dependants(subnet)) {
-      if (port.live && subnet.name.name().equals(port.fields().get(PortSchema.SUBNET))) {
-        shift(port, PortSchema.IP, from, distance, subnet);
-      }
-    }
-  }
-
-  private boolean carriesItsPorts(Draft draft) {
+  /** Whether a {@link SubnetMove} does what drafting its dependants would. */
+  boolean carriesItsPorts(Draft draft) {
     if (lone && move == null) {
       beforeReaching(draft);
       move = planner.apply(draft);
@@ -452,94 +384,8 @@ public final class Drafts {
     return move != null;
   }
 
-  private static void shift(
-      Draft draft, Field<Integer> field, Cidr from, int distance, Draft subnet) {
-    Integer ip = draft.fields().get(field);
-    if (ip != null && from.contains(ip)) {
-      draft.set(draft.fields().with(field, ip + distance));
-      draft.shifted = true;
-      draft.revised = true;
-      draft.blame = subnet.blame;
-    }
-  }
-
-  /** Drafts the unnamed resources that hold a key or address which the change makes stale. */
-  private void reachDependants() {
-    for (int index = 0; index < byKind.length; index++) {
-      Kind kind = Operation.KINDS.get(index);
-      List<Draft> drafts = of(kind);
-      for (int i = 0, count = drafts.size(); i < count; i++) {
-        Draft draft = drafts.get(i);
-        if (kind != Kind.TENANT && draft.live && draft.before != null) {
-          // Another datapath is another switch, and the old one needs its tombstone.
-          if (!draft.replaced
-              && draft.before instanceof Switch old
-              && old.datapathId() != draft.fields().require(SwitchSchema.DATAPATH_ID)) {
-            if (level >= FeatureLevel.MENDED && draft.staleRead != 0) {
-              throw draft.blame(Revisions.stale(draft.staleRead));
-            }
-            draft.replaced = true;
-          }
-          if ((draft.replaced || changesWhatPortsRepeat(draft, draft.before))
-              && !carriesItsPorts(draft)) {
-            dependants(draft);
-          } else if (draft.before instanceof Switch old
-              && !Objects.equals(old.zone(), draft.fields().get(SwitchSchema.ZONE))) {
-            reachFailedOver(draft, old);
-          }
-        }
-      }
-    }
-  }
-
-  /** While a gateway is down, the zones of all its network's gateways decide who stands in. */
-  private void reachFailedOver(Draft parent, Switch gateway) {
-    for (Resource resource :
-        store.after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "").toList()) {
-      if (resource instanceof ExternalNetwork network
-          && !network.downSwitches().isEmpty()
-          && network.switches().contains(gateway.key())) {
-        var _ = reach(network, parent);
-      }
-    }
-  }
-
-  /**
-   * Drafts the floating IP of each port that may get another address, since its connections must
-   * then end.
-   */
-  private void reachFloatingIps() {
-    List<Draft> ports = of(Kind.PORT);
-    for (int i = 0; i < ports.size(); i++) {
-      Draft port = ports.get(i);
-      if (port.continued() instanceof Port old
-          && (port.isLoose(PortSchema.IP)
-              || !Objects.equals(port.fields().get(PortSchema.IP), old.ip()))) {
-        Resource floating = FloatingIpSchema.of(old, store);
-        if (floating != null) {
-          var _ = reach(floating, port);
-        }
-      }
-    }
-  }
-
-  private boolean changesWhatPortsRepeat(Draft draft, Resource before) {
-    if (before instanceof Switch old) {
-      // The first database gives seats to the ports that were plugged by number.
-      return old.tunnelIp() != draft.fields().require(SwitchSchema.TUNNEL_IP)
-          || (old.ovsdb() == null && draft.fields().get(SwitchSchema.OVSDB) != null);
-    }
-    if (before.kind() != Kind.SUBNET) {
-      return before.kind() == Kind.EXTERNAL_NETWORK;
-    }
-    Draft network =
-        find(draft.name.referent(Kind.NETWORK, draft.fields().require(SubnetSchema.NETWORK)));
-    return (network != null && network.replaced)
-        || !draft.fields().sameIn(new Views(store).fields(before), SubnetSchema.NETWORK);
-  }
-
   /** Everything that refers, or did refer during the change, to the parent. */
-  private Set<Draft> dependants(Draft parent) {
+  Set<Draft> dependants(Draft parent) {
     beforeReaching(parent);
     List<Draft> saved = savedDependants(parent);
     List<Draft> drafted = mentions.getOrDefault(parent.name, List.of());
@@ -576,7 +422,7 @@ public final class Drafts {
     return parent.savedDependants == null ? List.of() : parent.savedDependants;
   }
 
-  private Draft reach(Resource resource, Draft parent) {
+  Draft reach(Resource resource, Draft parent) {
     ResourceName name = store.nameOf(resource);
     Draft draft = find(name);
     if (draft == null) {

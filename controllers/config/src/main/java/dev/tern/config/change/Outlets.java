@@ -1,15 +1,13 @@
 package dev.tern.config.change;
 
+import dev.tern.config.field.Allocation;
 import dev.tern.config.field.Field;
-import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.numbers.ReleasedAddresses;
-import dev.tern.config.schema.Claim;
-import dev.tern.config.schema.FloatingIpSchema;
 import dev.tern.config.schema.Operation;
-import dev.tern.config.schema.PortSchema;
-import dev.tern.config.schema.RouterSchema;
+import dev.tern.config.schema.OutletFields;
+import dev.tern.config.schema.Schema;
 import dev.tern.config.schema.Written;
 import dev.tern.config.state.State;
 import dev.tern.config.store.Draft;
@@ -31,7 +29,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -41,14 +38,14 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Settles the outside addresses of one change's routers and floating IPs, and their gateways.
+ * Settles the outside addresses of one change's resources, and their gateways.
  *
  * <p>A tenant has one gateway for each external network: the working switch that scores highest for
  * it. So a router and its floating IPs agree without knowing of each other, tenants spread over the
  * switches, and a switch that fails moves only its own. They go to another zone if they can, since
  * the rest of its zone may be failing too.
  */
-public final class Outlets {
+final class Outlets {
   /** In place of a tenant: external networks may overlap. */
   private static final int SEVERAL = -1;
 
@@ -103,49 +100,30 @@ public final class Outlets {
     }
   }
 
-  public static <R extends Resource> Field<String> gatewaySwitch(FieldSet<R> in, int id) {
-    return in.reference(
-            id,
-            "gateway_switch",
-            Kind.SWITCH,
-            saved ->
-                saved.bindings().isEmpty()
-                    ? Resource.NO_KEY
-                    : saved.bindings().getFirst().switchKey())
-        .since(FeatureLevel.GUESTS)
-        .derived()
-        .operatorsOnly()
-        .about("The switch that translates its addresses.");
+  /** The fields in which the kind has an outside address. */
+  private static List<Schema.Allocated> addressesOf(Kind kind) {
+    return Schema.of(kind).allocatedFrom(Allocation.Pool.OUTSIDE_ADDRESSES);
   }
 
-  /** Notes whether an operation on a router or a floating IP gives its address, or keeps it. */
+  static boolean namesAddress(Operation op) {
+    return addressesOf(op.target().kind()).stream()
+        .anyMatch(address -> op.fields().get(address.field()) != null);
+  }
+
+  /** Notes whether the operation gives the draft's address, or keeps it. */
   static void write(Draft draft, Operation op) {
-    boolean router = op.target().kind() == Kind.ROUTER;
-    Field<Integer> address = router ? RouterSchema.EXTERNAL_IP : FloatingIpSchema.IP;
-    if (op.verb() == Operation.Verb.PUT
-        || op.fields().mentions(address)
-        || op.fields()
-            .mentions(router ? RouterSchema.EXTERNAL_NETWORK : FloatingIpSchema.EXTERNAL_NETWORK)) {
-      draft.namesOutside = op.fields().get(address) != null;
+    for (Schema.Allocated address : addressesOf(op.target().kind())) {
+      if (op.verb() == Operation.Verb.PUT
+          || op.fields().mentions(address.field())
+          || op.fields().mentions(address.scope())) {
+        draft.namesOutside = op.fields().get(address.field()) != null;
+      }
     }
   }
 
-  /** The list may be added to. */
-  public static List<Claim> claims(Outlet outlet) {
-    List<Claim> claims = new ArrayList<>(3);
-    claims.add(FloatingIpSchema.ADDRESSES.claim(outlet.network(), outlet.ip()));
-    outlet.bindings().forEach(at -> claims.add(PortSchema.SEATS.claim(at.switchKey(), at.seat())));
-    return claims;
-  }
-
-  /**
-   * An address that comes to another use gets another zone, so that no connection outlives that.
-   *
-   * @param used whether it leads anywhere
-   * @param sameUse whether it leads where it did
-   */
-  public Outlet of(
-      Written it, Field<String> reference, Field<Integer> address, boolean used, boolean sameUse) {
+  /** See {@link Written#outlet}. */
+  Outlet of(
+      Writing it, Field<String> reference, Field<Integer> address, boolean used, boolean sameUse) {
     var network = (ExternalNetwork) store.get(Kind.EXTERNAL_NETWORK, it.keyOf(reference));
     Outlet old = Outlet.of(it.draft().continued());
     Integer ip = it.fields().get(address);
@@ -171,7 +149,7 @@ public final class Outlets {
   /** One that is taken is left for the save, which names its holder. */
   private void checkReleased(
       ExternalNetwork network, int ip, int tenant, Field<?> field, boolean vouched) {
-    if (store.isTaken(FloatingIpSchema.ADDRESSES.claim(network.key(), ip))) {
+    if (store.isTaken(OutletFields.ADDRESSES.claim(network.key(), ip))) {
       return;
     }
     if (vacated.getOrDefault(ip, tenant) != tenant) {
@@ -199,13 +177,7 @@ public final class Outlets {
 
   private @Nullable Binding place(Written it, ExternalNetwork network, @Nullable Outlet old) {
     return gateway(it.tenant(), network)
-        .map(
-            key ->
-                it.resolver()
-                    .referent(
-                        it.draft().name.referent(Kind.EXTERNAL_NETWORK, network.name()),
-                        Kind.SWITCH,
-                        key))
+        .map(key -> it.referent(network, Kind.SWITCH, key))
         .map(gateway -> seat(gateway.key(), it.tenant(), network, old == null ? null : old.at()))
         .orElse(null);
   }
@@ -242,7 +214,7 @@ public final class Outlets {
       return seats.besides(gateway, tenant, had);
     } catch (Refusal refusal) {
       if (level < FeatureLevel.MENDED
-          || refusal.problem().code() != Problem.Code.EXHAUSTED
+          || (level < FeatureLevel.REGION && refusal.problem().code() != Problem.Code.EXHAUSTED)
           || had == null
           || !network.downSwitches().contains(had.switchKey())
           || !store.has(Kind.SWITCH, had.switchKey())) {
@@ -277,7 +249,7 @@ public final class Outlets {
    * Takes another address in place of one that a gateway may still hold. A replay of the accepted
    * changes does not know which those are, so the choice is written into the operation.
    */
-  private int avoidHeld(Written it, ExternalNetwork network, Field<Integer> address, int ip) {
+  private int avoidHeld(Writing it, ExternalNetwork network, Field<Integer> address, int ip) {
     Integer other =
         it.draft().writtenBy >= 0
                 && guard.holds(network, ip, it.tenant())
@@ -307,7 +279,7 @@ public final class Outlets {
 
   private boolean isFree(ExternalNetwork network, int ip, Skipping skipping) {
     return serves(network, ip)
-        && !store.isTaken(FloatingIpSchema.ADDRESSES.claim(network.key(), ip))
+        && !store.isTaken(OutletFields.ADDRESSES.claim(network.key(), ip))
         && !spokenFor().contains(ip)
         && (skipping == Skipping.NOTHING || !vacated.containsKey(ip))
         && (skipping != Skipping.VACATED_AND_HELD || !guard.holds(network, ip, Resource.NO_KEY));
@@ -317,17 +289,12 @@ public final class Outlets {
     if (spokenFor == null) {
       spokenFor = new IntOpenHashSet();
       for (Draft draft : drafts.all()) {
-        Integer ip =
-            !draft.live
-                ? null
-                : draft
-                    .fields()
-                    .get(
-                        draft.fields().get(RouterSchema.EXTERNAL_NETWORK) != null
-                            ? RouterSchema.EXTERNAL_IP
-                            : FloatingIpSchema.IP);
-        if (ip != null) {
-          spokenFor.add(ip.intValue());
+        for (Schema.Allocated address : addressesOf(draft.name.kind())) {
+          if (draft.live
+              && draft.fields().get(address.scope()) != null
+              && draft.fields().get(address.field()) instanceof Integer ip) {
+            spokenFor.add(ip.intValue());
+          }
         }
       }
     }

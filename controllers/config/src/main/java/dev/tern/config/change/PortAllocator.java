@@ -7,6 +7,7 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.config.numbers.Cursors;
 import dev.tern.config.numbers.Numbers;
 import dev.tern.config.numbers.ReleasedOfports;
+import dev.tern.config.schema.AddressPairs;
 import dev.tern.config.schema.Claim;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.schema.SubnetSchema;
@@ -102,6 +103,21 @@ final class PortAllocator {
     pass(ports, this::claimFirm);
     pass(ports, this::claimLoose);
     pass(ports, this::claimNew);
+    if (level >= FeatureLevel.MENDED) {
+      keepSlots(drafts, resolver);
+    }
+  }
+
+  /** Fills {@link Resolver#keptSlots}, since the store does not know of these ports now. */
+  private static void keepSlots(List<Draft> drafts, Resolver resolver) {
+    for (Draft draft : drafts) {
+      if (draft.continued() instanceof Port old
+          && !old.pairs().isEmpty()
+          && resolver.key(draft, PortSchema.SUBNET) == old.subnet()) {
+        AddressPairs.kept(old, draft.fields())
+            .forEach(slot -> resolver.keptSlots().put(slot, draft));
+      }
+    }
   }
 
   /** Releases the ofports that no port has now, and makes the next change carry on from here. */

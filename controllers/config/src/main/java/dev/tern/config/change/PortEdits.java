@@ -66,7 +66,7 @@ final class PortEdits {
     keepAllocated(port, old, given, PortSchema.MAC, PortSchema.SUBNET);
     keepAllocated(port, old, given, PortSchema.OFPORT, PortSchema.SWITCH);
     port.shifted &= given.get(PortSchema.IP) == null;
-    port.pinned |= given.get(PortSchema.IP) != null;
+
     if (!old.sameIn(port.fields(), PortSchema.SWITCH)) {
       endMigration(port, old, given, level);
     }

@@ -6,7 +6,6 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Claim;
 import dev.tern.config.schema.PortSchema;
-import dev.tern.config.schema.Schema;
 import dev.tern.config.schema.SubnetSchema;
 import dev.tern.config.schema.Written;
 import dev.tern.config.store.Draft;
@@ -21,8 +20,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a draft into a resource, resolving its references against the change's end state. Every
- * live draft must have its key, and those of earlier kinds must be in the store.
+ * Resolves the references of drafts against the change's end state. Every live draft must have its
+ * key, and those of earlier kinds must be in the store.
  *
  * @param keptSlots the slots of shared addresses that drafted ports have and still need
  */
@@ -34,11 +33,11 @@ public record Resolver(
     int level,
     Outlets outlets,
     Map<Claim, Draft> keptSlots) {
-  Resource resolve(Draft draft) {
+  Written resolve(Draft draft) {
     Resource continued = draft.continued();
     long revision = draft.revised || continued == null ? nextRevision : continued.revision();
     int tenant = draft.name.kind().inTenant() ? tenantOf(draft) : Resource.SYSTEM_TENANT;
-    return Schema.of(draft.name.kind()).build(new Written(this, draft, tenant, revision));
+    return new Writing(this, draft, tenant, revision);
   }
 
   int tenantOf(Draft draft) {

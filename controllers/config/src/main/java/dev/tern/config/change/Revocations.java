@@ -1,70 +1,50 @@
 package dev.tern.config.change;
 
+import dev.tern.config.field.Fields;
+import dev.tern.config.schema.Schema;
 import dev.tern.config.store.Draft;
+import dev.tern.config.store.Notes;
+import dev.tern.config.store.Store;
+import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
-import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
-import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
-import java.util.HashSet;
-import java.util.Objects;
 
-/** Tells the writes that cut traffic off. */
+/** Tells the writes that cut traffic off, by the {@link Loss} that each kind and field declares. */
 final class Revocations {
   private Revocations() {}
 
-  /**
-   * Takes a draft that the change has deleted or altered. These go through when there is no room
-   * for answers.
-   */
-  static boolean takesAway(Draft draft) {
-    Resource before = draft.continued();
-    if (before instanceof Port old && draft.after instanceof Port now) {
-      return (old.enabled() && !now.enabled())
-          || (!old.filtered() && now.filtered())
-          || (old.binding() != null && now.binding() == null)
-          || !now.securityGroups().containsAll(old.securityGroups());
+  /** Call while the store has the draft's old notes, or a change of them goes unseen. */
+  static boolean takesAway(Draft draft, Store store) {
+    Schema<?> schema = Schema.of(draft.name.kind());
+    Resource old = draft.continued();
+    if (old != null && draft.after != null) {
+      return schema.takesAway(old, store.notes(old), draft.after, Notes.of(draft));
     }
-    if (before instanceof SecurityGroup old && draft.after instanceof SecurityGroup now) {
-      return !new HashSet<>(now.rules()).containsAll(old.rules());
-    }
-    if (before instanceof Subnet old && draft.after instanceof Subnet now) {
-      return old.routed() && !now.routed();
-    }
-    if (before instanceof Router old && draft.after instanceof Router now) {
-      return !new HashSet<>(now.routes()).containsAll(old.routes());
-    }
-    return draft.after == null;
-  }
-
-  static boolean addsRule(Draft draft) {
-    return draft.continued() instanceof SecurityGroup old
-        && draft.after instanceof SecurityGroup now
-        && !new HashSet<>(old.rules()).containsAll(now.rules());
+    return (draft.before != null && schema.takesAway(draft.before, null))
+        || (draft.after != null && schema.takesAway(null, draft.after));
   }
 
   /**
    * Whether the rules of a lost history may pass something that those after the change do not. That
    * history may have made anything of a resource that has not been written since.
    */
-  static boolean mayCutOff(Draft draft, long historyBegan) {
-    Resource before = draft.before;
+  static boolean mayCutOff(Draft draft, Store store, long historyBegan) {
+    Resource before = draft.continued();
     Resource after = draft.after;
-    if (before == null) {
-      return after instanceof Port port && !port.enabled();
+    if (before == null || after == null) {
+      return takesAway(draft, store);
     }
-    if (after == null
-        || draft.replaced
-        || takesAway(draft)
-        || (before.kind().inTenant() && before.revision() <= historyBegan)) {
+    if (before.kind().inTenant() && before.revision() <= historyBegan) {
       return true;
     }
     return switch (before) {
+      case Tenant _, Switch _ -> false;
+      case SecurityGroup _ -> takesAway(draft, store);
       case Port old -> givesUpAnything(old, (Port) after);
-      case SecurityGroup _, Tenant _, Switch _ -> false;
       default -> !ResourceCodec.withRevision(after, before.revision()).equals(before);
     };
   }
@@ -75,14 +55,14 @@ final class Revocations {
         && !(draft.after instanceof Tenant || draft.after instanceof Switch);
   }
 
+  /**
+   * Its switch can change a binding with no field changing, and an unbound port has no interface to
+   * lose.
+   */
   private static boolean givesUpAnything(Port old, Port now) {
-    return old.subnet() != now.subnet()
-        || old.ip() != now.ip()
-        || old.mac() != now.mac()
-        || !now.pairs().containsAll(old.pairs())
+    Port had = old.binding() == null ? old.with(null, now.ifaceId()) : old;
+    return Schema.of(Kind.PORT).takesAway(had, Fields.EMPTY, now, Fields.EMPTY)
         || (old.migratingTo() != null && !old.migratingTo().equals(now.migratingTo()))
-        || (old.binding() != null
-            && !(old.binding().equals(now.binding())
-                && Objects.equals(old.ifaceId(), now.ifaceId())));
+        || (old.binding() != null && !old.binding().equals(now.binding()));
   }
 }

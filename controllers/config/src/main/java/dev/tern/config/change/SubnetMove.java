@@ -4,7 +4,6 @@ import dev.tern.config.field.Fields;
 import dev.tern.config.field.Limits;
 import dev.tern.config.numbers.ReleasedOfports;
 import dev.tern.config.schema.Claim;
-import dev.tern.config.schema.FloatingIpSchema;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.schema.SubnetSchema;
 import dev.tern.config.state.State;
@@ -75,7 +74,7 @@ final class SubnetMove {
           && keepsItsPlace(state, port)
           && !(move.shifts
               && state.levels.current() >= FeatureLevel.MENDED
-              && FloatingIpSchema.of(port, state.store) != null))) {
+              && Consequences.hasFollowers(PortSchema.IP, port, state.store)))) {
         return null;
       }
     }

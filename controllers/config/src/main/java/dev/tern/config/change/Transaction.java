@@ -2,25 +2,26 @@ package dev.tern.config.change;
 
 import dev.tern.config.command.Altered;
 import dev.tern.config.command.Altered.Step;
+import dev.tern.config.command.AnswerSpace;
 import dev.tern.config.command.Answers;
 import dev.tern.config.command.Cost;
 import dev.tern.config.command.Levels;
 import dev.tern.config.command.Result;
 import dev.tern.config.command.UpPorts;
+import dev.tern.config.field.Fields;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.numbers.Numbers;
 import dev.tern.config.schema.Access;
-import dev.tern.config.schema.AddressPairs;
 import dev.tern.config.schema.Claim;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.Operation.Verb;
-import dev.tern.config.schema.RouterSchema;
-import dev.tern.config.schema.SubnetSchema;
+import dev.tern.config.schema.Schema;
 import dev.tern.config.schema.SwitchSchema;
 import dev.tern.config.schema.View;
 import dev.tern.config.schema.Views;
+import dev.tern.config.schema.Written;
 import dev.tern.config.state.Deletions;
 import dev.tern.config.state.Marks;
 import dev.tern.config.state.Spending;
@@ -35,7 +36,6 @@ import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.model.Router;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
@@ -46,6 +46,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Transaction {
   private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
+  private static final List<Kind> IN_TUNNELS =
+      Operation.KINDS.stream().filter(kind -> Schema.of(kind).keys == Schema.Keys.TUNNEL).toList();
 
   private final Store store;
   private final Numbers numbers;
@@ -107,14 +110,7 @@ public final class Transaction {
    */
   @Nullable IntFunction<GuestSight> sight;
 
-  /** There is no room for its answer, so it may only take permissions away. */
-  public boolean mustTakeAway;
-
-  /** See {@link Answers#isShort}. */
-  public boolean mustAnswerShortly;
-
-  /** What room is left for long answers is kept for changes that put no rule in another's place. */
-  public boolean mustAddNoRule;
+  public AnswerSpace room = AnswerSpace.ENOUGH;
 
   Transaction(State state, Access access, Spending.Tab tab) {
     this.tab = tab;
@@ -196,11 +192,8 @@ public final class Transaction {
       if (!cutoffs.isEmpty()) {
         throw new Refusal(Cutoff.problem(cutoffs));
       }
-      boolean mustBeShort =
-          mustAnswerShortly
-              || (mustAddNoRule && drafts.all().stream().anyMatch(Revocations::addsRule));
-      if ((mustTakeAway && !onlyTakesAway()) || (mustBeShort && !Answers.isShort(ops, answer()))) {
-        throw Answers.full();
+      if (room.isLimited()) {
+        checkRoom(ops);
       }
       if (levels.current() >= FeatureLevel.MENDED) {
         rewrites.countFew(revision, tab.watched());
@@ -311,6 +304,10 @@ public final class Transaction {
 
   /** The answer, while the store holds the change. */
   public Result.Accepted answer() {
+    return answer(draft -> new Views(store).fields(Objects.requireNonNull(draft.after)));
+  }
+
+  private Result.Accepted answer(Function<Draft, Fields> shown) {
     List<View> views = new ArrayList<>(2);
     for (Draft draft : drafts.all()) {
       if (draft.after != null && draft.writtenBy >= 0) {
@@ -318,7 +315,7 @@ public final class Transaction {
             new View(
                 draft.name,
                 draft.after.revision(),
-                access.visible(draft.name.kind(), new Views(store).fields(draft.after).packed())));
+                access.visible(draft.name.kind(), shown.apply(draft).packed())));
       }
     }
     return new Result.Accepted(
@@ -421,12 +418,25 @@ public final class Transaction {
             draft ->
                 isIdle(draft)
                     ? Revocations.mayRepeatOne(draft)
-                    : Revocations.mayCutOff(draft, historyBegan));
+                    : Revocations.mayCutOff(draft, store, historyBegan));
   }
 
-  private boolean onlyTakesAway() {
-    List<Draft> changed = drafts.all().stream().filter(draft -> !isIdle(draft)).toList();
-    return !changed.isEmpty() && changed.stream().allMatch(Revocations::takesAway);
+  /** Call before the notes are saved. */
+  private void checkRoom(List<Operation> ops) {
+    if (levels.current() >= FeatureLevel.REGION) {
+      room.check(
+          ops,
+          answer(
+              draft ->
+                  new Views(store).fields(Objects.requireNonNull(draft.after), Notes.of(draft))),
+          drafts.all().stream().anyMatch(draft -> Revocations.takesAway(draft, store)));
+    } else if (!OlderRevocations.pass(
+        room,
+        levels.current(),
+        drafts.all().stream().filter(draft -> !isIdle(draft)).toList(),
+        () -> Answers.isShort(ops, answer()))) {
+      throw Answers.full("");
+    }
   }
 
   /** The keys of the switches, or else the tenants, that the change touched: rising, each once. */
@@ -455,15 +465,19 @@ public final class Transaction {
       draft.key = continued.key();
     } else if (draft.live) {
       Kind kind = draft.name.kind();
-      Kind sharing = kind == Kind.NETWORK ? Kind.ROUTER : kind == Kind.ROUTER ? Kind.NETWORK : kind;
+
       int index = Store.index(Numbers.keyedAs(kind));
       draft.key =
           numbers.nextKey(
-              kind,
-              lastKeys.getOrDefault(index, numbers.lastKey(kind)),
-              key -> store.has(kind, key) || (sharing != kind && store.has(sharing, key)));
+              kind, lastKeys.getOrDefault(index, numbers.lastKey(kind)), key -> isInUse(kind, key));
       lastKeys.put(index, draft.key);
     }
+  }
+
+  private boolean isInUse(Kind kind, int key) {
+    return Schema.of(kind).keys == Schema.Keys.OWN
+        ? store.has(kind, key)
+        : IN_TUNNELS.stream().anyMatch(each -> store.has(each, key));
   }
 
   private void takeOut(List<Draft> ofKind) {
@@ -484,9 +498,6 @@ public final class Transaction {
     }
     if (kind == Kind.PORT) {
       ports.allocate(drafts.of(kind), resolver);
-      if (levels.current() >= FeatureLevel.MENDED) {
-        AddressPairs.findKept(drafts.of(kind), resolver);
-      }
     }
     // What the change left alone goes first, so that a clash is laid to an operation that made it.
     for (boolean written : new boolean[] {false, true}) {
@@ -500,7 +511,9 @@ public final class Transaction {
 
   private void putIn(Draft draft, Resolver resolver) {
     try {
-      Resource resource = resolver.resolve(draft);
+      Schema<?> schema = Schema.of(draft.name.kind());
+      Written written = resolver.resolve(draft);
+      Resource resource = schema.build(written);
       if (seating != null && resource instanceof Port port) {
         resource = seating.migrate(draft, seating.seat(draft, port, revision), resolver);
       }
@@ -520,18 +533,10 @@ public final class Transaction {
                       + nameOf(owner)
                   : "another tenant";
           throw new Refusal(Code.CONFLICT, claim + " is taken by " + holder)
-              .in(
-                  resource instanceof Subnet
-                      ? SubnetSchema.GATEWAY_IP
-                      : resource instanceof Router
-                          ? RouterSchema.EXTERNAL_IP
-                          : claim.unique().field);
+              .in(schema.fieldOf(claim));
         }
       }
-      if (resource instanceof Subnet subnet) {
-        checkOverlap(subnet, Kind.NETWORK, subnet.network());
-        checkOverlap(subnet, Kind.ROUTER, subnet.router());
-      }
+      schema.check(resource, written);
       long filtersBefore = store.placedFilters(resource.tenant());
       writing = true;
       draft.encoded = store.add(resource, claims);
@@ -542,24 +547,6 @@ public final class Transaction {
       draft.after = resource;
     } catch (Refusal refusal) {
       throw draft.blame(refusal);
-    }
-  }
-
-  private void checkOverlap(Subnet subnet, Kind kind, int parent) {
-    Subnet other = store.overlapping(subnet.tenant(), parent, subnet.cidr());
-    if (other != null) {
-      throw new Refusal(
-              Code.CONFLICT,
-              subnet.cidr()
-                  + " overlaps subnet "
-                  + other.name()
-                  + " ("
-                  + other.cidr()
-                  + ") on "
-                  + kind
-                  + " "
-                  + store.get(kind, parent).name())
-          .in(SubnetSchema.CIDR);
     }
   }
 

@@ -25,6 +25,9 @@ final class AnswerCodec {
   private static final int DONE = 2;
   private static final int GRANTED = 3;
 
+  /** What was left out of the answer, in bytes. The rest of it follows. */
+  private static final int ABRIDGED = 4;
+
   private AnswerCodec() {}
 
   static void write(ByteBuf out, List<Operation> ops, Result result) {
@@ -37,7 +40,24 @@ final class AnswerCodec {
     }
   }
 
+  /**
+   * Writes the answer without its resources, in place of one of this length. It returns that
+   * answer.
+   */
+  static Result writeAbridged(ByteBuf out, Result.Accepted whole, int length) {
+    var rest = new Result.Accepted(whole.group(), List.of(), whole.tenants(), whole.switches());
+    Wire.writeVarLong(out.writeByte(ABRIDGED), length);
+    write(out, List.of(), rest);
+    return rest;
+  }
+
+  /** Reads how long an abridged answer would have been. It is 0 for any other. */
+  static int readLeftOut(ByteBuf in) {
+    return in.getByte(in.readerIndex()) == ABRIDGED ? Wire.readVarInt(in.skipBytes(1)) : 0;
+  }
+
   static Result read(ByteBuf in, List<Operation> ops) {
+    var _ = readLeftOut(in);
     return switch (in.readByte()) {
       case REFUSED -> new Result.Refused(readProblem(in));
       case DONE -> new Result.Done();
@@ -48,6 +68,7 @@ final class AnswerCodec {
 
   /** The group that an answer gives, or 0 if it is not that of a saved change. */
   static long groupOf(ByteBuf in) {
+    var _ = readLeftOut(in);
     return in.readByte() == ACCEPTED ? Wire.readVarLong(in) : 0;
   }
 

@@ -34,6 +34,10 @@ import java.util.stream.Stream;
  * <pre>
  * hash of caller and key (16) | hash of the operations (8) | tenant | length | {@link AnswerCodec}
  * </pre>
+ *
+ * <p>From feature level 7 on, no other caller's answers keep one from taking access away. If the
+ * shared room has no place for such a change's answer, that is given and kept without its
+ * resources. It still counts in full against its caller's own room.
  */
 public final class Answers {
   /** Ten minutes, and a margin for steps of the clock. */
@@ -55,6 +59,9 @@ public final class Answers {
   /** In a small room, a tenant's long answers get no more than one part in so many. */
   private static final int TENANT_PARTS = 16;
 
+  /** Each tenant may use one part in so many of the room, also when the others have filled it. */
+  private static final int RESERVE_PARTS = 16_384;
+
   private static final int PAGE_BYTES = 64 << 10;
   private static final int TABLE_BITS = 10;
   private static final int PLACE_BITS = 38;
@@ -65,9 +72,12 @@ public final class Answers {
   private static final int ORDINARY_BYTES = 96;
 
   /** Enough for a change that disables a port, or takes a rule from a small group. */
-  private static final int SHORT_BYTES = 256;
+  static final int SHORT_BYTES = 256;
 
   private static final int HASH_BYTES = 24;
+
+  /** About what an entry has before its answer. */
+  private static final int HEAD_BYTES = HASH_BYTES + 4;
 
   /** Entries that no longer change, with the time of the last. */
   public record Page(byte[] entries, long writtenAt) {}
@@ -175,11 +185,10 @@ public final class Answers {
    * The answer that the key got before, or else a new one, which is remembered unless it is
    * temporary or has yet to be explained.
    *
-   * @param apply is told whether the caller's room is full, and then gives {@link #full}, accepts,
-   *     or refuses if the room {@link #takesRefusal}
+   * @param apply is told the caller's room, and must keep to it
    */
   public Result answer(
-      Access caller, Key key, List<Operation> ops, Function<Boolean, Result> apply) {
+      Access caller, Key key, List<Operation> ops, Function<AnswerSpace, Result> apply) {
     long high = key.high;
     long low = key.low;
     long body = key.ops;
@@ -197,9 +206,17 @@ public final class Answers {
         return AnswerCodec.read(entry, ops);
       }
     }
-    Result result = apply.apply(isFull(caller));
+    AnswerSpace room = room(caller);
+    Result result = apply.apply(room);
     if (!(result instanceof Result.Refused(Problem problem) && !problem.lasts())) {
       AnswerCodec.write(scratch.clear(), ops, result);
+      int length = scratch.readableBytes();
+      if (level >= FeatureLevel.REGION
+          && HEAD_BYTES + length > Math.max(room.bytes(), SHORT_BYTES)
+          && !holdsUnder(caller, 4)
+          && result instanceof Result.Accepted whole) {
+        result = AnswerCodec.writeAbridged(scratch.clear(), whole, length);
+      }
       append(high, low, body, caller.key(), scratch);
     }
     return result;
@@ -267,6 +284,27 @@ public final class Answers {
     }
   }
 
+  private AnswerSpace room(Access caller) {
+    if (!isFull(caller)) {
+      return AnswerSpace.ENOUGH;
+    }
+    if (level < FeatureLevel.REGION) {
+      boolean mended = level >= FeatureLevel.MENDED;
+      return new AnswerSpace(0, mended && holdsUnder(caller, 3), !mended || holdsUnder(caller, 4));
+    }
+    if (caller.isOperator()) {
+      return new AnswerSpace(ORDINARY_BYTES, operatorsUnder(3) || holdsUnder(caller, 3), true);
+    }
+    long reserve =
+        tenantsExcess < mostBytes + mostBytes / 8
+            ? Math.max(0, mostBytes / RESERVE_PARTS - excessByTenant.get(caller.key()))
+            : 0;
+    return new AnswerSpace(
+        ownUnder(caller, 2) ? ORDINARY_BYTES + reserve : 0,
+        holdsUnder(caller, 3) || (reserve > 0 && ownUnder(caller, 3)),
+        ownUnder(caller, 4));
+  }
+
   /**
    * Tenants get half of the room at most, so they cannot lock operators out. The room bounds long
    * answers. Ordinary ones are bounded by how fast changes are applied, and must not cap that rate.
@@ -274,10 +312,15 @@ public final class Answers {
   private boolean isFull(Access caller) {
     boolean all = level < FeatureLevel.GUESTS;
     if (caller.isOperator()) {
-      return (all ? bytes : excess) >= mostBytes;
+      return (all ? bytes : excess) >= mostBytes
+          && (level < FeatureLevel.REGION || !operatorsUnder(2));
     }
     return (all ? bytes - bytesByTenant.get(Access.OPERATOR.key()) : tenantsExcess) >= mostBytes / 2
         || !ownUnder(caller, 2);
+  }
+
+  private boolean operatorsUnder(int halfRooms) {
+    return excess - tenantsExcess < mostBytes * halfRooms / 4;
   }
 
   private boolean ownUnder(Access tenant, int halfRooms) {
@@ -309,23 +352,15 @@ public final class Answers {
     };
   }
 
-  /**
-   * Refusals have half as much room again, since a caller needs them in order to delete what is
-   * left.
-   */
-  public boolean takesRefusal(Access caller) {
-    return level >= FeatureLevel.MENDED && holdsUnder(caller, 3);
+  /** About how long the answer's entry would be. */
+  static int lengthOf(List<Operation> ops, Result.Accepted answer) {
+    return HEAD_BYTES + Wire.toBytes(out -> AnswerCodec.write(out, ops, answer)).length;
   }
 
   /**
-   * Changes that take permissions away have the whole room again, and after that must be {@link
-   * #isShort}. What they take can be given back without a key, so nothing else bounds them.
+   * As judged below level 7. The request counts too, since the answer does not show its labels
+   * before they are saved.
    */
-  public boolean takesLongRevocation(Access caller) {
-    return level < FeatureLevel.MENDED || holdsUnder(caller, 4);
-  }
-
-  /** The request counts too, since the answer does not show its labels before they are saved. */
   public static boolean isShort(List<Operation> ops, Result.Accepted answer) {
     return answer.resources().isEmpty()
         || Wire.toBytes(
@@ -337,6 +372,11 @@ public final class Answers {
             <= SHORT_BYTES;
   }
 
+  /**
+   * Refusals have half as much room again, since a caller needs them in order to delete what is
+   * left. Changes that take access away have the whole room again. What they take can be given back
+   * without a key, so nothing else bounds them.
+   */
   private boolean holdsUnder(Access caller, int halfRooms) {
     return caller.isOperator()
         ? excess < mostBytes * halfRooms / 2
@@ -349,10 +389,10 @@ public final class Answers {
     return group == 0 ? refusal : new Refusal(refusal.problem().with("group", group));
   }
 
-  public static Refusal full() {
+  public static Refusal full(String otherWay) {
     return new Refusal(
         Code.OVERLOADED,
-        "too many idempotency keys were used in the last ten minutes; retry later");
+        "too many idempotency keys were used in the last ten minutes; retry later" + otherWay);
   }
 
   private void append(long high, long low, long body, int tenant, ByteBuf answer) {
@@ -363,8 +403,8 @@ public final class Answers {
     writtenAt = clock;
     Wire.writeVarLong(open.writeLong(high).writeLong(low).writeLong(body), tenant);
     Wire.writeVarLong(open, answer.readableBytes());
-    open.writeBytes(answer);
-    charge(tenant, open.writerIndex() - start, 1);
+    open.writeBytes(answer, 0, answer.readableBytes());
+    charge(tenant, open.writerIndex() - start, AnswerCodec.readLeftOut(answer), 1);
     table(high).add(tag(high), place(openNumber, start));
     if (open.writerIndex() >= PAGE_BYTES) {
       closePage();
@@ -392,17 +432,21 @@ public final class Answers {
       int start = in.readerIndex();
       long high = in.getLong(start);
       int tenant = Wire.readVarInt(in.skipBytes(HASH_BYTES));
-      charge(tenant, in.skipBytes(Wire.readCount(in)).readerIndex() - start, sign);
+      int end = Wire.readCount(in) + in.readerIndex();
+      charge(tenant, end - start, AnswerCodec.readLeftOut(in), sign);
+      in.readerIndex(end);
       each.accept(high, place(number, start));
     }
   }
 
-  private void charge(int tenant, long length, int sign) {
+  private void charge(int tenant, long length, long leftOut, int sign) {
     long size = sign * length;
     long beyond = sign * Math.max(0, length - ORDINARY_BYTES);
     bytes += size;
     excess += beyond;
     tenantsExcess += tenant == Access.OPERATOR.key() ? 0 : beyond;
+    size += sign * leftOut;
+    beyond += sign * leftOut;
     if (bytesByTenant.addTo(tenant, size) + size == 0) {
       bytesByTenant.remove(tenant);
     }

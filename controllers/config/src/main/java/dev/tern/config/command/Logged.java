@@ -39,14 +39,8 @@ public final class Logged {
   /** See {@link Command.Sparing#BLIND_TYPE}. */
   public final boolean sparesBlindly;
 
-  /** Its caller has no room even for a refusal. */
-  public boolean reserveIsFull;
-
-  /** Its caller has no room for another answer, so the change may only take permissions away. */
-  public boolean roomIsFull;
-
-  /** Nor is there room for a long answer to such a change. */
-  public boolean takesOnlyShortAnswer;
+  /** What there is for its answer. */
+  public AnswerSpace room = AnswerSpace.ENOUGH;
 
   private Answers.@Nullable Key key;
   private @Nullable Access keyed;

@@ -65,14 +65,14 @@ public final class FieldSet<R> {
   /**
    * Only reads show it. A write may hold it, to no effect, so what was read can be written back.
    */
-  public <T> Field<T> readOnly(int id, String name, ValueType<T> type) {
+  <T> Field<T> readOnly(int id, String name, ValueType<T> type) {
     Field<T> field = add(id, name, type);
     field.readOnly = true;
     return field;
   }
 
   /** One of the {@code Notes}. */
-  public <T> Field<T> note(int id, String name, ValueType<T> type) {
+  <T> Field<T> note(int id, String name, ValueType<T> type) {
     Field<T> field = add(id, name, type).since(FeatureLevel.GUESTS);
     notes |= field.bit();
     return field;
@@ -84,7 +84,7 @@ public final class FieldSet<R> {
   }
 
   /** Says how to change another field. Only a patch may hold it, and it is never saved. */
-  public <T> Field<T> edit(int id, String name, Field<T> of) {
+  <T> Field<T> edit(int id, String name, Field<T> of) {
     Field<T> field = add(id, name, of.type()).since(FeatureLevel.GUESTS).noColumn();
     field.patchOnly = true;
     return field;
@@ -210,6 +210,17 @@ public final class FieldSet<R> {
       shown.get(i).addTo(fields, saved, others);
     }
     return fields.build();
+  }
+
+  /** One of the fields that would save this again. */
+  @SuppressWarnings("unchecked") // show() pairs them.
+  public <T> @Nullable T valueOf(Field<T> field, R saved, Resources others) {
+    for (int i = 0; i < shown.size(); i++) {
+      if (shown.get(i).field == field) {
+        return (T) shown.get(i).value.apply(saved, others);
+      }
+    }
+    throw new IllegalArgumentException(field.name() + " is not saved here");
   }
 
   /** Leaves out those that a {@code Unique} finds. */

@@ -1,5 +1,6 @@
 package dev.tern.config.numbers;
 
+import dev.tern.config.schema.Schema;
 import dev.tern.config.store.Store;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
@@ -72,7 +73,7 @@ public final class Numbers {
 
   /** The kind whose keys this one shares, or else itself. */
   public static Kind keyedAs(Kind kind) {
-    return kind == Kind.ROUTER ? Kind.NETWORK : kind;
+    return Schema.of(kind).keys == Schema.Keys.TUNNEL ? Kind.NETWORK : kind;
   }
 
   private KeySpace keys(Kind kind) {

@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -192,7 +193,7 @@ public final class ReleasedAddresses implements Section {
     replace(datapath, left);
   }
 
-  private void replace(long datapath, TreeMap<Long, Long> left) {
+  private void replace(long datapath, SortedMap<Long, Long> left) {
     byDatapath =
         left.isEmpty()
             ? byDatapath.minus(datapath)

@@ -1,13 +1,11 @@
 package dev.tern.config.schema;
 
-import dev.tern.config.change.Resolver;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ValueType;
-import dev.tern.config.store.Draft;
 import dev.tern.model.AddressPair;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
@@ -55,39 +53,25 @@ public final class AddressPairs {
         subnet, Integer.toUnsignedLong(address.base()) * AddressPair.SLOTS + slot);
   }
 
-  /**
-   * Fills {@link Resolver#keptSlots}. The ports are out of the store, so it does not know of them.
-   */
-  public static void findKept(List<Draft> ports, Resolver resolver) {
-    for (Draft draft : ports) {
-      if (draft.continued() instanceof Port old
-          && !old.pairs().isEmpty()
-          && resolver.key(draft, PortSchema.SUBNET) == old.subnet()) {
-        List<Fields> given = draft.fields().getOr(PortSchema.PAIRS, List.of());
-        for (AddressPair pair : old.pairs()) {
-          if (pair.slot() != AddressPair.NO_SLOT
-              && given.stream().anyMatch(each -> pair.range().equals(each.get(IP)))) {
-            resolver.keptSlots().put(claim(old.subnet(), pair.range(), pair.slot()), draft);
-          }
-        }
-      }
-    }
+  /** The slots that the port has, and that its written pairs still need. */
+  public static List<Claim> kept(Port old, Fields written) {
+    List<Fields> given = written.getOr(PortSchema.PAIRS, List.of());
+    return old.pairs().stream()
+        .filter(
+            pair ->
+                pair.slot() != AddressPair.NO_SLOT
+                    && given.stream().anyMatch(each -> pair.range().equals(each.get(IP))))
+        .map(pair -> claim(old.subnet(), pair.range(), pair.slot()))
+        .toList();
   }
 
   private static int slot(Written it, Cidr address) {
     int subnet = it.keyOf(PortSchema.SUBNET);
-    List<AddressPair> had = it.draft().continued() instanceof Port old ? old.pairs() : List.of();
+    List<AddressPair> had = it.continued() instanceof Port old ? old.pairs() : List.of();
     return IntStream.concat(
             had.stream().filter(pair -> pair.range().equals(address)).mapToInt(AddressPair::slot),
             IntStream.range(0, AddressPair.SLOTS))
-        .filter(
-            slot ->
-                slot != AddressPair.NO_SLOT
-                    && !it.resolver().store().isTaken(claim(subnet, address, slot))
-                    && it.resolver()
-                        .keptSlots()
-                        .getOrDefault(claim(subnet, address, slot), it.draft())
-                        .equals(it.draft()))
+        .filter(slot -> slot != AddressPair.NO_SLOT && it.mayTake(claim(subnet, address, slot)))
         .findFirst()
         .orElseThrow(
             () ->

@@ -1,10 +1,12 @@
 package dev.tern.config.schema;
 
-import dev.tern.config.change.Resolver;
+import dev.tern.config.field.Allocation;
+import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
-import dev.tern.config.field.FieldSet;
+import dev.tern.config.field.KindFields;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.Literals;
+import dev.tern.config.field.Loss;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
@@ -15,15 +17,17 @@ import java.util.List;
 
 /** An external network in the API. {@code Drafts} rewrites its {@code Outlets} with it. */
 public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
-  private static final FieldSet<ExternalNetwork> FIELDS = new FieldSet<>();
+  private static final KindFields<ExternalNetwork> FIELDS = new KindFields<>();
 
   static final Field<Cidr> CIDR =
       FIELDS
           .value(0, "cidr", ValueType.range(Literals::subnetCidr), ExternalNetwork::cidr)
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byLeaving())
           .required();
   static final Field<Integer> GATEWAY_IP =
       FIELDS
           .value(1, "gateway_ip", ValueType.IP, ExternalNetwork::gatewayIp)
+          .is(Dependants.REFERRERS, Allocation.CHOSEN, Loss.byLeaving())
           .echoed()
           .about("The physical router that leads further. By default the first host.");
   static final Field<Cidr> POOL =
@@ -33,21 +37,25 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
               "pool",
               ValueType.range(Literals::cidr),
               network -> network.pool().equals(network.cidr()) ? null : network.pool())
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.never())
           .about("The part of cidr that tenants get addresses from. By default all of it.");
   static final Field<Integer> MTU =
       FIELDS
           .value(3, "mtu", ValueType.MTU, ExternalNetwork::mtu)
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.never())
           .byDefault(ExternalNetwork.DEFAULT_MTU)
           .noColumn();
   public static final Field<List<String>> SWITCHES =
       FIELDS
           .references(4, "switches", Kind.SWITCH, Limits.UPLINKS, ExternalNetwork::switches)
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byRemoval())
           .required()
           .about("Those with an interface whose iface-id is uplink/NAME.");
   static final Field<List<String>> DOWN_SWITCHES =
       FIELDS
           .references(
               5, "down_switches", Kind.SWITCH, Limits.UPLINKS, ExternalNetwork::downSwitches)
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byAnyChange())
           .kept()
           .about(
               "Those that serve no tenant while another is left. Tern writes this as they fail and return.");
@@ -55,7 +63,7 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
   static final ExternalNetworkSchema INSTANCE = new ExternalNetworkSchema();
 
   private ExternalNetworkSchema() {
-    super(ExternalNetwork.class, FIELDS);
+    super(ExternalNetwork.class, FIELDS, Referrers.FOLLOW_EVERY_WRITE, Keys.OWN, Loss.byDeletion());
   }
 
   public static boolean onlySaysWhichAreDown(Operation op) {
@@ -69,7 +77,7 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
     Cidr cidr = it.get(CIDR);
     int gateway = it.fields().getOr(GATEWAY_IP, cidr.base() + 1);
     if (!cidr.hasHost(gateway)) {
-      throw Resolver.outside(it.draft(), GATEWAY_IP, cidr);
+      throw it.outside(GATEWAY_IP, cidr);
     }
     Cidr pool = it.fields().getOr(POOL, cidr);
     if (pool.prefix() < cidr.prefix() || !cidr.contains(pool.base())) {
@@ -89,6 +97,6 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
 
   @Override
   List<Claim> claims(ExternalNetwork network, Resources others) {
-    return List.of(FloatingIpSchema.ADDRESSES.claim(network.key(), network.gatewayIp()));
+    return List.of(OutletFields.ADDRESSES.claim(network.key(), network.gatewayIp()));
   }
 }

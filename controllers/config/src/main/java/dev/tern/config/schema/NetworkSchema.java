@@ -1,7 +1,10 @@
 package dev.tern.config.schema;
 
+import dev.tern.config.field.Allocation;
+import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
-import dev.tern.config.field.FieldSet;
+import dev.tern.config.field.KindFields;
+import dev.tern.config.field.Loss;
 import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
 import dev.tern.model.Network;
@@ -10,11 +13,12 @@ import java.util.List;
 
 /** A network in the API. */
 final class NetworkSchema extends Schema<Network> {
-  private static final FieldSet<Network> FIELDS = new FieldSet<>();
+  private static final KindFields<Network> FIELDS = new KindFields<>();
 
   static final Field<Integer> MTU =
       FIELDS
           .value(0, "mtu", ValueType.MTU, network -> network.mtu() == 0 ? null : network.mtu())
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.never())
           .since(FeatureLevel.GUESTS)
           .byDefault(Network.DEFAULT_MTU)
           .about(
@@ -23,7 +27,7 @@ final class NetworkSchema extends Schema<Network> {
   static final NetworkSchema INSTANCE = new NetworkSchema();
 
   private NetworkSchema() {
-    super(Network.class, FIELDS);
+    super(Network.class, FIELDS, Referrers.FOLLOW_FIELDS, Keys.TUNNEL, Loss.byDeletion());
   }
 
   @Override

@@ -1,9 +1,12 @@
 package dev.tern.config.schema;
 
+import dev.tern.config.field.Allocation;
+import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
-import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Fields;
+import dev.tern.config.field.KindFields;
 import dev.tern.config.field.Limits;
+import dev.tern.config.field.Loss;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
@@ -23,26 +26,37 @@ import org.jspecify.annotations.Nullable;
 
 /** A port in the API. {@code PortAllocator} and {@code Seating} choose what a caller leaves out. */
 public final class PortSchema extends Schema<Port> {
-  private static final FieldSet<Port> FIELDS = new FieldSet<>();
+  private static final KindFields<Port> FIELDS = new KindFields<>();
 
   public static final Field<String> SUBNET =
-      FIELDS.reference(0, "subnet", Kind.SUBNET, Port::subnet).required();
+      FIELDS
+          .reference(0, "subnet", Kind.SUBNET, Port::subnet)
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
+          .required();
   public static final Field<Integer> IP =
-      FIELDS.value(1, "ip", ValueType.IP, Port::ip).kept().echoed().about("Allocated if left out.");
+      FIELDS
+          .value(1, "ip", ValueType.IP, Port::ip)
+          .is(Dependants.FOLLOWERS, Allocation.within(SubnetSchema.CIDR, SUBNET), Loss.byLeaving())
+          .kept()
+          .echoed()
+          .about("Allocated if left out.");
   public static final Field<Long> MAC =
       FIELDS
           .value(2, "mac", ValueType.MAC, Port::mac)
+          .is(Dependants.NONE, Allocation.CHOSEN, Loss.byLeaving())
           .kept()
           .echoed()
           .about("Allocated if left out.");
   public static final Field<String> SWITCH =
       FIELDS
           .reference(3, "switch", Kind.SWITCH, port -> switchKey(port.binding()))
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
           .operatorsOnly()
           .echoed();
   public static final Field<Integer> OFPORT =
       FIELDS
           .value(4, "ofport", ValueType.number(1, Binding.LAST_OFPORT), PortSchema::ofport)
+          .is(Dependants.NONE, Allocation.ofportOn(SWITCH), Loss.byLeaving())
           .operatorsOnly()
           .kept()
           .echoed()
@@ -50,6 +64,7 @@ public final class PortSchema extends Schema<Port> {
   public static final Field<String> IFACE_ID =
       FIELDS
           .value(32, "iface_id", ValueType.IFACE_ID, Port::ifaceId)
+          .is(Dependants.NONE, Allocation.CHOSEN, Loss.byLeaving())
           .since(FeatureLevel.IDENTITY)
           .operatorsOnly()
           .kept()
@@ -66,14 +81,21 @@ public final class PortSchema extends Schema<Port> {
               Kind.SECURITY_GROUP,
               Limits.GROUPS_PER_PORT,
               Port::securityGroups)
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byRemoval())
           .column(1);
   static final Field<Boolean> FILTERED =
-      FIELDS.value(6, "filtered", ValueType.FLAG, Port::filtered).byDefault(true);
+      FIELDS
+          .value(6, "filtered", ValueType.FLAG, Port::filtered)
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byBecoming(true))
+          .byDefault(true);
   public static final Field<Boolean> ENABLED =
-      FIELDS.value(7, "enabled", ValueType.FLAG, Port::enabled).byDefault(true);
+      FIELDS
+          .value(7, "enabled", ValueType.FLAG, Port::enabled)
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byBecoming(false))
+          .byDefault(true);
   public static final Field<Boolean> LOCKED =
       FIELDS
-          .note(57, "locked", ValueType.FLAG)
+          .note(57, "locked", ValueType.FLAG, Loss.byBecoming(true))
           .kept()
           .column(4)
           .about(
@@ -88,6 +110,7 @@ public final class PortSchema extends Schema<Port> {
               Port::pairs,
               pair -> pair.require(AddressPairs.IP),
               _ -> {})
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byRemoval())
           .since(FeatureLevel.GUESTS)
           .sparse()
           .noColumn()
@@ -95,6 +118,7 @@ public final class PortSchema extends Schema<Port> {
   public static final Field<String> MIGRATING_TO =
       FIELDS
           .reference(9, "migrating_to", Kind.SWITCH, port -> switchKey(port.migratingTo()))
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
           .since(FeatureLevel.GUESTS)
           .operatorsOnly()
           .echoed()
@@ -104,6 +128,7 @@ public final class PortSchema extends Schema<Port> {
   public static final Field<String> MIGRATED_FROM =
       FIELDS
           .reference(10, "migrated_from", Kind.SWITCH, port -> switchKey(port.migratedFrom()))
+          .is(Dependants.NONE, Allocation.CHOSEN, Loss.never())
           .since(FeatureLevel.GUESTS)
           .operatorsOnly()
           .noColumn()
@@ -117,6 +142,7 @@ public final class PortSchema extends Schema<Port> {
               Kind.SWITCH,
               Limits.EARLIER_SOURCES,
               PortSchema::earlierSources)
+          .is(Dependants.NONE, Allocation.CHOSEN, Loss.never())
           .since(FeatureLevel.MENDED)
           .operatorsOnly()
           .sparse()
@@ -172,7 +198,12 @@ public final class PortSchema extends Schema<Port> {
   static final PortSchema INSTANCE = new PortSchema();
 
   private PortSchema() {
-    super(Port.class, FIELDS);
+    super(
+        Port.class,
+        FIELDS,
+        Referrers.FOLLOW_FIELDS,
+        Keys.OWN,
+        (_, now) -> now == null || !now.enabled());
   }
 
   @Override
@@ -202,8 +233,8 @@ public final class PortSchema extends Schema<Port> {
   /** A port that has such a MAC from an earlier release keeps it. */
   private static void checkMac(Written it, long mac, Field<?> field) {
     if (Addresses.isForSharing(mac)
-        && it.resolver().level() >= FeatureLevel.MENDED
-        && !(it.draft().before instanceof Port old
+        && it.level() >= FeatureLevel.MENDED
+        && !(it.before() instanceof Port old
             && (old.mac() == mac || old.pairs().stream().anyMatch(pair -> pair.mac() == mac)))) {
       throw Refusal.invalid(
               "MAC addresses that start with 0e:74, or with 0e:80 to 0e:8f, are kept for shared addresses")
@@ -253,7 +284,7 @@ public final class PortSchema extends Schema<Port> {
     if (key == Resource.NO_KEY) {
       return null;
     }
-    Switch node = (Switch) it.resolver().store().get(Kind.SWITCH, key);
+    Switch node = (Switch) it.saved(Kind.SWITCH, key);
     return new Binding(key, node.tunnelIp(), it.get(OFPORT));
   }
 

@@ -1,11 +1,14 @@
 package dev.tern.config.schema;
 
-import dev.tern.config.change.Outlets;
+import dev.tern.config.field.Allocation;
+import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Fields;
+import dev.tern.config.field.KindFields;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.Literals;
+import dev.tern.config.field.Loss;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
@@ -23,7 +26,7 @@ import java.util.function.Function;
 
 /** A router in the API. */
 public final class RouterSchema extends Schema<Router> {
-  private static final FieldSet<Router> FIELDS = new FieldSet<>();
+  private static final KindFields<Router> FIELDS = new KindFields<>();
 
   private static final FieldSet<Route> ROUTE = new FieldSet<>();
 
@@ -34,8 +37,11 @@ public final class RouterSchema extends Schema<Router> {
   static final Field<Integer> NEXTHOP =
       ROUTE.value(20, "nexthop", ValueType.IP, Route::nexthop).required();
 
+  /** A new route can take traffic from another, or drop it. */
   static final Field<List<Fields>> ROUTES =
-      routes(FIELDS, 21, "routes", Limits.ROUTES_PER_ROUTER, Router::routes);
+      routes(FIELDS, 21, "routes", Limits.ROUTES_PER_ROUTER, Router::routes)
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byAnyChange());
+
   public static final Field<String> EXTERNAL_NETWORK =
       FIELDS
           .reference(
@@ -43,6 +49,7 @@ public final class RouterSchema extends Schema<Router> {
               "external_network",
               Kind.EXTERNAL_NETWORK,
               router -> router.outlet() == null ? Resource.NO_KEY : router.outlet().network())
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
           .since(FeatureLevel.GUESTS)
           .about("The router's subnets reach it through source NAT.");
   public static final Field<Integer> EXTERNAL_IP =
@@ -52,20 +59,21 @@ public final class RouterSchema extends Schema<Router> {
               "external_ip",
               ValueType.IP,
               router -> router.outlet() == null ? null : router.outlet().ip())
+          .is(Dependants.NONE, Allocation.outsideAddressOn(EXTERNAL_NETWORK), Loss.byLeaving())
           .since(FeatureLevel.GUESTS)
           .kept()
           .echoed()
           .about("The address that the outside sees. Allocated if left out.");
-  static final Field<String> GATEWAY_SWITCH = Outlets.gatewaySwitch(FIELDS, 24);
+  static final Field<String> GATEWAY_SWITCH = OutletFields.gatewaySwitch(FIELDS, 24);
 
   static final RouterSchema INSTANCE = new RouterSchema();
 
   private RouterSchema() {
-    super(Router.class, FIELDS);
+    super(Router.class, FIELDS, Referrers.FOLLOW_FIELDS, Keys.TUNNEL, Loss.byDeletion());
   }
 
-  static <R> Field<List<Fields>> routes(
-      FieldSet<R> in, int id, String name, int most, Function<R, List<Route>> routes) {
+  static <R> KindFields<R>.Undeclared<List<Route>, List<Fields>> routes(
+      KindFields<R> in, int id, String name, int most, Function<R, List<Route>> routes) {
     return in.objects(id, name, ROUTE, most, routes, _ -> {}, RouterSchema::checkRoutes);
   }
 
@@ -79,10 +87,9 @@ public final class RouterSchema extends Schema<Router> {
   public Router build(Written it) {
     Outlet outlet = null;
     if (it.fields().get(EXTERNAL_NETWORK) != null) {
-      outlet = it.resolver().outlets().of(it, EXTERNAL_NETWORK, EXTERNAL_IP, true, true);
+      outlet = it.outlet(EXTERNAL_NETWORK, EXTERNAL_IP, true, true);
     } else if (it.fields().get(EXTERNAL_IP) != null
-        && (it.draft().namesOutside
-            || !(it.draft().before instanceof Router old && old.outlet() != null))) {
+        && (it.namesOutside() || !(it.before() instanceof Router old && old.outlet() != null))) {
       throw Refusal.invalid("needs an external_network").in(EXTERNAL_IP);
     }
     return new Router(it.tenant(), it.key(), it.name(), it.revision(), routes(it, ROUTES), outlet);
@@ -90,7 +97,12 @@ public final class RouterSchema extends Schema<Router> {
 
   @Override
   List<Claim> claims(Router router, Resources others) {
-    return router.outlet() == null ? List.of() : Outlets.claims(router.outlet());
+    return router.outlet() == null ? List.of() : OutletFields.claims(router.outlet());
+  }
+
+  @Override
+  public String fieldOf(Claim claim) {
+    return EXTERNAL_IP.name();
   }
 
   private static void checkRoutes(List<Fields> routes) {

@@ -1,18 +1,29 @@
 package dev.tern.config.schema;
 
+import dev.tern.config.field.Allocation;
+import dev.tern.config.field.Allocation.Pool;
+import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.Form;
+import dev.tern.config.field.KindFields;
+import dev.tern.config.field.KindFields.Declared;
 import dev.tern.config.field.Labels;
+import dev.tern.config.field.Loss;
 import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -21,20 +32,65 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public abstract class Schema<R extends Resource> {
 
+  /** Where a kind's keys come from. */
+  public enum Keys {
+    OWN,
+
+    /** They travel in tunnels, so all such kinds share one space of 24 bits. */
+    TUNNEL
+  }
+
+  /** When a write saves again all that refers to the resource. One that replaces it always does. */
+  public enum Referrers {
+    /** As its fields' {@link Dependants} say. */
+    FOLLOW_FIELDS,
+    FOLLOW_EVERY_WRITE,
+
+    /** Never: they are what it owns, and do not outlive it. */
+    ARE_OWNED
+  }
+
+  /** A field whose value Tern may choose. */
+  public record Allocated(Field<?> field, Allocation from) {
+    /** The reference that names whose pool it is. There must be one. */
+    public Field<String> scope() {
+      return Objects.requireNonNull(from.scope());
+    }
+  }
+
   public final Class<R> type;
   public final FieldSet<R> fields;
   public final Field<Labels> labels;
   public final Field<String> description;
+  public final Keys keys;
+  public final Referrers referrers;
+  private final Loss<R> loss;
+  private final List<Declared<R, ?>> declared;
+  private final Map<Dependants, List<Field<?>>> byDependants = new EnumMap<>(Dependants.class);
+  private final Map<Pool, List<Allocated>> byPool = new EnumMap<>(Pool.class);
 
-  Schema(Class<R> type, FieldSet<R> fields) {
+  /**
+   * @param loss whether making or deleting one takes access away. Its fields speak for other
+   *     changes
+   */
+  Schema(Class<R> type, KindFields<R> own, Referrers referrers, Keys keys, Loss<R> loss) {
     this.type = type;
-    this.fields = fields;
+    this.fields = own.set();
+    this.referrers = referrers;
+    this.keys = keys;
+    this.loss = loss;
     labels =
-        fields
-            .note(60, "labels", Labels.TYPE)
+        own.note(60, "labels", Labels.TYPE, Loss.never())
             .column(8)
             .about("For selecting resources. A patch merges them, and null removes one.");
-    description = fields.note(61, "description", ValueType.DESCRIPTION).noColumn();
+    description = own.note(61, "description", ValueType.DESCRIPTION, Loss.never()).noColumn();
+    declared = List.copyOf(own.declared());
+    for (Declared<R, ?> each : declared) {
+      byDependants.computeIfAbsent(each.dependants(), _ -> new ArrayList<>()).add(each.field());
+      byPool
+          .computeIfAbsent(each.allocation().pool(), _ -> new ArrayList<>())
+          .add(new Allocated(each.field(), each.allocation()));
+    }
   }
 
   public static Schema<?> of(Kind kind) {
@@ -56,6 +112,56 @@ public abstract class Schema<R extends Resource> {
 
   /** The values that no other resource may have meanwhile. */
   abstract List<Claim> claims(R resource, Resources others);
+
+  /** Refuses a resource that clashes with others in a way that no claim shows. */
+  void checkBeside(R resource, Written written) {}
+
+  /** The field in which a clash over the claim is reported. */
+  public String fieldOf(Claim claim) {
+    return claim.unique().field;
+  }
+
+  /** Carries out the fields that say how to change others, after each operation. */
+  public Fields edited(Fields written) {
+    return written;
+  }
+
+  /** The fields that were declared with such dependants. */
+  public final List<Field<?>> fieldsWith(Dependants dependants) {
+    return byDependants.getOrDefault(dependants, List.of());
+  }
+
+  public final List<Allocated> allocatedFrom(Pool pool) {
+    return byPool.getOrDefault(pool, List.of());
+  }
+
+  /** The fields whose values all tenants compete for. Each has a scope. */
+  public final List<Allocated> shared() {
+    return Stream.of(Pool.values())
+        .filter(pool -> pool.shared)
+        .flatMap(pool -> allocatedFrom(pool).stream())
+        .toList();
+  }
+
+  /** Whether making or deleting a resource takes access away. The other of the two is null. */
+  public final boolean takesAway(@Nullable Resource old, @Nullable Resource now) {
+    return loss.between(type.cast(old), type.cast(now));
+  }
+
+  /** Whether some field takes access away as the resource goes from one form to the other. */
+  public final boolean takesAway(Resource old, Fields oldNotes, Resource now, Fields notes) {
+    return declared.stream()
+        .anyMatch(each -> each.takesAway(type.cast(old), oldNotes, type.cast(now), notes));
+  }
+
+  /** What the field reads as. */
+  public final <T> @Nullable T valueOf(Field<T> field, Resource resource, Resources others) {
+    return fields.valueOf(field, type.cast(resource), others);
+  }
+
+  public final void check(Resource resource, Written written) {
+    checkBeside(type.cast(resource), written);
+  }
 
   /** The JSON Schema of the kind's own fields. It allows other members. */
   public final ObjectNode describe(Form form) {
@@ -95,12 +201,6 @@ public abstract class Schema<R extends Resource> {
 
   final Fields ownFieldsOf(Resource resource, Resources others) {
     return fields.of(type.cast(resource), others);
-  }
-
-  final Fields fieldsOf(Resource resource, Resources others) {
-    Fields own = ownFieldsOf(resource, others);
-    Fields notes = others.notes(resource);
-    return notes.isEmpty() ? own : own.withChanges(notes);
   }
 
   public final List<Claim> claimsOf(Resource resource, Resources others) {

@@ -2,11 +2,15 @@ package dev.tern.config.schema;
 
 import static dev.tern.config.field.Refusal.invalid;
 
+import dev.tern.config.field.Allocation;
+import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Fields;
+import dev.tern.config.field.KindFields;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.Literals;
+import dev.tern.config.field.Loss;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.Resources;
@@ -27,7 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A security group in the API. */
 public final class SecurityGroupSchema extends Schema<SecurityGroup> {
-  private static final FieldSet<SecurityGroup> FIELDS = new FieldSet<>();
+  private static final KindFields<SecurityGroup> FIELDS = new KindFields<>();
 
   private static final FieldSet<Rule> RULE = new FieldSet<>();
   private static final ValueType<Integer> PORT = ValueType.number(0, Rule.LAST_PORT);
@@ -64,14 +68,16 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
           .since(FeatureLevel.GUESTS);
 
   public static final Field<List<Fields>> RULES =
-      FIELDS.objects(
-          14,
-          "rules",
-          RULE,
-          Limits.RULES_PER_GROUP,
-          SecurityGroup::rules,
-          SecurityGroupSchema::checkRule,
-          _ -> {});
+      FIELDS
+          .objects(
+              14,
+              "rules",
+              RULE,
+              Limits.RULES_PER_GROUP,
+              SecurityGroup::rules,
+              SecurityGroupSchema::checkRule,
+              _ -> {})
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byRemoval());
 
   public static final Field<List<Fields>> ADD_RULES =
       FIELDS.edit(58, "add_rules", RULES).about("Rules to append, unless the group has them.");
@@ -81,7 +87,7 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
   static final SecurityGroupSchema INSTANCE = new SecurityGroupSchema();
 
   private SecurityGroupSchema() {
-    super(SecurityGroup.class, FIELDS);
+    super(SecurityGroup.class, FIELDS, Referrers.FOLLOW_FIELDS, Keys.OWN, Loss.byDeletion());
     demandProtocol(PORT_MIN, Protocol::hasPorts);
     demandProtocol(PORT_MAX, Protocol::hasPorts);
     demandProtocol(ICMP_TYPE, Protocol.ICMP::equals);
@@ -114,12 +120,7 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
               rule.get(REMOTE_CIDR),
               remote == null
                   ? Resource.NO_KEY
-                  : it.resolver()
-                      .key(
-                          it.draft(),
-                          "rules[" + rules.size() + "].remote_group",
-                          REMOTE_GROUP,
-                          remote),
+                  : it.keyOf("rules[" + rules.size() + "].remote_group", REMOTE_GROUP, remote),
               rule.getOr(ICMP_TYPE, Rule.ALL),
               rule.getOr(ICMP_CODE, Rule.ALL)));
     }
@@ -132,7 +133,8 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
   }
 
   /** Carries out {@code remove_rules} and {@code add_rules}, if the fields have them. */
-  public static Fields edited(Fields group) {
+  @Override
+  public Fields edited(Fields group) {
     if (group.get(ADD_RULES) == null && group.get(REMOVE_RULES) == null) {
       return group;
     }

@@ -1,11 +1,15 @@
 package dev.tern.config.schema;
 
-import dev.tern.config.change.Resolver;
+import dev.tern.config.field.Allocation;
+import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
-import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Fields;
+import dev.tern.config.field.KindFields;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.Literals;
+import dev.tern.config.field.Loss;
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
 import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
 import dev.tern.model.Cidr;
@@ -16,22 +20,30 @@ import java.util.List;
 
 /** A subnet in the API. {@code Drafts} moves its ports with it. */
 public final class SubnetSchema extends Schema<Subnet> {
-  private static final FieldSet<Subnet> FIELDS = new FieldSet<>();
+  private static final KindFields<Subnet> FIELDS = new KindFields<>();
 
   public static final Field<String> NETWORK =
-      FIELDS.reference(15, "network", Kind.NETWORK, Subnet::network).required();
+      FIELDS
+          .reference(15, "network", Kind.NETWORK, Subnet::network)
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byLeaving())
+          .required();
   public static final Field<Cidr> CIDR =
       FIELDS
           .value(16, "cidr", ValueType.range(Literals::subnetCidr), Subnet::cidr)
+          .is(Dependants.ADDRESSES, Allocation.GIVEN, Loss.byLeaving())
           .required()
           .echoed();
   public static final Field<Integer> GATEWAY_IP =
       FIELDS
           .value(17, "gateway_ip", ValueType.IP, Subnet::gatewayIp)
+          .is(Dependants.NONE, Allocation.within(CIDR), Loss.byLeaving())
           .kept()
           .echoed()
           .about("By default the first host.");
-  static final Field<String> ROUTER = FIELDS.reference(18, "router", Kind.ROUTER, Subnet::router);
+  static final Field<String> ROUTER =
+      FIELDS
+          .reference(18, "router", Kind.ROUTER, Subnet::router)
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving());
   static final Field<Boolean> DHCP =
       FIELDS
           .value(
@@ -39,6 +51,7 @@ public final class SubnetSchema extends Schema<Subnet> {
               "dhcp",
               ValueType.FLAG,
               subnet -> subnet.dhcp() == null ? null : subnet.dhcp().on())
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byBecoming(false))
           .since(FeatureLevel.GUESTS)
           .byDefault(true)
           .noColumn();
@@ -49,6 +62,7 @@ public final class SubnetSchema extends Schema<Subnet> {
               "dns_servers",
               ValueType.list(ValueType.IP, Limits.DNS_SERVERS),
               subnet -> subnet.dhcpOrDefault().dnsServers())
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byRemoval())
           .since(FeatureLevel.GUESTS)
           .sparse()
           .noColumn()
@@ -60,6 +74,7 @@ public final class SubnetSchema extends Schema<Subnet> {
               "host_routes",
               Limits.HOST_ROUTES,
               subnet -> subnet.dhcpOrDefault().hostRoutes())
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byAnyChange())
           .since(FeatureLevel.GUESTS)
           .sparse()
           .noColumn()
@@ -68,7 +83,7 @@ public final class SubnetSchema extends Schema<Subnet> {
   static final SubnetSchema INSTANCE = new SubnetSchema();
 
   private SubnetSchema() {
-    super(Subnet.class, FIELDS);
+    super(Subnet.class, FIELDS, Referrers.FOLLOW_FIELDS, Keys.OWN, Loss.byDeletion());
   }
 
   public static int gateway(Fields subnet) {
@@ -80,7 +95,7 @@ public final class SubnetSchema extends Schema<Subnet> {
     Cidr cidr = it.get(CIDR);
     int gateway = gateway(it.fields());
     if (!cidr.hasHost(gateway)) {
-      throw Resolver.outside(it.draft(), GATEWAY_IP, cidr);
+      throw it.outside(GATEWAY_IP, cidr);
     }
     return new Subnet(
         it.tenant(),
@@ -104,5 +119,34 @@ public final class SubnetSchema extends Schema<Subnet> {
   @Override
   List<Claim> claims(Subnet subnet, Resources others) {
     return List.of(PortSchema.IPS.claim(subnet.tenant(), subnet.key(), subnet.gatewayIp()));
+  }
+
+  @Override
+  public String fieldOf(Claim claim) {
+    return GATEWAY_IP.name();
+  }
+
+  @Override
+  void checkBeside(Subnet subnet, Written it) {
+    checkOverlap(subnet, it, Kind.NETWORK, subnet.network());
+    checkOverlap(subnet, it, Kind.ROUTER, subnet.router());
+  }
+
+  private static void checkOverlap(Subnet subnet, Written it, Kind kind, int parent) {
+    Subnet other = it.overlapping(parent, subnet.cidr());
+    if (other != null) {
+      throw new Refusal(
+              Problem.Code.CONFLICT,
+              subnet.cidr()
+                  + " overlaps subnet "
+                  + other.name()
+                  + " ("
+                  + other.cidr()
+                  + ") on "
+                  + kind
+                  + " "
+                  + it.saved(kind, parent).name())
+          .in(CIDR);
+    }
   }
 }

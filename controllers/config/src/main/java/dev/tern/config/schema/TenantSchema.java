@@ -1,8 +1,12 @@
 package dev.tern.config.schema;
 
+import dev.tern.config.field.Allocation;
+import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Fields;
+import dev.tern.config.field.KindFields;
+import dev.tern.config.field.Loss;
 import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
 import dev.tern.model.Kind;
@@ -15,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A tenant in the API. Every kind that lives in a tenant has a quota. */
 public final class TenantSchema extends Schema<Tenant> {
-  private static final FieldSet<Tenant> FIELDS = new FieldSet<>();
+  private static final KindFields<Tenant> FIELDS = new KindFields<>();
 
   /** A quota's stored id is its kind's and this, wrapping at {@link Field#IDS}. */
   private static final int QUOTA_IDS = 24;
@@ -26,13 +30,14 @@ public final class TenantSchema extends Schema<Tenant> {
   public static final Field<Fields> QUOTA =
       FIELDS
           .object(31, "quota", QUOTA_FIELDS, TenantSchema::quota)
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.never())
           .kept()
           .about("Set by operators.");
 
   static final TenantSchema INSTANCE = new TenantSchema();
 
   private TenantSchema() {
-    super(Tenant.class, FIELDS);
+    super(Tenant.class, FIELDS, Referrers.ARE_OWNED, Keys.OWN, Loss.byDeletion());
   }
 
   @Override

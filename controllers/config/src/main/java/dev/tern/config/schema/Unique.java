@@ -29,7 +29,7 @@ public final class Unique {
   public final int index = declare(this);
 
   /** Where a clash is reported. */
-  public final Field<?> field;
+  public final String field;
 
   /** Gives the value as the API spells it. */
   final LongFunction<String> spelling;
@@ -44,6 +44,10 @@ public final class Unique {
   public boolean isReference;
 
   Unique(Field<?> field, LongFunction<String> spelling) {
+    this(field.name(), spelling);
+  }
+
+  Unique(String field, LongFunction<String> spelling) {
     this.field = field;
     this.spelling = spelling;
   }
@@ -79,7 +83,7 @@ public final class Unique {
   /** The scope is a resource's key, or {@link #CLUSTER}. */
   public Claim claim(int scope, long value) {
     if (valueInTenant != null) {
-      throw new IllegalStateException("a claim of " + field.name() + " must name its tenant");
+      throw new IllegalStateException("a claim of " + field + " must name its tenant");
     }
     return new Claim(this, Resource.SYSTEM_TENANT, scope, value);
   }

@@ -29,6 +29,11 @@ public record Views(Resources store) {
   }
 
   public Fields fields(Resource resource) {
-    return Schema.of(resource.kind()).fieldsOf(resource, store);
+    return fields(resource, store.notes(resource));
+  }
+
+  public Fields fields(Resource resource, Fields notes) {
+    Fields own = Schema.of(resource.kind()).ownFieldsOf(resource, store);
+    return notes.isEmpty() ? own : own.withChanges(notes);
   }
 }

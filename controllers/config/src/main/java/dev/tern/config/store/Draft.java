@@ -40,8 +40,8 @@ public final class Draft {
   /** Its address comes from a subnet move. */
   public boolean shifted;
 
-  /** An operation gave its address, which a subnet move then leaves alone. */
-  public boolean pinned;
+  /** The bits of the addresses that an operation gave, which a subnet move then leaves alone. */
+  public long pinned;
 
   /**
    * The last operation to speak of its outside address or external network gave the address, which

@@ -72,7 +72,7 @@ class AnswerRoomsTest {
     Result last;
     do {
       driver.accept(WIDE + " {add_rules: [{direction: 'egress'}]}");
-      last = driver.send(acme, "k" + keys++, revoke);
+      last = driver.send(acme, "k" + keys++, revoke, "patch network acme/net");
     } while (last instanceof Result.Accepted);
     assertThat(Driver.refused(last)).startsWith("429");
     assertThat(driver.machine.untilRoomForAnswers(driver.machine.accessOf(acme)).get())

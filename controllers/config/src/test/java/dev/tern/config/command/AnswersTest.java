@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AnswersTest {
-  private static final Result FULL = new Result.Refused(Answers.full().problem());
+  private static final Result FULL = new Result.Refused(Answers.full("").problem());
 
   private final Answers answers = new Answers(1 << 20);
 
@@ -55,7 +55,7 @@ class AnswersTest {
         Access.OPERATOR,
         Answers.Key.of(Access.OPERATOR, "k" + key, 0),
         List.of(),
-        full -> full ? FULL : first);
+        room -> room.isLimited() ? FULL : first);
   }
 
   private static Result accepted(long group) {

@@ -518,14 +518,16 @@ public final class Admission {
             flood
                 ? backlog.own().growthIn(Deadlines.FLOOD)
                 : timed ? backlog.own().growthIn(Deadlines.BURST, timedFromNanos) : untimedQueue);
-    if (order.stream().anyMatch(this::floodsTheLane)) {
-      shedding.shed(now);
+    if (order.stream().anyMatch(payer -> waitsForTheLane(payer, BulkLane.LONGEST_LINE))) {
+      shedding.laneFloods(now);
     }
     // Whatever holds a change up in an overload may last, even if there is room at this moment.
     boolean keeps = !shedding.overloaded(now);
     long verdictNanos = flood && crowded ? Deadlines.FLOOD_VERDICT : Deadlines.VERDICT;
     for (Payer payer : order) {
-      payer.line.removeIf(waiter -> !keeps(payer, waiter, keeps, verdictNanos));
+      boolean may =
+          keeps && !(shedding.laneIsFlooded(now) && waitsForTheLane(payer, BulkLane.SHORT_LINE));
+      payer.line.removeIf(waiter -> !keeps(payer, waiter, may, verdictNanos));
       excess += queued(payer, flood);
     }
     if (crowded && excess > 0) {
@@ -537,12 +539,12 @@ public final class Admission {
   }
 
   /**
-   * Such a line is an overload even while there is room. A tenant's own tokens must not be able to
-   * call one.
+   * The operators' long lines are an overload even while there is room, and are refused as quickly.
+   * No other line is, so one tenant's flood takes no wait from another's changes.
    */
-  private boolean floodsTheLane(Payer payer) {
+  private boolean waitsForTheLane(Payer payer, int moreThan) {
     return payer.operator
-        && payer.line.size() > BulkLane.LONGEST_LINE
+        && payer.line.size() > moreThan
         && bulk.restrains(payer.line.element().ask.tenant);
   }
 

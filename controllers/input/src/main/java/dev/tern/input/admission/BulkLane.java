@@ -13,6 +13,9 @@ final class BulkLane {
   /** Going one at a time, a busy controller saves about so many changes in a second. */
   static final int LONGEST_LINE = 256;
 
+  /** A longer line is a part of a flood, and not a few changes that happen to meet one. */
+  static final int SHORT_LINE = 4;
+
   /** A change of fewer rules has no large part. */
   private static final long BULKY_RULES = 2048;
 

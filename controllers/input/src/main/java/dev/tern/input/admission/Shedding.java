@@ -9,10 +9,11 @@ final class Shedding {
   private long floodNanos;
   private long firstKeptNanos;
   private long lastKeptNanos;
+  private long laneFloodNanos;
 
   Shedding(long now) {
     firstShedNanos = lastShedNanos = floodNanos = now - 2 * Deadlines.AVERAGE;
-    firstKeptNanos = lastKeptNanos = lastShedNanos;
+    firstKeptNanos = lastKeptNanos = laneFloodNanos = lastShedNanos;
   }
 
   /** A change was refused for want of room. */
@@ -32,6 +33,15 @@ final class Shedding {
     if (now - firstKeptNanos > Deadlines.WAIT) {
       shed(now);
     }
+  }
+
+  /** More waits for the {@link BulkLane} than it can serve. */
+  void laneFloods(long now) {
+    laneFloodNanos = now;
+  }
+
+  boolean laneIsFlooded(long now) {
+    return now - laneFloodNanos < Deadlines.AVERAGE;
   }
 
   boolean goesOn(long now) {

@@ -251,6 +251,23 @@ class AdmissionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"other", "/other"})
+  void suchAFloodLeavesAnotherTenantsChangeItsWait(String other) {
+    cluster.bulkMs = 1500;
+    for (String tenant : List.of("/busy", other)) {
+      cluster.send(1, new Job(tenant, false, 50, IntStream.range(100, 200).toArray(), 0, true));
+    }
+    cluster.run(1000);
+    List<Sent> burst =
+        IntStream.range(0, 300).mapToObj(_ -> cluster.send(0, Job.small("/busy", 0))).toList();
+    Sent lone = cluster.send(0, Job.small(other, 1));
+    cluster.run(10_000);
+    assertThat(worst(burst.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(lone.refused()).isFalse();
+    assertThat(lone.endMs - lone.startMs).as("it did wait for the lane").isGreaterThan(1000);
+  }
+
   /** An overload that begins with a stall leaves a long queue, most of it a few tenants'. */
   @Test
   void changesThatWereToldToStayAreNotStarvedByTheFloodBehindThem() {

@@ -1,0 +1,136 @@
+package dev.tern.config.change;
+
+import dev.tern.config.field.Dependants;
+import dev.tern.config.field.Field;
+import dev.tern.config.field.Fields;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.Claim;
+import dev.tern.config.schema.Schema;
+import dev.tern.config.schema.Written;
+import dev.tern.config.store.Draft;
+import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
+import dev.tern.model.Outlet;
+import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
+import dev.tern.node.FeatureLevel;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A draft as its schema sees it. */
+record Writing(Resolver resolver, Draft draft, int tenant, long revision) implements Written {
+
+  @Override
+  public ResourceName id() {
+    return draft.name;
+  }
+
+  @Override
+  public int key() {
+    return draft.key;
+  }
+
+  @Override
+  public Fields fields() {
+    return draft.fields();
+  }
+
+  @Override
+  public int level() {
+    return resolver.level();
+  }
+
+  @Override
+  public long group() {
+    return resolver.group();
+  }
+
+  @Override
+  public @Nullable Resource before() {
+    return draft.before;
+  }
+
+  @Override
+  public @Nullable Resource continued() {
+    return draft.continued();
+  }
+
+  @Override
+  public boolean isNamed() {
+    return draft.writtenBy >= 0;
+  }
+
+  @Override
+  public boolean isPutBack() {
+    return draft.putBack;
+  }
+
+  @Override
+  public boolean namesOutside() {
+    return draft.namesOutside;
+  }
+
+  @Override
+  public int keyOf(Field<String> reference) {
+    return resolver.key(draft, reference);
+  }
+
+  @Override
+  public int keyOf(String path, Field<?> field, String name) {
+    return resolver.key(draft, path, field, name);
+  }
+
+  @Override
+  public Resource saved(Kind kind, int key) {
+    return resolver.store().get(kind, key);
+  }
+
+  @Override
+  public Resource referent(Resource from, Kind kind, int key) {
+    return resolver.referent(draft.name.referent(from.kind(), from.name()), kind, key);
+  }
+
+  @Override
+  public boolean follows(Field<String> reference) {
+    String name = fields().get(reference);
+    Kind kind = Objects.requireNonNull(reference.target);
+    Draft led =
+        name == null || level() < FeatureLevel.MENDED
+            ? null
+            : resolver.drafts().find(draft.name.referent(kind, name));
+    Resource old = led == null ? null : led.before;
+    Resource now = led == null ? null : led.after;
+    Schema<?> schema = Schema.of(kind);
+    return old != null
+        && now != null
+        && schema.fieldsWith(Dependants.FOLLOWERS).stream()
+            .anyMatch(
+                field ->
+                    !Objects.equals(
+                        schema.valueOf(field, old, resolver.store()),
+                        schema.valueOf(field, now, resolver.store())));
+  }
+
+  @Override
+  public boolean mayTake(Claim claim) {
+    return !resolver.store().isTaken(claim)
+        && resolver.keptSlots().getOrDefault(claim, draft).equals(draft);
+  }
+
+  @Override
+  public @Nullable Subnet overlapping(int parent, Cidr range) {
+    return resolver.store().overlapping(tenant, parent, range);
+  }
+
+  @Override
+  public Refusal outside(Field<Integer> address, Cidr range) {
+    return Resolver.outside(draft, address, range);
+  }
+
+  @Override
+  public Outlet outlet(
+      Field<String> network, Field<Integer> address, boolean used, boolean sameUse) {
+    return resolver.outlets().of(this, network, address, used, sameUse);
+  }
+}

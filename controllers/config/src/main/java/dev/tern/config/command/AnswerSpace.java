@@ -1,0 +1,33 @@
+package dev.tern.config.command;
+
+import dev.tern.config.schema.Operation;
+import java.util.List;
+
+/**
+ * The room that the kept {@link Answers} have for one caller's next.
+ *
+ * @param bytes the longest entry for a change that takes no access away
+ * @param takesRefusal whether a refusal can be kept. Otherwise the caller is told to retry
+ * @param takesLongRevocation whether a change that takes access away may have a long answer, and
+ *     write several resources. From feature level 7 on, only the caller's own answers can end that
+ */
+public record AnswerSpace(long bytes, boolean takesRefusal, boolean takesLongRevocation) {
+  public static final AnswerSpace ENOUGH = new AnswerSpace(Long.MAX_VALUE, true, true);
+
+  public boolean isLimited() {
+    return bytes != Long.MAX_VALUE;
+  }
+
+  /** Throws a {@link Refusal} unless a change with this answer may be saved. From level 7 on. */
+  public void check(List<Operation> ops, Result.Accepted answer, boolean takesAway) {
+    if (takesAway && (takesLongRevocation || answer.resources().size() <= 1)) {
+      return;
+    }
+    int length = Answers.lengthOf(ops, answer);
+    if (length > (takesAway ? Answers.SHORT_BYTES : bytes)) {
+      throw takesAway
+          ? Answers.full(", or take access away from one resource at a time")
+          : Answers.full("");
+    }
+  }
+}
