@@ -1,0 +1,50 @@
+# Twins in different zones
+
+## Problem
+
+Release 0.5.0 knew hosts and no zones, and only in the chassis layer. With 6 logical and 9 chassis controllers dealt to three zones, the loss
+of one zone left a ninth of the switches with no controller. Logical twins were neighbours in the file, even on one host.
+
+## Options for choosing the second replica
+
+The first replica of shard s stays on node s modulo n, so every node leads equally many. Only the second is chosen.
+
+| | |
+| --- | --- |
+| **The next few nodes in another zone**, as 0.5.0 did for hosts | With zones listed in a row (`aaabbbccc`), all of a zone's logical shards land on one node |
+| **Sort by zone, and shift by the largest zone's size** | Not built. Replicas come out even, but by hand calculation a node at a zone's edge inherits nearly all from one other zone |
+| **Local search on a sum of squares** | Not built. Every node computes this at its start, and the status at each request |
+| **Greedy, in rounds, with one look ahead** | Built, as `Heirs` |
+
+Plain greed gets stuck: with zones `abcc` it gives a to b and b to c, and then both shards of c must go to a and b. So in each round a zone that
+has a part in every remaining deal is served first, which is Hall's condition.
+
+`PlacementTest` tries every way to fill up to four zones with up to six nodes each, in order and shuffled:
+
+- Every node has exactly as many replicas as any other, unless a zone has over half the nodes. That zone then has one replica of every shard.
+- With equal zones (six shapes), the survivors of a zone drive exactly equal shares.
+- With uneven ones, the busiest survivor drives at most 1.34 times the mean. Equal replicas and equal inheritance conflict there. Replicas
+  won, because they cost memory and CPU all the time.
+
+## A request names its logical shard
+
+With uneven zones one logical node has several second replicas, and it has one port for them. They share a loop, and `StreamPort` gives a link to the
+sender that serves its first request. No wire format changed: the request's `layout` now also hashes the logical shard's index and count.
+
+That is needed for safety too. Before, a port implied a shard. A zone that was edited in only some copies of the file would have made a chassis
+node take one shard's records for another's.
+
+Handing a link from one loop to another would keep a loop for each replica. It was not built: no node has many replicas yet.
+
+## From 0.5.0
+
+A file with no zones gives the same placement as before if all hosts differ, or all are one, or they repeat evenly in turn. Otherwise it may differ.
+That is safe because rules version 6 needs a second tier anyway, and the number of shards is the same. The status asks each node what it runs,
+so it stays true for the old tier.
+
+## Gateways
+
+A tenant's gateway is still the one that scores highest. When that is down, it is the best outside that one's zone. The gateways of a zone are
+not all declared down in the same review, so without this a tenant could move to another that is about to be.
+A change of a gateway's zone places the tenants again if any gateway is down, since a router and a later floating IP must agree.
+
