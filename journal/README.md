@@ -42,6 +42,9 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [remote-groups](remote-groups.md) | An address book, against conjunctions and expansion |
 | [incremental-compiler](incremental-compiler.md) | Keeping resources and no rules |
 | [spread](spread.md) | Many twins and one stream for each chassis node, against pairs of neighbours |
+| [zones](zones.md) | Choosing each twin in another zone, with even load; a request names its logical shard |
+| [rebuild-from-the-past](rebuild-from-the-past.md) | A logical replica loads the group at which its receivers wait, so none of them reloads |
+| [healing](healing.md) | Fixed shards and replaceable feeds: the plan, and where its unbuilt steps start |
 | [hot-standbys](hot-standbys.md) | Both replicas compute, against recomputing at takeover |
 | [takeovers](takeovers.md) | Stepping in only to do better, with no table read; what makes the API refuse |
 | [one-trip](one-trip.md) | No barrier for shapes that a connection has accepted; a seal against expiry; echoes against lost packets |
