@@ -38,18 +38,18 @@ So a shard's content never changes, the log says who runs it, and no record's by
 
 | Step | |
 | --- | --- |
-| 3 | `ClusterFile.shards` is the only source of who runs what, for `LogicalController`, `ChassisNode`, `ChassisReplica` and `Targets`. Input controllers count nodes through `Controllers`, and also straight from the file in `StatusRoutes`, `Spread`, `GroupPace` and the witnesses. `VoterNews` already pushes the voters down both links, and can carry the map |
+| 3 | `ClusterFile.shards` is the only source of who runs what, for `LogicalController`, `ChassisNode`, `ChassisReplica` and `Targets`. Input controllers count nodes through `Controllers`, and also straight from the file in `StatusRoutes`, `Spread`, `GroupPace` and `InputController`. `VoterNews` already pushes the voters down both links, and can carry the map |
 | 4 | A logical node can run any number of replicas behind one `StreamPort`, and a request names its shard. A new replica already continues its receivers' streams. Missing: stopping a `LogicalReplica`, `StreamSender` or `StreamReceiver`, and telling a chassis node of new senders. `Subscription.followSenders` does that for input controllers, but never drops a sender of the file, and `Standby` holds on to the first two |
 | 4 | A healed replica must not load before its receivers have dialed it. It allows them 100 ms, and one that is later costs a second load. They learn of it only from the map, so let it wait for them |
-| 4 | Step 4 needs no feeds: only the chassis layer's placement shapes bytes. So it is the cheapest large gain. `tern bench --scenario pair --hold 30s` fails today, and is its test |
+| 4 | Step 4 needs no feeds: only the chassis layer's placement shapes bytes. So it is the cheapest large gain. `tern bench --scenario pair --hold 30s` cannot keep its bound until then, and is its test |
 | 5 | `Part.cost` counts the catch-ups of all nodes and picks the lane, so one node's bytes depend on the whole placement. In the prototype, moving a standby between two other nodes changed 4 of 3,200 outputs |
 | 6 | `Heirs` chooses only second replicas, and from scratch. The planner needs its order of preferences, but must start from the present map |
 
 ## Traps
 
-- A chassis replica without a twin drives all its switches. One that is warming must have no `Fleet`.
-- A `History` from before a feed existed looks empty. It must answer `TOO_OLD`, and never with an empty marker.
-- Never shed switches by `SpanLeave`, which deletes their rules.
-- A twin's hello ignores the rules version, and `ChassisLink` fixes its shards at the hello.
-- Without an input majority the map freezes. A stale one can only make replicas race, and the switch fences that.
+- Give a warming chassis replica no `Fleet` until it has linked to its twin. Alone, it would take itself for the only driver.
+- A new feed's receiver may ask for groups from before the feed. The history has no output for those, and an empty marker would be a lie.
+- `SpanLeave` removes a switch's rules, so it cannot be how a node gives a switch up.
+- Twins do not compare rules versions when they meet. An input controller learns a chassis node's shards once, when the link opens.
+- No majority means no new map. That is safe: at worst two replicas race for a switch, whose version rule decides.
 - With the past out of reach, chassis nodes still reload. Input controllers that have all just restarted reach back only to about their last snapshot.

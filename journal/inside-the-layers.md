@@ -195,7 +195,7 @@ another cluster than the one it loaded. Histories and queues have [tunable bound
 ## Logical controllers
 
 A logical controller turns groups of configuration records into [rules](../docs/pipeline.md) for the chassis
-shards. Tenants are sharded by key. Each node runs two replicas, of two neighbouring shards, and each
+shards. Tenants are sharded by key. Each node runs one shard's first replica, and as a rule another's second, and each
 replica reads, compiles and writes on one thread. Four more threads build [large parts](#large-parts). Nothing is kept on disk.
 
 ### Compiling a group
