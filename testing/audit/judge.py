@@ -79,6 +79,8 @@ def judge(folder):
             verdicts.merge(found)
             arrivals[switch] = times
             history.lines["wrong"] += wrongs
+        pool.close()  # An idle worker can miss the signal to end.
+        pool.join()
     judge_record(history, verdicts, PARTS)
     print("\n".join(verdicts.lines()), flush=True)
 
