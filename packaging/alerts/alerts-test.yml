@@ -11,6 +11,9 @@ tests:
       - {series: 'tern_input_backlog_age_seconds{job="tern", instance="input-1"}', values: 0x10 60+60x20}
       - {series: 'tern_input_lagging_switches{job="tern", instance="input-1"}', values: 0x10 3x20}
       - {series: 'tern_input_troubled_agents{job="tern", instance="input-1"}', values: 0x10 1x20}
+      - {series: 'tern_input_fatal_losses{instance="input-1", kind="controller"}', values: 0x10 2x20}
+      - {series: 'tern_input_fatal_losses{instance="input-1", kind="zone"}', values: 0x10 2x20}
+      - {series: 'tern_input_zones{instance="input-1"}', values: 3x30}
       - {series: 'tern_stream_mismatches_total{instance="logical-0"}', values: 0x15 1x15}
       - {series: 'tern_input_stage_seconds_bucket{stage="install", le="0.01"}', values: 0+600x10 6000x20}
       - {series: 'tern_input_stage_seconds_bucket{stage="install", le="1"}', values: 0+600x30}
@@ -31,6 +34,8 @@ tests:
           - {labels: '{alertname="TernControllerDown"}', value: 1}
           - {labels: '{alertname="TernInputNotReady"}', value: 1}
           - {labels: '{alertname="TernSwitchesLagging"}', value: 1}
+          - {labels: '{alertname="TernNoSpare"}', value: 1}
+          - {labels: '{alertname="TernZoneIsVital"}', value: 1}
           - {labels: '{alertname="TernAgentsInTrouble"}', value: 1}
           - {labels: '{alertname="TernInstallsSlow"}', value: 1}
           - {labels: '{alertname="TernOverloaded"}', value: 1}

@@ -29,6 +29,18 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
 
+      - alert: TernNoSpare
+        expr: min(tern_input_fatal_losses{kind="controller"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: The loss of one more controller would stop changes.}
+
+      - alert: TernZoneIsVital
+        expr: min(tern_input_fatal_losses{kind="zone"} and on (instance) tern_input_zones > 1) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Zones whose loss would stop changes: {{ $value }}."}
+
       - alert: TernInputNotReady
         expr: tern_input_ready == 0
         for: 2m

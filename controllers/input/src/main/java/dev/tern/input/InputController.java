@@ -47,6 +47,7 @@ import dev.tern.input.route.ResourceRoutes;
 import dev.tern.input.route.TokenRoutes;
 import dev.tern.input.route.TraceRoutes;
 import dev.tern.input.status.LagRoutes;
+import dev.tern.input.status.RollCall;
 import dev.tern.input.status.StatusRoutes;
 import dev.tern.input.trail.AuditTrail;
 import dev.tern.input.waits.GroupNews;
@@ -219,6 +220,8 @@ public final class InputController implements AutoCloseable {
       new VoterNews(controllers, installs, publisher).addTo(duties);
       new GatewayFailover(configuration, installs, health).addTo(duties);
       migrations.addTo(duties, configuration, waits, workers.bulk());
+      var roll = new RollCall(controllers, probes, monitor, workers.bulk());
+      roll.addTo(duties);
       publisher.addTo(new Duties(groupsLoop));
 
       new ChangeRoutes(configuration, waits, ports, monitor, admission, settler, timeline, workers)
@@ -244,12 +247,13 @@ public final class InputController implements AutoCloseable {
               installs,
               probes,
               timeline,
-              controllers::inputs,
+              roll,
               () -> CompletableFuture.supplyAsync(publisher::unheardShards, groupsLoop),
               workers)
           .addTo(routes);
 
-      var admin = new AdminRoutes(monitor::ready, monitor::own, host::stuckLoop);
+      var admin =
+          new AdminRoutes(monitor::ready, () -> roll.answer(monitor.own()), host::stuckLoop);
       Tls tls = host.tls();
       HttpServer server =
           HttpServer.start(

@@ -104,7 +104,8 @@ function showFigures(status, seconds) {
 function showLayers(status) {
   for (const role of ['input', 'logical', 'chassis']) {
     fill($(role), ...status.nodes.filter(node => node.role === role).map(node => row(
-      node.healthy ? 'good' : node.state === 'unreachable' ? 'bad' : 'warn', node.name, node.state,
+      node.healthy ? 'good' : node.state === 'unreachable' ? 'bad' : 'warn', node.name,
+      status.zones.length > 1 && node.zone ? `${node.state} · ${node.zone}` : node.state,
       node.lag === undefined ? '' : `${count(node.lag, 'group')} behind`, node.detail)));
   }
 }
@@ -120,6 +121,27 @@ function showLevel(known) {
 
 function showMap() {
   map = drawMap($('map'), fleet.names, lagging, chosen, level);
+}
+
+function showSpread({survives, zones, shards}) {
+  write($('survives'), survives.summary);
+  $('survives').className = !survives.controller ? 'warn' : '';
+  const vital = new Map(survives.fatal.filter(loss => loss.kind === 'zone').map(loss => [loss.name, loss.stops]));
+  fill($('zones'), ...zones.map(zone => row(
+    zone.controllers && !zone.serving ? 'bad' : zone.serving < zone.controllers || zone.lagging ? 'warn' : 'good', zone.name,
+    '', vital.has(zone.name) ? `needed for ${vital.get(zone.name)}` : '', [
+      zone.controllers && `${number(zone.serving)} of ${count(zone.controllers, 'controller')} serving`,
+      zone.switches && `${count(zone.switches, 'switch', 'switches')}, ${zone.lagging ? number(zone.lagging) : 'none'} lagging`,
+    ].filter(Boolean).join(' · '))));
+  const serving = shard => shard.replicas.filter(each => each.serving).length;
+  const tally = (replicas, words) => {
+    const found = shards.filter(shard => serving(shard) === replicas).length;
+    return found ? `, ${number(found)} with ${words}` : '';
+  };
+  write($('shard-count'), `Who runs each of ${count(shards.length, 'shard')}${tally(1, 'one replica')}${tally(0, 'none')}`);
+  fill($('shards'), ...shards.map(shard => element('li', '',
+    element('span', 'name', `${shard.role} shard ${shard.shard}`),
+    ...shard.replicas.map(each => element(each.serving ? 'span' : 's', each.serving ? 'good' : 'bad', each.node)))));
 }
 
 function showSwitches(status) {
@@ -207,12 +229,10 @@ async function showGroup(status) {
     `${count(group.changes.length, 'change')}, ${count(operations.length, 'operation')}`);
   const stage = (name, role) => {
     const nodes = status.nodes.filter(node => node.role === role);
-    const has = index => nodes[index % nodes.length].group >= group.group;
-    const past = nodes.filter((_, index) => has(index)).length;
-    // Either replica of a shard will do. Logical twins are neighbours, and chassis twins any two.
-    const done = group.installed || (role === 'logical'
-      ? nodes.every((_, shard) => has(shard) || has(shard + 1)) : past >= Math.max(1, nodes.length - 1));
-    return row(done ? 'good' : 'warn', name, '', done ? '' : `on ${past} of ${nodes.length} nodes`);
+    const past = new Set(nodes.filter(node => node.group >= group.group).map(node => node.name));
+    const done = group.installed ||
+      status.shards.every(shard => shard.role !== role || shard.replicas.some(each => past.has(each.node)));
+    return row(done ? 'good' : 'warn', name, '', done ? '' : `on ${past.size} of ${nodes.length} nodes`);
   };
   const pending = group.pending_switches ?? [];
   fill($('stages'),
@@ -243,6 +263,7 @@ async function refresh() {
   showVerdict(status);
   showFigures(status, seconds);
   showLayers(status);
+  showSpread(status);
   showSwitches(status);
   others = status.nodes.filter(node => node.page && node.state !== 'unreachable' && node.name !== status.node);
   showAdvice(status.advice ?? [], own(status).healthy ? [] : others);

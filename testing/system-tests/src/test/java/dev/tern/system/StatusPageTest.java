@@ -26,7 +26,7 @@ class StatusPageTest {
   @Test
   void anOperatorLearnsWhatIsWrongAndWhatToDo() throws IOException {
     assumeTrue(Browser.installed("chromium") && Namespaces.permitted(), "needs chromium and root");
-    try (var cluster = TestCluster.start(dir, 12, "--tls", "--partitionable");
+    try (var cluster = TestCluster.start(dir, 12, "--tls", "--partitionable", "--zones=3");
         var browser = new Browser()) {
       cluster
           .cli("apply", "-f", Cli.ROOT.resolve("examples/three-tier.yaml").toString(), "-w")
@@ -34,6 +34,22 @@ class StatusPageTest {
       ApiAccess access = cluster.local().access();
       browser.driver.get(access.api().getFirst().toString());
       browser.enter("#token", access.token());
+      browser.awaitText("#verdict", "All controllers are serving");
+
+      browser.awaitText("#spread", "any one controller, host or zone", "zone-2", "4 switches");
+      browser.driver.findElement(By.id("shard-count")).click();
+      browser.photograph("zones");
+      cluster.chaos().inflict(Fault.CUT, cluster.select("zone-1"));
+      browser.awaitText(
+          "#spread",
+          "not survive the loss of",
+          "0 of 3 controllers",
+          "4 lagging",
+          "needed for saving",
+          "4 with one replica");
+      assertThat(cluster.cli("status", "--shards").ok().out()).contains("chassis-1 (not serving)");
+      browser.photograph("zone-lost");
+      cluster.chaos().mend(cluster.select("zone-1"));
       browser.awaitText("#verdict", "All controllers are serving");
 
       String cursor = cluster.client().get("/v1/tenants/shop/ports").get("cursor").asString();

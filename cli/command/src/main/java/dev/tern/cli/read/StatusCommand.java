@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
@@ -24,6 +25,9 @@ public final class StatusCommand implements Callable<Integer> {
       description = "Show what waits for this switch instead.")
   @Nullable String switchName;
 
+  @Option(names = "--shards", description = "Show the zones, and who runs each shard, instead.")
+  boolean shards;
+
   @Mixin ClientOptions client = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
@@ -36,7 +40,15 @@ public final class StatusCommand implements Callable<Integer> {
         return 0;
       }
       JsonNode status = api.get("/v1/status");
-      output.print(status, out -> print(status, out));
+      output.print(
+          status,
+          out -> {
+            if (shards) {
+              printShards(status, out);
+            } else {
+              print(status, out);
+            }
+          });
       return 0;
     }
   }
@@ -73,8 +85,35 @@ public final class StatusCommand implements Callable<Integer> {
     }
   }
 
+  private static void printShards(JsonNode status, PrintWriter out) {
+    var zones = new TextTable("ZONE", "CONTROLLERS", "SERVING", "SWITCHES", "LAGGING");
+    for (JsonNode zone : status.path("zones")) {
+      zones.row(
+          cell(zone, "name"),
+          cell(zone, "controllers"),
+          cell(zone, "serving"),
+          cell(zone, "switches"),
+          cell(zone, "lagging"));
+    }
+    zones.print(out);
+    out.println();
+    var shards = new TextTable("LAYER", "SHARD", "REPLICAS");
+    for (JsonNode shard : status.path("shards")) {
+      shards.row(
+          cell(shard, "role"),
+          cell(shard, "shard"),
+          shard
+              .path("replicas")
+              .valueStream()
+              .map(
+                  it -> cell(it, "node") + (it.path("serving").asBoolean() ? "" : " (not serving)"))
+              .collect(Collectors.joining(", ")));
+    }
+    shards.print(out);
+  }
+
   private static void print(JsonNode status, PrintWriter out) {
-    var nodes = new TextTable("NODE", "ROLE", "STATE", "GROUP", "LAG", "");
+    var nodes = new TextTable("NODE", "ROLE", "STATE", "GROUP", "LAG", "ZONE", "");
     for (JsonNode node : status.path("nodes")) {
       nodes.row(
           cell(node, "name"),
@@ -82,11 +121,13 @@ public final class StatusCommand implements Callable<Integer> {
           cell(node, "state"),
           cell(node, "group"),
           cell(node, "lag"),
+          cell(node, "zone"),
           node.path("detail").asString(""));
     }
     nodes.print(out);
     JsonNode lagging = status.path("lagging_switches");
     out.printf("%n%s%n", summary(status, lagging.size()));
+    status.path("survives").optional("summary").ifPresent(words -> out.println(words.asString()));
     status.path("advice").forEach(advice -> out.println(advice.asString()));
     for (JsonNode gone : status.path("gone_switches")) {
       out.printf(

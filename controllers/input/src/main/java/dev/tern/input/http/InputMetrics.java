@@ -61,6 +61,14 @@ public final class InputMetrics {
       gauge("lagging_switches", "Switches that are late or in trouble.");
   public static final Gauge TROUBLED_AGENTS =
       gauge("troubled_agents", "Switches whose agent is missing, or reports trouble.");
+  public static final Gauge ZONES = gauge("zones", "Zones that have controllers.");
+  public static final Gauge FATAL_LOSSES =
+      Gauge.builder()
+          .name("tern_input_fatal_losses")
+          .help("Controllers, hosts or zones without one of which changes would stop now.")
+          .labelNames("kind")
+          .withoutExemplars()
+          .register();
   public static final Gauge SWITCHES = gauge("switches", "Registered switches.");
   public static final Gauge UNSERVED =
       gauge("unserved_chassis_shards", "Chassis shards of which no loaded replica is heard.");

@@ -3,6 +3,7 @@ package dev.tern.input.status;
 import dev.tern.input.status.StatusRoutes.Node;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -71,6 +72,17 @@ final class Advice {
           "Let the input controllers reach port + 3 of the logical and chassis controllers. Until then, those cannot keep a log that has gone back from leading.");
     }
     return advice;
+  }
+
+  /** A cluster in one zone has no other to move to. */
+  static Optional<String> onZones(Spread spread, Survival survival) {
+    return Optional.ofNullable(survival.majorityZone())
+        .filter(_ -> Survival.Kind.ZONE.divide(spread).size() > 1)
+        .map(
+            zone ->
+                "Most input controllers are in zone "
+                    + zone
+                    + ", so no change could be saved without it. Spread them over three zones.");
   }
 
   private static String names(List<Node> nodes, Predicate<Node> which) {

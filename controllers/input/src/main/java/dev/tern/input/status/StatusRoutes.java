@@ -16,16 +16,13 @@ import dev.tern.input.status.SwitchListing.FormerDatapath;
 import dev.tern.input.status.SwitchListing.Lagging;
 import dev.tern.model.Resource;
 import dev.tern.node.ClusterFile;
-import dev.tern.node.Json;
 import dev.tern.node.Member;
 import dev.tern.node.http.Response;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -44,7 +41,7 @@ public record StatusRoutes(
     Installs installs,
     NodeProbes probes,
     Timeline timeline,
-    Supplier<List<Member>> knownInputs,
+    RollCall roll,
     Supplier<CompletableFuture<Integer>> unheardLogicalShards,
     Workers workers) {
 
@@ -68,12 +65,16 @@ public record StatusRoutes(
       List<Lagging> laggingSwitches,
       List<String> goneSwitches,
       List<FormerDatapath> formerDatapaths,
-      List<String> advice) {}
+      List<String> advice,
+      Survival survives,
+      List<ZoneStatus> zones,
+      List<Spread.Runners> shards) {}
 
   /** One controller. Its group and its lag, in groups, are null unless they are known. */
   record Node(
       String name,
       String role,
+      @Nullable String zone,
       String state,
       boolean healthy,
       @Nullable Long group,
@@ -100,36 +101,14 @@ public record StatusRoutes(
 
   private CompletableFuture<Response> status() {
     long askedAt = state.group();
-    List<Member> inputs = knownInputs.get();
-    Map<String, CompletableFuture<Optional<JsonNode>>> reports = new HashMap<>();
-    return CompletableFuture.supplyAsync(
-            () -> {
-              for (Member member :
-                  Stream.of(inputs, cluster.logical(), cluster.chassis())
-                      .flatMap(List::stream)
-                      .toList()) {
-                if (!member.name().equals(name)) {
-                  reports.put(member.name(), probes.ask(member));
-                }
-              }
-              return reports.values().toArray(CompletableFuture[]::new);
-            },
-            workers.bulk())
-        .thenCompose(CompletableFuture::allOf)
-        .thenComposeAsync(
-            _ -> {
-              Map<String, JsonNode> answers = new HashMap<>();
-              reports.forEach(
-                  (node, report) -> report.join().ifPresent(it -> answers.put(node, it)));
-              return status(inputs, answers, askedAt);
-            },
-            workers.bulk());
+    List<Member> inputs = roll.controllers().inputs();
+    return roll.ask(inputs).thenCompose(answers -> status(inputs, answers, askedAt));
   }
 
   private CompletableFuture<Response> status(
       List<Member> inputs, Map<String, JsonNode> answers, long askedAt) {
     Monitor.Own own = monitor.own();
-    answers.put(name, probes.withOwnWarning(name, Json.MAPPER.valueToTree(own)));
+    answers.put(name, probes.withOwnWarning(name, roll.answer(own)));
     long due = due(reportsOf(inputs, answers));
     var asked = new CompletableFuture<InstallStatus>();
     installs.status(due, asked::complete);
@@ -164,39 +143,17 @@ public record StatusRoutes(
     return inputs.stream().filter(it -> it.path("ready").asBoolean()).toList();
   }
 
-  /** One that neither votes nor answers was removed, or has yet to be added. */
   private List<Node> inputNodes(
-      List<Member> inputs, Map<String, JsonNode> reports, @Nullable Long from) {
-    List<String> members = monitor.members();
+      List<Member> inputs, Spread spread, Map<String, JsonNode> reports, @Nullable Long from) {
     List<Node> nodes = new ArrayList<>();
-    for (Member input : inputs) {
-      if (members.isEmpty()
-          || members.contains(input.name())
-          || reports.containsKey(input.name())) {
-        nodes.add(node(input, "input", reports.get(input.name()), from));
-      }
-    }
-    for (String voter : members) {
+    roll.present(inputs, reports)
+        .forEach(it -> nodes.add(node(it, "input", spread, reports, from)));
+    for (String voter : monitor.members()) {
       if (inputs.stream().noneMatch(input -> input.name().equals(voter))) {
-        nodes.add(new Node(voter, "input", "unreachable", false, null, null, null, null));
+        nodes.add(new Node(voter, "input", null, "unreachable", false, null, null, null, null));
       }
     }
     return nodes;
-  }
-
-  /** Whether some shard of the logical or the chassis layer has no replica at work. */
-  static boolean lacksShard(ClusterFile cluster, Map<String, JsonNode> reports) {
-    return Stream.of(cluster.logical(), cluster.chassis())
-        .anyMatch(
-            layer ->
-                cluster
-                    .placement(layer)
-                    .lacksShard(node -> works(reports.get(layer.get(node).name()))));
-  }
-
-  /** A node whose certificate has ended has a report that only says so. */
-  private static boolean works(@Nullable JsonNode report) {
-    return report != null && !Set.of("unreachable", "stalled", "loading").contains(stateIn(report));
   }
 
   private static String stateIn(JsonNode report) {
@@ -246,13 +203,20 @@ public record StatusRoutes(
     }
     Long committed = known ? newest : null;
     Long from = outage ? null : Long.valueOf(own.ready() ? askedAt : newest);
-    List<Node> nodes = inputNodes(members, reports, from);
-    cluster.logical().forEach(it -> nodes.add(node(it, "logical", reports.get(it.name()), from)));
-    cluster.chassis().forEach(it -> nodes.add(node(it, "chassis", reports.get(it.name()), from)));
+    Spread spread = roll.spread(members, reports);
+    List<Node> nodes = inputNodes(members, spread, reports, from);
+    cluster.logical().forEach(it -> nodes.add(node(it, "logical", spread, reports, from)));
+    cluster.chassis().forEach(it -> nodes.add(node(it, "chassis", spread, reports, from)));
     var switches = new SwitchListing(heard, configuration, monitor.lagDates());
     boolean stranded = newerTierHasFailed(heard);
-    boolean lacksShard = stranded || lacksShard(cluster, reports);
+    boolean lacksShard = stranded || !spread.installs(_ -> true);
     boolean replaced = lacksShard && anotherTierWorks && !stranded;
+    List<Lagging> lagging =
+        switches.lagging(overdue, committed, Math.max(installed, heard.installed()));
+    Survival survival = Survival.of(spread);
+    List<String> advice =
+        new ArrayList<>(Advice.on(nodes, outage, lacksShard, replaced, monitor.unwitnessed()));
+    Advice.onZones(spread, survival).ifPresent(advice::add);
     return new Status(
         name,
         HexFormat.of().toHexDigits(state.cluster()),
@@ -264,20 +228,33 @@ public record StatusRoutes(
         state.switches(),
         state.switchesChanged(),
         nodes,
-        switches.lagging(overdue, committed, Math.max(installed, heard.installed())),
+        lagging,
         switches.gone(),
         switches.formerDatapaths(),
-        Advice.on(nodes, outage, lacksShard, replaced, monitor.unwitnessed()));
+        advice,
+        survival,
+        ZoneStatus.of(
+            spread.places().stream(),
+            configuration.switches(),
+            lagging.stream().map(Lagging::name).collect(Collectors.toSet())),
+        spread.shards());
   }
 
   private static long highest(List<JsonNode> reports, String field) {
     return reports.stream().mapToLong(it -> it.path(field).asLong(0)).max().orElse(0);
   }
 
-  private Node node(Member member, String role, @Nullable JsonNode report, @Nullable Long newest) {
+  private Node node(
+      Member member,
+      String role,
+      Spread spread,
+      Map<String, JsonNode> reports,
+      @Nullable Long newest) {
+    JsonNode report = reports.get(member.name());
+    String zone = spread.zoneOf(member.name());
     String page = role.equals("input") ? probes.address(member).resolve("/").toString() : null;
     if (report == null) {
-      return new Node(member.name(), role, "unreachable", false, null, null, null, page);
+      return new Node(member.name(), role, zone, "unreachable", false, null, null, null, page);
     }
     boolean ready = report.path("ready").asBoolean(false);
     long group = report.path("group").asLong(0);
@@ -285,6 +262,7 @@ public record StatusRoutes(
     return new Node(
         member.name(),
         role,
+        zone,
         stateIn(report),
         ready,
         loaded ? group : null,

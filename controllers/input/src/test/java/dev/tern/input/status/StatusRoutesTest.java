@@ -14,6 +14,10 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 class StatusRoutesTest {
+  private static boolean lacksShard(ClusterFile cluster, Map<String, JsonNode> reports) {
+    return !Spread.of(cluster, cluster.inputs(), List.of(), reports).installs(_ -> true);
+  }
+
   @Test
   void aNodeThatIsStalledOrWhoseCertificateHasEndedServesNoShard() {
     var cluster =
@@ -28,18 +32,15 @@ class StatusRoutesTest {
             new Tuning(Map.of()));
     JsonNode ready = Json.MAPPER.createObjectNode().put("ready", true);
     JsonNode ended = NodeProbes.unreachable("its certificate has expired");
-    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", ready)))
-        .isFalse();
-    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", ended)))
-        .isTrue();
+    assertThat(lacksShard(cluster, Map.of("logical", ready, "chassis", ready))).isFalse();
+    assertThat(lacksShard(cluster, Map.of("logical", ready, "chassis", ended))).isTrue();
 
     JsonNode stalled = Json.MAPPER.createObjectNode().put("ready", false).put("group", 7);
-    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", stalled)))
-        .isTrue();
+    assertThat(lacksShard(cluster, Map.of("logical", ready, "chassis", stalled))).isTrue();
     JsonNode loading = Json.MAPPER.createObjectNode().put("ready", false);
-    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", loading)))
-        .isTrue();
-    var node = new StatusRoutes.Node("chassis", "chassis", "stalled", false, 7L, null, null, null);
+    assertThat(lacksShard(cluster, Map.of("logical", ready, "chassis", loading))).isTrue();
+    var node =
+        new StatusRoutes.Node("chassis", "chassis", null, "stalled", false, 7L, null, null, null);
     assertThat(String.join(" ", Advice.on(List.of(node), false, true, false, false)))
         .contains("not being installed", "Check that chassis can reach");
   }

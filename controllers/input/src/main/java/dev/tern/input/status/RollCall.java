@@ -1,0 +1,91 @@
+package dev.tern.input.status;
+
+import dev.tern.input.clock.Duties;
+import dev.tern.input.health.Controllers;
+import dev.tern.input.health.Monitor;
+import dev.tern.input.health.NodeProbes;
+import dev.tern.input.http.InputMetrics;
+import dev.tern.node.Json;
+import dev.tern.node.Member;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Asks every controller how it stands: for the status, and now and then for the gauges. */
+public record RollCall(
+    Controllers controllers, NodeProbes probes, Monitor monitor, Executor worker) {
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  public void addTo(Duties duties) {
+    Stream.of(Survival.Kind.values())
+        .forEach(kind -> InputMetrics.FATAL_LOSSES.initLabelValues(kind.toString()));
+    duties.every(PERIOD_NANOS, this::measure);
+  }
+
+  /** This controller's own answer, as {@code /status} gives it. */
+  public ObjectNode answer(Monitor.Own own) {
+    return Json.MAPPER
+        .<ObjectNode>valueToTree(own)
+        .put(Spread.ZONE, controllers.file().member(controllers.self()).zoneOrHost());
+  }
+
+  /** The reports of the other controllers that answer, by name. It ends on the worker. */
+  CompletableFuture<Map<String, JsonNode>> ask(List<Member> inputs) {
+    Map<String, CompletableFuture<Optional<JsonNode>>> reports = new HashMap<>();
+    return CompletableFuture.supplyAsync(
+            () -> {
+              Stream.concat(inputs.stream(), controllers.lower().stream())
+                  .filter(member -> !member.name().equals(controllers.self()))
+                  .forEach(member -> reports.put(member.name(), probes.ask(member)));
+              return reports.values().toArray(CompletableFuture[]::new);
+            },
+            worker)
+        .thenCompose(CompletableFuture::allOf)
+        .thenApplyAsync(
+            _ -> {
+              Map<String, JsonNode> answers = new HashMap<>();
+              reports.forEach(
+                  (node, report) -> report.join().ifPresent(it -> answers.put(node, it)));
+              return answers;
+            },
+            worker);
+  }
+
+  /** An input controller that neither votes nor answers was removed, or has yet to be added. */
+  List<Member> present(List<Member> inputs, Map<String, JsonNode> reports) {
+    List<String> voters = monitor.members();
+    return inputs.stream()
+        .filter(
+            it -> voters.isEmpty() || voters.contains(it.name()) || reports.containsKey(it.name()))
+        .toList();
+  }
+
+  Spread spread(List<Member> inputs, Map<String, JsonNode> reports) {
+    return Spread.of(controllers.file(), present(inputs, reports), monitor.members(), reports);
+  }
+
+  private void measure() {
+    List<Member> inputs = controllers.inputs();
+    var _ =
+        ask(inputs)
+            .thenAccept(
+                reports -> {
+                  reports.put(controllers.self(), answer(monitor.own()));
+                  Spread spread = spread(inputs, reports);
+                  Survival survival = Survival.of(spread);
+                  InputMetrics.ZONES.set(Survival.Kind.ZONE.divide(spread).size());
+                  for (Survival.Kind kind : Survival.Kind.values()) {
+                    InputMetrics.FATAL_LOSSES
+                        .labelValues(kind.toString())
+                        .set((double) survival.fatal(kind));
+                  }
+                });
+  }
+}

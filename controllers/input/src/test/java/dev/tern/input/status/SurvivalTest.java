@@ -1,0 +1,115 @@
+package dev.tern.input.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.input.status.Survival.Fatal;
+import dev.tern.input.status.Survival.Kind;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Json;
+import dev.tern.node.Layers;
+import dev.tern.node.Member;
+import dev.tern.node.Tuning;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class SurvivalTest {
+  private final Map<String, JsonNode> reports = new HashMap<>();
+
+  private ClusterFile cluster(String inputs, String logical, String chassis) {
+    var cluster =
+        new ClusterFile(
+            ClusterFile.FORMAT,
+            "",
+            null,
+            true,
+            Layers.inZones("input", inputs),
+            Layers.inZones("logical", logical),
+            Layers.inZones("chassis", chassis),
+            Tuning.DEFAULTS);
+    cluster.members().forEach(node -> report(node.name(), "{'ready': true}"));
+    return cluster;
+  }
+
+  private void report(String node, String json) {
+    reports.put(node, Json.MAPPER.readTree(json.replace('\'', '"')));
+  }
+
+  private Spread spread(ClusterFile cluster) {
+    return Spread.of(cluster, cluster.inputs(), List.of(), reports);
+  }
+
+  @Test
+  void threeSoundZonesSurviveAnyOneLoss() {
+    Spread spread = spread(cluster("abc", "aabbcc", "abcabcabc"));
+    assertThat(Survival.of(spread))
+        .isEqualTo(
+            new Survival(
+                true,
+                true,
+                true,
+                null,
+                List.of(),
+                "It would survive the loss of any one controller, host or zone."));
+    assertThat(Advice.onZones(spread, Survival.of(spread))).isEmpty();
+  }
+
+  @Test
+  void aZoneWithMostInputsOrAWholeLayerIsVital() {
+    Spread spread = spread(cluster("aab", "cc", "abc"));
+    Survival survival = Survival.of(spread);
+    assertThat(survival.fatal())
+        .containsExactly(
+            new Fatal(Kind.ZONE, "a", "saving"), new Fatal(Kind.ZONE, "c", "installing"));
+    assertThat(survival.summary())
+        .endsWith("any one controller or host. It would not survive the loss of zone a or c.");
+    assertThat(Advice.onZones(spread, survival).orElseThrow()).contains("are in zone a");
+  }
+
+  @Test
+  void onlyNodesThatServeNowCount() {
+    ClusterFile cluster = cluster("abc", "abcabc", "abc");
+    report("logical-1", "{'ready': false}");
+    assertThat(Survival.of(spread(cluster)).summary())
+        .isEqualTo("It would not survive the loss of logical-0 or logical-2.");
+    reports.remove("input-1");
+    reports.remove("chassis-1");
+    assertThat(Survival.of(spread(cluster)).summary())
+        .endsWith("chassis-0, chassis-2, input-0, input-2 or any of 2 more.");
+    reports.remove("logical-2");
+    Survival broken = Survival.of(spread(cluster));
+    assertThat(broken.summary()).startsWith("Too few");
+    assertThat(List.of(broken.controller(), broken.host(), broken.zone())).containsOnly(false);
+  }
+
+  /** Release 0.5.0 puts each logical shard on two neighbours, whatever their zones. */
+  @Test
+  void whatNodesSayTheyRunCountsBeforeTheFile() {
+    ClusterFile cluster = cluster("abc", "aabb", "abc");
+    assertThat(Survival.of(spread(cluster)).zone()).isTrue();
+    for (int node = 0; node < 4; node++) {
+      report(
+          "logical-" + node,
+          "{'ready': true, 'shards': [{'shard': %d}, {'shard': %d}]}"
+              .formatted(node, (node + 3) % 4));
+    }
+    assertThat(Survival.of(spread(cluster)).fatal())
+        .extracting(Fatal::name)
+        .containsExactly("a", "b");
+  }
+
+  @Test
+  void anInputControllerThatJoinedLaterNamesItsOwnZone() {
+    ClusterFile cluster = cluster("abc", "abc", "abc");
+    report("new", "{'ready': true, 'zone': 'a'}");
+    List<Member> voters =
+        List.of(
+            new Member("input-0", "input-0", 1000),
+            new Member("input-1", "input-1", 1000),
+            new Member("new", "elsewhere", 1000));
+    assertThat(Survival.of(Spread.of(cluster, voters, List.of(), reports)).majorityZone())
+        .isEqualTo("a");
+  }
+}
