@@ -45,6 +45,7 @@ const calls = [
   {id: 'getPort', path: port, has: {description: null, switch: 'hv-1', security_groups: ['security_group'], locked: true}},
   {id: 'patchPort', path: port, body: {description: 'y'}, query: {wait: 'installed'}},
   {id: 'listEvents', query: {from: '$group', resources: true}},
+  {id: 'listEvents', query: {switch: 'hv-1'}},
   {id: 'searchAudit', query: {tenant}},
   {id: 'listEverywhere', query: {kind: 'port'}},
   {id: 'listSwitchPorts', path: {name: 'hv-1'}},

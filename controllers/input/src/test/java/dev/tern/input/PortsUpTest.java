@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Three input controllers, and a stand-in for a chassis controller that tells them of seats. */
 @Timeout(180)
@@ -147,6 +148,102 @@ class PortsUpTest {
     chassis = new Chassis(0, 1, 2);
     assertThat(all.take(1)).as("a replica that lacks the switch").containsExactly("bolt/b false");
     assertThat(bolt.get("/v1/tenants/bolt/ports/b").ok().get("up").asBoolean()).isFalse();
+  }
+
+  @Test
+  void theFeedOfASwitchHasItsOwnPortsAndThoseThatArriveOrLeave() {
+    addSwitches(3);
+    api.addTenant("acme");
+    JsonNode issued = api.send("POST", "/v1/tokens?role=compute&name=nova", "").ok();
+    var first = new SwitchFollower("hv-0", issued.get("token").asString());
+    var second = new SwitchFollower("hv-1", issued.get("token").asString());
+    String port = "/v1/tenants/acme/ports/a";
+    api.change(
+            "",
+            put("network", "acme/other", ""),
+            put("port", "acme/far", "'subnet': 'web', 'switch': 'hv-2'"),
+            put("port", "acme/a", ON_0))
+        .ok();
+    assertThat(first.take(1)).containsExactly("put a hv-0");
+    chassis.plugAll();
+    assertThat(first.take(1)).containsExactly("a true");
+    api.send("PATCH", "/v1/tenants/acme/subnets/web", "{'cidr': '10.9.0.0/16'}").ok();
+    assertThat(first.take(1)).containsExactly("patch a hv-0");
+    chassis.unplugAll();
+    assertThat(first.take(1)).containsExactly("a false");
+
+    api.send("PATCH", port, "{'migrating_to': 'hv-1'}").ok();
+    assertThat(List.of(first.take(1), second.take(1))).containsOnly(List.of("patch a hv-0"));
+    chassis.plugOnHv1("a");
+    api.send("PATCH", port + "?wait=up&timeout=60s", "{'switch': 'hv-1'}").ok();
+    assertThat(first.take(1)).startsWith("patch a hv-1").doesNotContain("a true");
+    assertThat(second.take(2)).contains("patch a hv-1", "a true");
+    api.send("DELETE", "/v1/tenants/acme?cascade", "").ok();
+    second.until("delete a gone");
+  }
+
+  @Test
+  void itIsRefusedToTenantsAndEndsWithItsSwitch() {
+    addSwitches(1);
+    api.addTenant("acme");
+    api.as(api.issueToken("acme")).get("/v1/events?switch=hv-0").expect(403);
+    api.get("/v1/events?switch=hv-9").expect(404);
+    api.get(
+            "/v1/events?switch=hv-0&cursor="
+                + api.get("/v1/events?switch=hv-0&from=1").ok().get("cursor").asString())
+        .ok();
+    String next =
+        "/v1/events?switch=hv-0&wait=60s&cursor=" + new SwitchFollower("hv-0", Inputs.TOKEN).cursor;
+    var waiting = inputs.api(1).start("GET", next, "");
+    ObjectNode same = ((ObjectNode) api.get("/v1/switches/hv-0").ok()).without("revision");
+    api.change(
+            "",
+            "{'op': 'delete', 'kind': 'switch', 'name': 'hv-0'}",
+            same.put("op", "put").toString())
+        .ok();
+    waiting.join().expect(410);
+    api.get(next).expect(410);
+  }
+
+  /** Lists a switch's ports, and then follows them at each controller in turn. */
+  private final class SwitchFollower {
+    private final String name;
+    private final String token;
+    private String cursor;
+    private int asked;
+
+    SwitchFollower(String name, String token) {
+      this.name = name;
+      this.token = token;
+      cursor = api.as(token).get("/v1/switches/" + name + "/ports").ok().get("cursor").asString();
+    }
+
+    void until(String told) {
+      while (!take(1).contains(told)) {}
+    }
+
+    List<String> take(int count) {
+      List<String> told = new ArrayList<>();
+      while (told.size() < count) {
+        String path = "/v1/events?resources&wait=60s&switch=" + name + "&cursor=" + cursor;
+        JsonNode page = inputs.api(asked++ % 3).as(token).get(path).ok();
+        cursor = page.get("cursor").asString();
+        for (JsonNode event : page.get("events")) {
+          for (JsonNode op :
+              event.get("installed").asBoolean() ? event.get("ops") : List.<JsonNode>of()) {
+            told.add(
+                op.get("op").asString()
+                    + " "
+                    + op.get("name").asString()
+                    + " "
+                    + op.at("/resource/switch").asString("gone"));
+          }
+        }
+        page.get("ports")
+            .forEach(port -> told.add(port.get("name").asString() + " " + port.get("up")));
+      }
+      return told;
+    }
   }
 
   @Test

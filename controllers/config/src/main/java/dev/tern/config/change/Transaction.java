@@ -364,7 +364,7 @@ public final class Transaction {
               .boxed()
               .toList();
     }
-    return new Altered(wrote ? revision : 0, idle, others);
+    return PortPlaces.addTo(new Altered(wrote ? revision : 0, idle, others), ops, drafts, store);
   }
 
   /** Call while the store holds the change. */

@@ -15,8 +15,16 @@ import java.util.List;
  * @param revision what the resources that it wrote got, or 0 if it wrote none
  * @param idle the rising places of the operations whose resources stayed as they were
  * @param others the resources that it changed or deleted without naming them
+ * @param placed the switches of its ports. {@link #write} leaves them out
  */
-public record Altered(long revision, List<Integer> idle, List<Step> others) {
+public record Altered(long revision, List<Integer> idle, List<Step> others, List<Placed> placed) {
+  /** The port of one of the {@link #steps} had a binding on a switch, before or after. */
+  public record Placed(int step, int switchKey) {}
+
+  public Altered(long revision, List<Integer> idle, List<Step> others) {
+    this(revision, idle, others, List.of());
+  }
+
   /** What happened to one resource. */
   public record Step(Verb verb, ResourceName target) {}
 

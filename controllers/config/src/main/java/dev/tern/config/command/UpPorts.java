@@ -1,5 +1,7 @@
 package dev.tern.config.command;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.store.Directory;
@@ -238,7 +240,8 @@ public final class UpPorts {
         leave(old.migratingTo(), now);
         boolean is = now != null && isTaken(now.binding());
         if (is != was) {
-          add(new Event(old.binding().switchKey(), old.tenant(), draft.name, is));
+          Binding at = is ? requireNonNull(requireNonNull(now).binding()) : old.binding();
+          add(new Event(at.switchKey(), old.tenant(), draft.name, is));
         }
         if (is && now != null && now.binding() != null) {
           name(draft.name.tenant(), draft.name.name(), now.binding().switchKey(), true);

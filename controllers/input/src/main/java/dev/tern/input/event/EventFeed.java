@@ -95,6 +95,9 @@ final class EventFeed {
   private final int listBits;
   private volatile @Nullable Long secondLookAt;
 
+  /** When the last cursor's awaited changes are worth another look, if it has any. */
+  private volatile @Nullable Long dueAt;
+
   /**
    * @param level the feature level, which tells what cursors every input controller can read
    */
@@ -111,6 +114,7 @@ final class EventFeed {
 
   /** Looks once at the awaited changes and some further ones, for up to {@code limit} events. */
   CompletableFuture<Page> look(EventCursor cursor, int limit, long nowNanos) {
+    dueAt = null;
     List<Candidate> candidates = new ArrayList<>();
     for (Place place : cursor.owed(Debt.UNTOLD)) {
       for (Entry entry : source.history.from(place.group(), 1, SCANNED_BYTES)) {
@@ -132,6 +136,12 @@ final class EventFeed {
         .thenApplyAsync(
             _ -> decide(cursor, candidates, second, next, new Filling(limit), nowNanos),
             source.worker);
+  }
+
+  /** Whether it is worth looking again by that time, though nothing new has been saved. */
+  boolean isDue(long nanos) {
+    Long due = dueAt;
+    return due != null && nanos - due >= 0;
   }
 
   /** Adds candidates until there are enough, and returns the place after the last one seen. */
@@ -168,6 +178,7 @@ final class EventFeed {
     second.tell(page::take);
     List<Awaited> untold = new ArrayList<>();
     Place next = end;
+    long rest = PATIENCE_NANOS;
     for (Candidate candidate : candidates) {
       Place place = Place.of(candidate.change);
       boolean installed = candidate.installed.join();
@@ -182,10 +193,18 @@ final class EventFeed {
         break;
       } else {
         untold.add(new Awaited(place, Debt.UNTOLD));
+        // The longer a change has taken, the less likely it is to be installed in a moment.
+        long age = nowNanos - candidate.appliedNanos;
+        rest = Math.min(rest, Math.min(age / 4, PATIENCE_NANOS - age));
       }
     }
     List<Awaited> awaited = Stream.concat(second.owed(), untold.stream()).toList();
     secondLookAt = second.isHalfway() ? null : secondLookAt;
+    if (awaited.size() > untold.size()) {
+      Long looked = secondLookAt;
+      rest = Math.min(rest, looked == null ? 0 : looked + SECOND_LOOK_NANOS - nowNanos);
+    }
+    dueAt = awaited.isEmpty() ? null : nowNanos + rest;
     return new Page(page.events, new EventCursor(last.cluster(), next, awaited, second.tenants()));
   }
 

@@ -1,8 +1,13 @@
 package dev.tern.input.event;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.command.Altered;
+import dev.tern.config.command.Caller;
+import dev.tern.config.field.Literals;
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.View;
@@ -25,21 +30,21 @@ import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.PortStates;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
-import dev.tern.node.FeatureLevel;
+import dev.tern.model.Switch;
 import dev.tern.node.http.Response;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/**
- * The event feed as a long poll. A tenant is matched by key, so it sees nothing of an earlier
- * tenant of its name.
- */
+/** The event feed as a long poll. */
 public record EventRoutes(
     Configuration configuration,
     AppliedState state,
@@ -53,37 +58,99 @@ public record EventRoutes(
   /** Past this size, a page only names resources. */
   private static final int RESOURCE_BYTES = 8 << 20;
 
+  /** For less than this, a follower pauses and does not wait for the {@link Followers}. */
+  private static final long SHORTEST_SLEEP_NANOS = 10_000_000;
+
+  private record Asked(int limit, Duration longest, boolean resources) {}
+
   private record News(Page changes, PortFeed ports) {
     boolean any() {
       return !changes.events().isEmpty() || !ports.events().isEmpty();
     }
 
-    /** Whether everything before the mark is told. */
+    /** Whether everything before the mark has been looked at. */
     boolean reaches(Mark mark) {
-      return changes.cursor().awaited().isEmpty()
-          && changes.cursor().next().group() >= mark.group()
-          && ports.next() >= mark.portEvent();
+      return changes.cursor().next().group() >= mark.group() && ports.next() >= mark.portEvent();
     }
 
     News skipTo(Mark mark) {
       EventCursor old = changes.cursor();
       var next = mark.group() > old.next().group() ? new Place(mark.group(), 0) : old.next();
       return new News(
-          new Page(List.of(), new EventCursor(old.cluster(), next, List.of())),
+          new Page(List.of(), new EventCursor(old.cluster(), next, old.awaited(), old.tenants())),
           new PortFeed(List.of(), Math.max(ports.next(), mark.portEvent())));
     }
   }
 
   public void addTo(Routes routes) {
-    routes.forTenants("GET /v1/events?cursor&from&limit&wait&resources", this::events);
+    routes.forTenants("GET /v1/events?cursor&from&limit&wait&resources&switch", this::events);
   }
 
   private CompletableFuture<Response> events(Call call) {
-    int limit = (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE));
-    Duration wait = call.duration("wait", Duration.ZERO);
-    Access reader = call.access();
-    Predicate<SavedChange> wanted = change -> reader.isOperator() || change.altersFor(reader);
-    boolean resources = call.flag("resources");
+    String name = call.parameter("switch", Literals::name, "");
+    if (!name.isEmpty() && !call.access().isOperator()) {
+      throw new Refusal(Problem.Code.FORBIDDEN, "only operators see a port's switch");
+    }
+    var asked =
+        new Asked(
+            (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE)),
+            call.duration("wait", Duration.ZERO),
+            call.flag("resources"));
+    CompletableFuture<Void> caughtUp = configuration.caughtUp(call);
+    return name.isEmpty()
+        ? caughtUp.thenComposeAsync(_ -> follow(call, asked, null), workers.bulk(call))
+        : caughtUp
+            .thenCompose(_ -> find(name))
+            .thenComposeAsync(node -> follow(call, asked, node), workers.bulk(call));
+  }
+
+  private CompletableFuture<Switch> find(String name) {
+    return configuration.peek(
+        machine -> (Switch) machine.resource(Caller.OPERATOR, ResourceName.ofSwitch(name)));
+  }
+
+  /**
+   * With a switch, only for its ports. A write of the switch ends the wait, since it may be gone.
+   */
+  private CompletableFuture<Response> follow(Call call, Asked asked, @Nullable Switch node) {
+    var interest = new Interest(call.access(), node == null ? Resource.NO_KEY : node.key());
+    var written = new AtomicBoolean();
+    News start = start(call, node);
+    Predicate<SavedChange> wanted =
+        change -> {
+          if (node != null
+              && Place.of(change).compareTo(start.changes().cursor().next()) >= 0
+              && change.reach().switches().contains(node.key())) {
+            written.set(true);
+          }
+          return interest.wants(change);
+        };
+    return poll(call, asked, interest, wanted, start, written::get)
+        .thenCompose(
+            news ->
+                node == null || !written.get()
+                    ? completedFuture(news)
+                    : find(node.name())
+                        .thenApply(
+                            now -> {
+                              if (now.key() != node.key()) {
+                                throw registeredSince(node);
+                              }
+                              return news;
+                            }))
+        .thenCompose(
+            news ->
+                Workers.ifWanted(
+                    call, workers.bulk(call), () -> print(news, interest, asked.resources)));
+  }
+
+  private CompletableFuture<News> poll(
+      Call call,
+      Asked asked,
+      Interest interest,
+      Predicate<SavedChange> wanted,
+      News start,
+      BooleanSupplier ended) {
     var feed =
         new EventFeed(
             new EventFeed.Source(
@@ -93,48 +160,44 @@ public record EventRoutes(
                 waits.installs()::installedThrough,
                 workers.bulk(call)),
             configuration.levels().current());
-    var poll = new LongPoll(call, configuration, wait, workers.bulk(call));
-    var watch = new AtomicReference<>(followers.watch(reader, poll::over));
-    return configuration
-        .caughtUp(call)
-        .thenComposeAsync(
-            _ ->
-                poll.until(
-                    start(call),
-                    last -> {
-                      if (requireNonNull(watch.get()).woken().isDone()) {
-                        watch.set(followers.watch(reader, poll::over));
-                      }
-                      PortFeed ports = last.ports().look(configuration.upPorts(), reader, limit);
-                      return feed.look(last.changes().cursor(), limit, System.nanoTime())
-                          .thenApply(page -> new News(page, ports));
-                    },
-                    News::any,
-                    last -> {
-                      Watch sleep = requireNonNull(watch.get());
-                      return last.reaches(sleep.from())
-                          ? sleep.woken().thenApply(last::skipTo)
-                          : poll.pause(last);
-                    }),
-            workers.bulk(call))
-        .thenCompose(
-            news ->
-                Workers.ifWanted(
-                    call,
-                    workers.bulk(call),
-                    () -> {
-                      Catalog now =
-                          resources && !news.changes().events().isEmpty()
-                              ? configuration.current()
-                              : null;
-                      return print(news, reader, now);
-                    }));
+    var poll = new LongPoll(call, configuration, asked.longest, workers.bulk(call));
+    BooleanSupplier over = () -> poll.over() || feed.isDue(System.nanoTime());
+    var watch = new AtomicReference<>(followers.watch(interest, over));
+    return poll.until(
+        start,
+        last -> {
+          if (requireNonNull(watch.get()).woken().isDone()) {
+            watch.set(followers.watch(interest, over));
+          }
+          PortFeed ports = last.ports().look(configuration.upPorts(), interest, asked.limit);
+          return feed.look(last.changes().cursor(), asked.limit, System.nanoTime())
+              .thenApply(page -> new News(page, ports));
+        },
+        news -> news.any() || ended.getAsBoolean(),
+        last -> {
+          Watch sleep = requireNonNull(watch.get());
+          return last.reaches(sleep.from()) && !feed.isDue(System.nanoTime() + SHORTEST_SLEEP_NANOS)
+              ? sleep.woken().thenApply(last::skipTo)
+              : poll.pause(last);
+        });
   }
 
-  private News start(Call call) {
+  private static ApiException registeredSince(Switch node) {
+    return new ApiException(410, node.name() + " was registered after this cursor; list its ports");
+  }
+
+  private News start(Call call, @Nullable Switch node) {
     String text = Objects.toString(call.request().parameter("cursor"), "");
     int mark = text.indexOf(PortFeed.MARK);
     EventCursor changes = start(call, mark <= 0 ? text : text.substring(0, mark));
+    // An earlier switch of that name had another key, so its ports' leaving would go untold.
+    var created = new Place(node == null ? 0 : node.createdGroup(), 0);
+    if (node != null && changes.next().compareTo(created) <= 0) {
+      if (!text.isEmpty()) {
+        throw registeredSince(node);
+      }
+      changes = new EventCursor(changes.cluster(), created, List.of());
+    }
     return new News(new Page(List.of(), changes), PortFeed.at(text, configuration.upPorts()));
   }
 
@@ -150,15 +213,14 @@ public record EventRoutes(
     return cursor;
   }
 
-  /** An older member could not read a cursor that has a place among the port events. */
-  private Response print(News news, Access reader, @Nullable Catalog now) {
-    boolean marked = configuration.levels().current() >= FeatureLevel.IDENTITY;
-    String cursor =
-        news.changes().cursor() + (marked ? "" + PortFeed.MARK + news.ports().next() : "");
+  private Response print(News news, Interest interest, boolean resources) {
+    Function<ResourceName, @Nullable View> now =
+        resources && !news.changes().events().isEmpty() ? reader(interest) : null;
+    String cursor = news.changes().cursor().toString() + PortFeed.MARK + news.ports().next();
     return Responses.object(
         json -> {
           json.writeArrayPropertyStart("events");
-          news.changes().events().forEach(event -> write(json, event, reader, now));
+          news.changes().events().forEach(event -> write(json, event, interest, now));
           news.ports().writeTo(json.writeEndArray());
           if (ports.anyStale()) {
             json.writeBooleanProperty("up_stale", true);
@@ -167,8 +229,26 @@ public record EventRoutes(
         });
   }
 
-  /** With a catalog, it adds each resource as that has it. */
-  private void write(JsonGenerator json, Event event, Access reader, @Nullable Catalog now) {
+  /**
+   * Gives resources as they are now. Thousands follow a switch, and must not each take a catalog.
+   */
+  private Function<ResourceName, @Nullable View> reader(Interest interest) {
+    if (interest.hasSwitch()) {
+      return name -> configuration.lookUp(interest.reader(), name);
+    }
+    Catalog catalog = configuration.current();
+    return name -> {
+      Resource resource = catalog.find(name);
+      return resource == null ? null : catalog.view(interest.reader(), resource);
+    };
+  }
+
+  private void write(
+      JsonGenerator json,
+      Event event,
+      Interest interest,
+      @Nullable Function<ResourceName, @Nullable View> now) {
+    Access reader = interest.reader();
     json.writeStartObject().writeNumberProperty("group", event.group());
     json.writeBooleanProperty("installed", event.installed());
     SavedChange change = event.change();
@@ -179,29 +259,26 @@ public record EventRoutes(
         json.writeNumberProperty("revision", altered.revision());
       }
       change.origin().writeTo(json, reader);
-      steps = altered.steps(change.change().ops());
+      steps = interest.steps(change);
     }
     json.writeArrayPropertyStart("ops");
     for (Altered.Step step : steps) {
       ResourceName target = step.target();
-      if (reader.isOperator() || target.owner().equals(reader.tenant())) {
-        View.writeName(
-            json.writeStartObject().writeStringProperty("op", step.verb().toString()), target);
-        if (now != null && (reader.role() != Access.Role.COMPUTE || target.kind() == Kind.PORT)) {
-          writeResource(json, target, reader, now);
-        }
-        json.writeEndObject();
+      View.writeName(
+          json.writeStartObject().writeStringProperty("op", step.verb().toString()), target);
+      if (now != null && (reader.role() != Access.Role.COMPUTE || target.kind() == Kind.PORT)) {
+        writeResource(json, now.apply(target));
       }
+      json.writeEndObject();
     }
     json.writeEndArray().writeEndObject();
   }
 
-  private void writeResource(JsonGenerator json, ResourceName name, Access reader, Catalog now) {
-    Resource resource = now.find(name);
+  private void writeResource(JsonGenerator json, @Nullable View resource) {
     if (resource == null) {
       json.writeBooleanProperty("gone", true);
     } else if (Responses.printed(json) < RESOURCE_BYTES) {
-      ports.showUnmarked(now.view(reader, resource)).writeTo(json.writeName("resource"));
+      ports.showUnmarked(resource).writeTo(json.writeName("resource"));
     }
   }
 }

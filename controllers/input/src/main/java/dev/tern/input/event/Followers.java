@@ -1,10 +1,7 @@
 package dev.tern.input.event;
 
 import dev.tern.config.command.UpPorts;
-import dev.tern.config.schema.Access;
 import dev.tern.input.history.GroupHistory;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,9 +24,10 @@ public final class Followers {
   /**
    * One reader's sleep.
    *
+   * @param over whether it is to be woken without news
    * @param woken gives a mark such that nothing from {@code from} until there concerns the reader
    */
-  record Watch(Access reader, BooleanSupplier over, Mark from, CompletableFuture<Mark> woken) {}
+  record Watch(Interest interest, BooleanSupplier over, Mark from, CompletableFuture<Mark> woken) {}
 
   private final GroupHistory history;
   private final Supplier<UpPorts> ports;
@@ -55,13 +53,13 @@ public final class Followers {
   }
 
   /** Call before looking, so that nothing falls between the look and the sleep. */
-  synchronized Watch watch(Access reader, BooleanSupplier over) {
+  synchronized Watch watch(Interest interest, BooleanSupplier over) {
     if (!scanning) {
       scanning = true;
       next = end();
       later.execute(this::scan);
     }
-    var watch = new Watch(reader, over, next, new CompletableFuture<>());
+    var watch = new Watch(interest, over, next, new CompletableFuture<>());
     joined.add(watch);
     return watch;
   }
@@ -83,13 +81,11 @@ public final class Followers {
         return;
       }
     }
-    var tenants = new IntOpenHashSet();
-    boolean all = !ready.getAsBoolean() || !addTenants(from, to, tenants);
-    boolean any = !from.equals(to);
+    var concerned = new Interest.Concerned();
+    boolean all = !ready.getAsBoolean() || !gather(from, to, concerned);
     watches.removeIf(
         watch -> {
-          Access reader = watch.reader;
-          if (all || (reader.isOperator() ? any : tenants.contains(reader.key()))) {
+          if (all || concerned.includes(watch.interest)) {
             watch.woken.complete(from);
           } else if (watch.over.getAsBoolean()) {
             watch.woken.complete(to);
@@ -100,17 +96,17 @@ public final class Followers {
   }
 
   /** Returns false if some of the events are no longer kept. */
-  private boolean addTenants(Mark from, Mark to, IntSet tenants) {
+  private boolean gather(Mark from, Mark to, Interest.Concerned concerned) {
     for (long group = from.group; group < to.group; group++) {
       GroupHistory.Entry entry = history.find(group);
       if (entry == null) {
         return false;
       }
-      entry.changes().forEach(change -> tenants.addAll(change.reach().tenants()));
+      entry.changes().forEach(concerned::add);
     }
     List<UpPorts.Event> events = ports.get().from(from.portEvent, Integer.MAX_VALUE);
     if (events != null) {
-      events.forEach(event -> tenants.add(event.tenantKey()));
+      events.forEach(concerned::add);
     }
     return events != null;
   }

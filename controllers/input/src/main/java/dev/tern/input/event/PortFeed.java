@@ -1,7 +1,6 @@
 package dev.tern.input.event;
 
 import dev.tern.config.command.UpPorts;
-import dev.tern.config.schema.Access;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
 import java.util.ArrayList;
@@ -29,8 +28,8 @@ public record PortFeed(List<UpPorts.Event> events, long next) {
         List.of(), mark < 0 ? ports.next() : Long.parseLong(cursor.substring(mark + 1)));
   }
 
-  /** Up to {@code limit} further events that the reader may see. */
-  PortFeed look(UpPorts ports, Access reader, int limit) {
+  /** Up to {@code limit} further events that are of interest. */
+  PortFeed look(UpPorts ports, Interest interest, int limit) {
     List<UpPorts.Event> scanned = ports.from(next, SCANNED);
     if (scanned == null) {
       throw new ApiException(410, "the cursor's port events have left this controller's history");
@@ -39,7 +38,7 @@ public record PortFeed(List<UpPorts.Event> events, long next) {
     int seen = 0;
     while (seen < scanned.size() && found.size() < limit) {
       UpPorts.Event event = scanned.get(seen++);
-      if (reader.isOperator() || event.tenantKey() == reader.key()) {
+      if (interest.wants(event)) {
         found.add(event);
       }
     }

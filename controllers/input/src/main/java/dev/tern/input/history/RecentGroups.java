@@ -32,7 +32,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class RecentGroups {
   private static final Logger LOG = LoggerFactory.getLogger(RecentGroups.class);
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
+
+  /** That of release 0.5.0, which this one only adds to. */
+  private static final int FORMER_FORMAT = 5;
+
   private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(70);
 
   private record Saved(Path file, long last, long nanos) {}
@@ -98,7 +102,7 @@ public final class RecentGroups {
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
     if (end <= 0
         || in.getLong(end) != Digests.HASH.hashBytesToLong(bytes, 0, end)
-        || in.readInt() != FORMAT
+        || !List.of(FORMAT, FORMER_FORMAT).contains(in.readInt())
         || in.readLong() != cluster) {
       Files.delete(file);
       return;

@@ -19,9 +19,15 @@ import tools.jackson.core.JsonGenerator;
  *
  * @param index its place in its group
  * @param idle whether it left everything as it was
+ * @param placed see {@link Altered#placed}. It is null in the audit trail, and if release 0.5.0
+ *     saved the change
  * @param encoded the {@code AuditTrail} stores these bytes, so their form cannot change
  */
-public record SavedChange(int index, Reach reach, boolean idle, ByteBuf encoded) {
+public record SavedChange(
+    int index, Reach reach, boolean idle, @Nullable List<Altered.Placed> placed, ByteBuf encoded) {
+  private static final int IDLE = 1;
+  private static final int PLACED = 2;
+
   public Change change() {
     return Change.decode(encoded.duplicate().skipBytes(Integer.BYTES));
   }
@@ -87,7 +93,15 @@ public record SavedChange(int index, Reach reach, boolean idle, ByteBuf encoded)
     byte[] change = group.encodedChanges().get(index);
     Wire.writeList(out, answer.tenants(), (to, key) -> Wire.writeVarLong(to, key));
     Wire.writeList(out, answer.switches(), (to, key) -> Wire.writeVarLong(to, key));
-    out.writeBoolean(altered.isNothing(group.changes().get(index).ops().size())).writeInt(0);
+    out.writeByte(PLACED | (altered.isNothing(group.changes().get(index).ops().size()) ? IDLE : 0));
+    Wire.writeList(
+        out,
+        altered.placed(),
+        (to, at) -> {
+          Wire.writeVarLong(to, at.step());
+          Wire.writeVarLong(to, at.switchKey());
+        });
+    out.writeInt(0);
     int start = out.writerIndex();
     altered.write(out.writeInt(change.length).writeBytes(change));
     Wire.writeVarLong(out, timeMillis);
@@ -96,10 +110,14 @@ public record SavedChange(int index, Reach reach, boolean idle, ByteBuf encoded)
   }
 
   static SavedChange read(ByteBuf in, long group, int index) {
-    return new SavedChange(
-        index,
-        new Reach(group, Wire.readList(in, Wire::readVarInt), Wire.readList(in, Wire::readVarInt)),
-        in.readBoolean(),
-        in.readSlice(in.readInt()));
+    var reach =
+        new Reach(group, Wire.readList(in, Wire::readVarInt), Wire.readList(in, Wire::readVarInt));
+    int flags = in.readByte();
+    List<Altered.Placed> placed =
+        (flags & PLACED) == 0
+            ? null
+            : Wire.readList(
+                in, from -> new Altered.Placed(Wire.readVarInt(from), Wire.readVarInt(from)));
+    return new SavedChange(index, reach, (flags & IDLE) != 0, placed, in.readSlice(in.readInt()));
   }
 }

@@ -124,7 +124,16 @@ public final class Configuration {
     return machine.catalog();
   }
 
-  /** The same for the switches alone, at no cost to the changes that follow. */
+  /** One resource as this node has applied it, at no cost to the changes that follow; or null. */
+  public @Nullable View lookUp(Access reader, ResourceName name) {
+    try {
+      return machine.lookUp(reader, name).get();
+    } catch (Refusal _) {
+      return null;
+    }
+  }
+
+  /** As {@link #current}, for the switches alone, at no cost to the changes that follow. */
   public Stream<Resource> switches() {
     return machine.switches();
   }

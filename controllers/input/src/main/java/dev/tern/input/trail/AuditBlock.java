@@ -145,7 +145,11 @@ record AuditBlock(
         var reach = new Reach(first + Wire.readVarLong(in), List.of(), List.of());
         changes.add(
             new SavedChange(
-                Wire.readVarInt(in), reach, false, Unpooled.wrappedBuffer(Wire.readBytes(in))));
+                Wire.readVarInt(in),
+                reach,
+                false,
+                null,
+                Unpooled.wrappedBuffer(Wire.readBytes(in))));
       }
     } catch (IOException _) {
       return null;

@@ -6,6 +6,7 @@ import dev.tern.config.ConfigMachine;
 import dev.tern.config.schema.Access;
 import dev.tern.input.Groups;
 import dev.tern.input.event.Followers.Watch;
+import dev.tern.model.Resource;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,8 @@ class FollowersTest {
       new Followers(groups.history, new ConfigMachine()::upPorts, ready::get, Runnable::run);
 
   private Watch watch(int tenant) {
-    return followers.watch(new Access(tenant, "", Access.Role.TENANT, ""), over::get);
+    return followers.watch(
+        new Interest(new Access(tenant, "", Access.Role.TENANT, ""), Resource.NO_KEY), over::get);
   }
 
   @Test
@@ -33,6 +35,16 @@ class FollowersTest {
     assertThat(idle.woken()).isNotDone();
     over.set(true);
     assertThat(idle.woken().join().group()).isEqualTo(3);
+  }
+
+  @Test
+  void theFollowerOfASwitchSleepsThroughChangesThatMoveNoPort() {
+    Watch ofAll = followers.watch(new Interest(Access.OPERATOR, Resource.NO_KEY), over::get);
+    Watch ofOne = followers.watch(new Interest(Access.OPERATOR, 7), over::get);
+    groups.add("1");
+    assertThat(ofAll.woken().join().group()).isEqualTo(1);
+    over.set(true);
+    assertThat(ofOne.woken().join().group()).isEqualTo(2);
   }
 
   @Test
