@@ -16,7 +16,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-export-with-reserved-mac-is-refused](old-export-with-reserved-mac-is-refused.md): An export of 0.4.0 is refused if a port has a newly reserved MAC
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member or witness is in reach
-- [parts-clash-past-one-change](parts-clash-past-one-change.md): `apply --in-parts` can still give away an outside address or `ofport` that a later part names
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): A GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
@@ -239,6 +238,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [own-floating-ip-unreachable-on-gateway](own-floating-ip-unreachable-on-gateway.md): A guest on its gateway could not reach its own floating IP
 - [owner-keeps-address-its-agent-missed](owner-keeps-address-its-agent-missed.md): An owner that kept a shared address configured never yielded to an announcement that its agent had missed
 - [pair-reads-back-unwritable](pair-reads-back-unwritable.md): An address pair read back as a value that was refused
+- [parts-clash-past-one-change](parts-clash-past-one-change.md): `apply --in-parts` could still give away an outside address or `ofport` that a later part names
 - [parts-give-away-outside-address](parts-give-away-outside-address.md): `apply --in-parts` gave one tenant an outside address that a later part named
 - [patience-not-kept-by-long-commands](patience-not-kept-by-long-commands.md): `backup` and `members set` outlasted `--patience`
 - [pause-returns-before-it-holds](pause-returns-before-it-holds.md): `tern chaos pause` returned before the node stood still

@@ -1,6 +1,6 @@
-# `apply --in-parts` can still give away an outside address or `ofport` that a later part names
+# `apply --in-parts` could still give away an outside address or `ofport` that a later part names
 
-Status: open
+Status: fixed
 
 **Found by** the author of [the fix for smaller files](parts-give-away-outside-address.md), at its limit.
 
@@ -12,9 +12,11 @@ Nothing is lost, and the command says what it saved. With 3,000 tenants the file
 **Tried** Two orders of the parts, which mended every smaller case. No order mends this one. Two other ways were rejected, and not built. Saving each floating IP first without its port would cut off one that exists.
 Having the command choose the routers' addresses would need the cluster's state, and a repeated command must find the same parts.
 
-The command now makes a dry run of a part that leaves out a sort of value that a later one names, and stops if that would take one. With the 4,000 tenants it names the two resources and saves nothing.
-That does not apply the file. A clash in a later part is found only once those before it are saved, and a change by someone else between the dry run and the part alters what is allocated.
-Refusing every such plan without a dry run would refuse files that are saved already.
+A dry run of each such part then stopped the command before the clash. That did not apply the file, and another's change between the dry run and the part altered what was allocated.
 
-**Test** `PartsTest.norIfWhatMustGoAheadFillsMoreThanOneChange`, which is expected to fail.
-`ApplyCommandTest.aPartThatWouldTakeAnOutsideAddressOfALaterOneIsNotSaved` shows the stop.
+**Fix** From feature level 7, an operation's `avoid` lists values that its change must not allocate, and `LaterValues` fills it from the later parts. The cluster still chooses, so its checks on released values hold, and the parts depend on the file alone.
+It is on an operation and not on the change, so dry runs, replays and the feature level needed nothing of their own.
+
+**Test** `PartsTest.whatMustGoAheadAndFillsMoreThanOneChangeKeepsClearOfTheRest` applies such a file to a state machine. `AllocationTest.aChangeAllocatesNothingThatItIsToldToAvoid`.
+
+**Limit** In the middle of an upgrade such a part is refused. Another client's change can take a value until its part is saved.

@@ -26,7 +26,6 @@ import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Sends operations that come from files, and says where in them a refusal has its cause. */
@@ -232,17 +231,10 @@ final class FileChange {
       List<ObjectNode> part =
           quotas.raisedIn(
               change.dryRun ? parts.withWhatItNeeds(from, to) : parts.ops().subList(from, to));
-      Optional<String> clash =
-          change.dryRun
-              ? Optional.empty()
-              : LaterValues.clash(
-                  part, parts.ops().subList(to, parts.ops().size()), () -> tryOut(part));
-      if (clash.isPresent()) {
-        sayStopped(unused.apply(from, from), quotas, answers);
-        throw new IllegalStateException(clash.get());
-      }
       try {
-        answers.add(send(part, key.toString()));
+        List<ObjectNode> later =
+            parts.ops().subList(change.dryRun ? parts.ops().size() : to, parts.ops().size());
+        answers.add(send(LaterValues.avoidedIn(part, later), key.toString()));
         from = to;
       } catch (RefusedException refused) {
         if (!advisesSplitting(refused) || to <= parts.soonestEnd(from)) {
@@ -255,15 +247,6 @@ final class FileChange {
         sayStopped(key, quotas, answers);
         throw stop;
       }
-    }
-  }
-
-  /** If the dry run fails, the part's own answer tells why. */
-  private JsonNode tryOut(List<ObjectNode> part) {
-    try {
-      return client.call("POST", "/v1/changes?dry_run=true", Map.of("ops", part));
-    } catch (RefusedException | UnavailableException _) {
-      return MissingNode.getInstance();
     }
   }
 

@@ -2,101 +2,85 @@ package dev.tern.cli.parts;
 
 import dev.tern.cli.common.ResourceFinder;
 import dev.tern.config.field.Allocation;
-import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.Avoided;
 import dev.tern.config.schema.Schema;
-import java.util.Collection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
+import java.util.Queue;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Some files have no order of {@link Parts} in which all {@link SharedValues} are named before any
- * is left out. Only the cluster knows whether such a part would be given one that is named later.
+ * is left out. So a part tells the cluster which values not to allocate.
  */
 public final class LaterValues {
-  /** An external network or a switch. */
-  private record Pool(Allocation.Pool sort, String name) {}
-
-  /** Its text is empty if it is left out. */
-  private record Value(Pool pool, String text) {}
+  /** Outside addresses are one pool here, and so are ofports whose switch is not given. */
+  private record Pool(Allocation.Pool sort, String switchName) {
+    static Pool of(ObjectNode op, Schema.Allocated value) {
+      return new Pool(value.from().pool(), ResourceFinder.composed(op.path("switch")));
+    }
+  }
 
   private LaterValues() {}
 
-  /** The resource's shared values, by their fields. */
-  private static Map<String, Value> valuesOf(JsonNode resource) {
-    Map<String, Value> values = new HashMap<>();
-    for (Schema.Allocated each : Schema.of(ResourceFinder.nameOf(resource).kind()).shared()) {
-      String field = each.field().name();
-      if (resource.hasNonNull(each.scope().name())) {
-        var pool =
-            new Pool(
-                each.from().pool(), ResourceFinder.composed(resource.path(each.scope().name())));
-        values.put(field, new Value(pool, resource.path(field).asString("")));
-      }
-    }
-    return values;
+  private static Stream<Schema.Allocated> sharedOf(ObjectNode op) {
+    return Schema.of(ResourceFinder.nameOf(op).kind()).shared().stream();
+  }
+
+  private static boolean mayAllocate(ObjectNode op, Schema.Allocated value) {
+    String field = value.field().name();
+    return !op.hasNonNull(field) && (op.has(field) || op.hasNonNull(value.scope().name()));
   }
 
   /**
-   * Tells why the rest would be refused if the part were saved.
-   *
-   * @param dryRun of the part. It is asked only if the part leaves out what the rest may name
+   * The part, with what the rest names spread over the operations that may allocate such values.
    */
-  public static Optional<String> clash(
-      List<ObjectNode> part, List<ObjectNode> rest, Supplier<JsonNode> dryRun) {
-    if (rest.stream().anyMatch(op -> op.path("cascade").asBoolean(false))) {
-      return Optional.empty(); // It may free the value again.
+  public static List<ObjectNode> avoidedIn(List<ObjectNode> part, List<ObjectNode> rest) {
+    Map<Pool, List<JsonNode>> named = new HashMap<>();
+    for (ObjectNode op : rest) {
+      sharedOf(op)
+          .filter(value -> op.hasNonNull(value.field().name()))
+          .forEach(
+              value ->
+                  named
+                      .computeIfAbsent(Pool.of(op, value), _ -> new ArrayList<>())
+                      .add(op.get(value.field().name())));
     }
-    Map<Value, ResourceName> named = new HashMap<>();
-    lastOnEachName(rest)
-        .forEach(
-            (name, values) ->
-                values.stream()
-                    .filter(it -> !it.text.isEmpty())
-                    .forEach(it -> named.put(it, name)));
-    Set<Pool> pools = named.keySet().stream().map(Value::pool).collect(Collectors.toSet());
-    Set<ResourceName> leaving = new HashSet<>();
-    lastOnEachName(part)
-        .forEach(
-            (name, values) -> {
-              if (values.stream().anyMatch(it -> it.text.isEmpty() && pools.contains(it.pool))) {
-                leaving.add(name);
-              }
-            });
-    if (leaving.isEmpty()) {
-      return Optional.empty();
+    Map<Pool, Queue<JsonNode>> left = new HashMap<>();
+    List<ObjectNode> avoiding = new ArrayList<>(part);
+    avoiding.replaceAll(
+        op -> {
+          Queue<JsonNode> values =
+              sharedOf(op)
+                  .filter(value -> mayAllocate(op, value))
+                  .findFirst()
+                  .map(
+                      value ->
+                          left.computeIfAbsent(Pool.of(op, value), pool -> valuesIn(pool, named)))
+                  .orElseGet(ArrayDeque::new);
+          ObjectNode copy = values.isEmpty() ? op : op.deepCopy();
+          while (!values.isEmpty() && copy.path(Avoided.MEMBER).size() < Avoided.MOST) {
+            copy.withArrayProperty(Avoided.MEMBER).add(values.remove());
+          }
+          return copy;
+        });
+    if (left.values().stream().anyMatch(values -> !values.isEmpty())) {
+      throw new IllegalStateException(
+          "later parts name too many values for this one to keep clear of; name each outside address and ofport in the files, as an export does");
     }
-    for (JsonNode resource : dryRun.get().path("resources")) {
-      ResourceName name = ResourceFinder.nameOf(resource);
-      for (var each : valuesOf(resource).entrySet()) {
-        Value taken = each.getValue();
-        if (leaving.contains(name) && named.containsKey(taken)) {
-          return Optional.of(
-              "%s would have %s %s, which %s names in a later part; name each %s in the files, as an export does"
-                  .formatted(
-                      name, each.getKey(), taken.text, named.get(taken), taken.pool.sort.noun));
-        }
-      }
-    }
-    return Optional.empty();
+    return avoiding;
   }
 
-  private static Map<ResourceName, Collection<Value>> lastOnEachName(List<ObjectNode> ops) {
-    Map<ResourceName, Collection<Value>> values = new HashMap<>();
-    for (ObjectNode op : ops) {
-      ResourceName name = ResourceFinder.nameOf(op);
-      values.remove(name);
-      if (!ResourceFinder.is("delete", op)) {
-        values.put(name, valuesOf(op).values());
-      }
-    }
-    return values;
+  private static Queue<JsonNode> valuesIn(Pool pool, Map<Pool, List<JsonNode>> named) {
+    return Stream.of(pool, new Pool(pool.sort, ""))
+        .distinct()
+        .flatMap(each -> named.getOrDefault(each, List.of()).stream())
+        .collect(Collectors.toCollection(ArrayDeque::new));
   }
 }

@@ -1,6 +1,5 @@
 package dev.tern.cli.change;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -55,9 +54,6 @@ class ApplyCommandTest {
   /** The tenant whose changes are not installed. No port that is read is up. */
   private String lagging = "none";
 
-  /** The answer to a dry run, if one is expected. */
-  private String tried;
-
   @BeforeEach
   void start() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -105,7 +101,7 @@ class ApplyCommandTest {
   }
 
   @Test
-  void aPartThatWouldTakeAnOutsideAddressOfALaterOneIsNotSaved() throws IOException {
+  void aPartKeepsClearOfTheValuesThatALaterOneNames() throws IOException {
     judge = ops -> ops.size() > 2 ? new Reply(413, "too many rules; split it") : SAVED;
     String file =
         """
@@ -114,15 +110,9 @@ class ApplyCommandTest {
         - {kind: router, tenant: b, name: r, external_network: x}
         - {kind: floating_ip, tenant: b, name: f, external_network: x, ip: 192.0.2.2}
         """;
-    tried =
-        """
-        {"resources": [{"kind": "router", "tenant": "a", "name": "r",
-                        "external_network": "x", "external_ip": "192.0.2.2"}]}""";
-    assertThat(apply(file, "--in-parts")).isEqualTo(ExitCode.FAILED);
-    assertThat(err).contains("a/r", "192.0.2.2", "b/f");
-    assertThat(saved).isEmpty();
-
-    assertThat(apply(file.replace("192.0.2.2", "192.0.2.9"), "--in-parts")).isZero();
+    assertThat(apply(file, "--in-parts")).isZero();
+    assertThat(saved.getFirst().findValues("avoid")).hasToString("[[\"192.0.2.2\"]]");
+    assertThat(saved.getLast().findValues("avoid")).isEmpty();
     assertThat(steps()).hasSize(4);
   }
 
@@ -285,10 +275,9 @@ class ApplyCommandTest {
   private void serve(HttpExchange exchange) throws IOException {
     Reply reply = SAVED;
     boolean installed = true;
-    boolean dry = tried != null && "dry_run=true".equals(exchange.getRequestURI().getQuery());
     if (exchange.getRequestMethod().equals("GET")) {
       read.add(exchange.getRequestURI().getPath());
-    } else if (!dry) {
+    } else {
       JsonNode ops = Json.MAPPER.readTree(exchange.getRequestBody()).path("ops");
       installed = !ops.toString().contains(lagging);
       String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
@@ -296,14 +285,11 @@ class ApplyCommandTest {
       reply = reply.equals(LOST) && !losing ? SAVED : reply;
     }
     byte[] body =
-        dry
-            ? tried.getBytes(UTF_8)
-            : Response.problem(
-                    reply.status,
-                    reply.detail,
-                    Map.of(
-                        "installed", installed, "up", exchange.getRequestMethod().equals("POST")))
-                .body();
+        Response.problem(
+                reply.status,
+                reply.detail,
+                Map.of("installed", installed, "up", exchange.getRequestMethod().equals("POST")))
+            .body();
     exchange.sendResponseHeaders(reply.status, body.length);
     exchange.getResponseBody().write(body);
     exchange.close();

@@ -3,11 +3,17 @@ package dev.tern.cli.parts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.cli.common.ResourceFinder;
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.ResourceName;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.model.Addresses;
 import dev.tern.model.Kind;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
+import dev.tern.node.Json;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,17 +77,45 @@ class PartsTest {
     }
   }
 
-  /** Each floating IP names its address, and needs a router that does not. */
+  /** Each floating IP names its address, and needs a router that does not. No order can do. */
   @Test
-  @KnownBug("parts-clash-past-one-change")
-  void norIfWhatMustGoAheadFillsMoreThanOneChange() {
+  void whatMustGoAheadAndFillsMoreThanOneChangeKeepsClearOfTheRest() {
+    var machine = new ConfigMachine();
+    machine.found(1);
+    put(Kind.SWITCH, "", "hv")
+        .put("address", "tcp:h:1")
+        .put("datapath_id", "00000000000000aa")
+        .put("tunnel_ip", "192.0.2.1");
+    put(Kind.EXTERNAL_NETWORK, "", "x").put("cidr", "100.64.0.0/18").putArray("switches").add("hv");
     for (int i = 1; i <= 4000; i++) {
-      tenant("t%04d".formatted(i), 1, true);
+      String tenant = "t%04d".formatted(i);
+      put(Kind.TENANT, "", tenant);
+      put(Kind.NETWORK, tenant, "n");
+      put(Kind.ROUTER, tenant, "r").put("external_network", "x");
+      put(Kind.SUBNET, tenant, "s")
+          .put("network", "n")
+          .put("router", "r")
+          .put("cidr", "10.0.0.0/24");
+      ObjectNode port = put(Kind.PORT, tenant, "p").put("subnet", "s").put("switch", "hv");
+      var _ = i > 3900 ? port.put("ofport", i - 3900) : port;
+      put(Kind.FLOATING_IP, tenant, "f")
+          .put("external_network", "x")
+          .put("ip", Addresses.ip(0x6440_0001 + i))
+          .put("port", "p");
     }
-    split();
-    int named = last(Kind.FLOATING_IP, "ip");
-    int allocated = first(Kind.ROUTER, "external_ip");
-    KnownBugs.demand(() -> assertThat(named).isLessThanOrEqualTo(allocated));
+    var parts = new Parts(ops);
+    for (int from = 0, to; from < ops.size(); from = to) {
+      to = parts.end(from, Limits.OPERATIONS_PER_CHANGE);
+      var part =
+          LaterValues.avoidedIn(parts.ops().subList(from, to), parts.ops().subList(to, ops.size()));
+      var change =
+          new Change(
+              OperationParser.change(Json.MAPPER.writeValueAsBytes(Map.of("ops", part))), null);
+      byte[] command = new Command.Submit(Caller.OPERATOR, change).encode();
+      assertThat(machine.apply(0, List.of(command)).results().getFirst())
+          .isInstanceOf(Result.Accepted.class);
+    }
+    assertThat(machine.count(Kind.FLOATING_IP)).isEqualTo(4000);
   }
 
   /** The first may be giving up the very address that the second names. */

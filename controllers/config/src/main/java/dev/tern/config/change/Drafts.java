@@ -240,6 +240,10 @@ public final class Drafts {
     draft.blame = index;
     draft.revised = true;
     draft.putBack = draft.before == null && putsBack(op);
+    if (!op.avoid().isEmpty()) {
+      draft.avoided = draft.avoided == null ? new ArrayList<>() : draft.avoided;
+      draft.avoided.addAll(op.avoid());
+    }
     if (op.verb() == Verb.DELETE) {
       delete(draft, op.cascade());
       return op;

@@ -295,6 +295,9 @@ final class Outlets {
               && draft.fields().get(address.field()) instanceof Integer ip) {
             spokenFor.add(ip.intValue());
           }
+          if (draft.avoided != null) {
+            spokenFor.addAll(draft.avoided);
+          }
         }
       }
     }

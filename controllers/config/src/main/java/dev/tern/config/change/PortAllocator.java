@@ -101,6 +101,7 @@ final class PortAllocator {
     }
     claimed = ports.size() > 1 ? new HashSet<>() : null;
     pass(ports, this::claimFirm);
+    pass(ports, this::noteAvoided);
     pass(ports, this::claimLoose);
     pass(ports, this::claimNew);
     if (level >= FeatureLevel.MENDED) {
@@ -183,6 +184,13 @@ final class PortAllocator {
         numbers.ofports.checkSettled(slot, port.tenant, port.switchKey);
       }
       var _ = claim(claim);
+    }
+  }
+
+  private void noteAvoided(Placed port) {
+    if (port.draft.avoided != null && port.switchKey != Resource.NO_KEY) {
+      claimed = claimed == null ? new HashSet<>() : claimed;
+      port.draft.avoided.forEach(ofport -> claim(PortSchema.OFPORTS.claim(port.switchKey, ofport)));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tern.config.command;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
+import dev.tern.config.schema.Avoided;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.Schema;
 import dev.tern.model.Kind;
@@ -52,6 +53,9 @@ public final class Levels {
       Kind kind = op.target().kind();
       if (op.readAt() != 0 && current() < FeatureLevel.GUESTS) {
         throw tooLow(FeatureLevel.GUESTS).in("revision").at(i, op.target());
+      }
+      if (!op.avoid().isEmpty() && current() < FeatureLevel.REGION) {
+        throw tooLow(FeatureLevel.REGION).in(Avoided.MEMBER).at(i, op.target());
       }
       if (kind.level() > current()) {
         throw tooLow(kind.level()).in("kind").at(i, op.target());

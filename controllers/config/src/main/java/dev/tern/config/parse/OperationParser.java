@@ -11,6 +11,7 @@ import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.field.ValueType;
+import dev.tern.config.schema.Avoided;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.Operation.Verb;
 import dev.tern.config.schema.Schema;
@@ -38,7 +39,7 @@ public final class OperationParser {
   private static final List<String> KINDS = Operation.KINDS.stream().map(Kind::toString).toList();
 
   private static final List<String> ENVELOPE =
-      List.of("op", "kind", "tenant", "name", "if_revision", "cascade", "revision");
+      List.of("op", "kind", "tenant", "name", "if_revision", "cascade", "revision", Avoided.MEMBER);
 
   /** The members that say whether, or how far, an operation goes ahead. */
   public static final List<String> GUARDS = List.of("if_revision", "revision", "cascade");
@@ -202,17 +203,26 @@ public final class OperationParser {
       long ifRevision = revision(node, "if_revision");
       long readAt = revision(node, "revision");
       // Only what does not exist is at revision 0.
-      return ifRevision == Operation.ANY_REVISION && readAt > 0
-          ? new Operation(verb, target, ifRevision, readAt, cascade, fields)
-          : new Operation(
-              verb,
-              target,
-              ifRevision == Operation.ANY_REVISION ? readAt : ifRevision,
-              0,
-              cascade,
-              fields);
+      ifRevision = ifRevision == Operation.ANY_REVISION && readAt == 0 ? 0 : ifRevision;
+      readAt = ifRevision == Operation.ANY_REVISION ? Math.max(0, readAt) : 0;
+      return new Operation(
+          verb, target, ifRevision, readAt, cascade, fields, avoided(node, verb, target.kind()));
     } catch (Refusal refusal) {
       throw refusal.at(index, target);
+    }
+  }
+
+  private static List<Integer> avoided(JsonNode node, Verb verb, Kind kind) {
+    if (!node.has(Avoided.MEMBER)) {
+      return List.of();
+    }
+    try {
+      if (!Avoided.goesWith(verb, kind)) {
+        throw invalid("goes only with a write of a port, a router or a floating IP");
+      }
+      return Avoided.typeFor(kind).parse().apply(node.get(Avoided.MEMBER));
+    } catch (Refusal refusal) {
+      throw refusal.in(Avoided.MEMBER);
     }
   }
 

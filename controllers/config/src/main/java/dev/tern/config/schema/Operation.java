@@ -19,9 +19,17 @@ import tools.jackson.core.JsonGenerator;
  *     #ANY_REVISION}
  * @param readAt the revision of the read that this writes back, or 0. It may not change a resource
  *     that has another by now
+ * @param avoid outside addresses, or for a port ofports of its switch, that the change may not
+ *     allocate to anything, since a later one will name them
  */
 public record Operation(
-    Verb verb, ResourceName target, long ifRevision, long readAt, boolean cascade, Fields fields)
+    Verb verb,
+    ResourceName target,
+    long ifRevision,
+    long readAt,
+    boolean cascade,
+    Fields fields,
+    List<Integer> avoid)
     implements JsonWritable {
   public static final long ANY_REVISION = -1;
 
@@ -33,6 +41,17 @@ public record Operation(
 
   private static final int CASCADES = 1;
   private static final int WAS_READ = 2;
+  private static final int AVOIDS = 4;
+
+  public Operation(
+      Verb verb,
+      ResourceName target,
+      long ifRevision,
+      long readAt,
+      boolean cascade,
+      Fields fields) {
+    this(verb, target, ifRevision, readAt, cascade, fields, List.of());
+  }
 
   /** What to do. */
   public enum Verb implements StoredId {
@@ -72,15 +91,18 @@ public record Operation(
     if (cascade) {
       json.writeBooleanProperty("cascade", true);
     }
+    if (!avoid.isEmpty()) {
+      Avoided.typeFor(target.kind()).print().accept(json.writeName(Avoided.MEMBER), avoid);
+    }
     json.writeEndObject();
   }
 
   public Operation withFields(Fields replacement) {
-    return new Operation(verb, target, ifRevision, readAt, cascade, replacement);
+    return new Operation(verb, target, ifRevision, readAt, cascade, replacement, avoid);
   }
 
   public Operation unread() {
-    return new Operation(verb, target, ifRevision, 0, cascade, fields);
+    return new Operation(verb, target, ifRevision, 0, cascade, fields, avoid);
   }
 
   public static void encode(ByteBuf out, Operation op) {
@@ -88,11 +110,17 @@ public record Operation(
     Wire.writeString(out, op.target.tenant());
     Wire.writeString(out, op.target.name());
     Wire.writeVarLong(out, op.ifRevision + 1);
-    out.writeByte((op.cascade ? CASCADES : 0) | (op.readAt == 0 ? 0 : WAS_READ));
+    out.writeByte(
+        (op.cascade ? CASCADES : 0)
+            | (op.readAt == 0 ? 0 : WAS_READ)
+            | (op.avoid.isEmpty() ? 0 : AVOIDS));
     if (op.readAt != 0) {
       Wire.writeVarLong(out, op.readAt);
     }
     op.fields.encode(out);
+    if (!op.avoid.isEmpty()) {
+      Avoided.typeFor(op.target.kind()).encode().accept(out, op.avoid);
+    }
   }
 
   public static Operation decode(ByteBuf in) {
@@ -107,6 +135,7 @@ public record Operation(
         ifRevision,
         (flags & WAS_READ) == 0 ? 0 : Wire.readVarLong(in),
         (flags & CASCADES) != 0,
-        Fields.decode(in, Schema.of(kind).fields));
+        Fields.decode(in, Schema.of(kind).fields),
+        (flags & AVOIDS) == 0 ? List.of() : Avoided.typeFor(kind).decode().apply(in));
   }
 }

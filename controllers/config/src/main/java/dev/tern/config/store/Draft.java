@@ -55,6 +55,9 @@ public final class Draft {
   /** A put makes it as it may have been read, which holds a state that can be kept but not made. */
   public boolean putBack;
 
+  /** What its operations say that the change must not allocate: see {@link Operation#avoid}. */
+  public @Nullable List<Integer> avoided;
+
   /** Whether another draft has led to it. */
   public boolean reached;
 

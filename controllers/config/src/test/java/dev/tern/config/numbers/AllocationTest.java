@@ -1,5 +1,6 @@
 package dev.tern.config.numbers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import dev.tern.config.parse.OperationParser;
 import dev.tern.node.FeatureLevel;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AllocationTest {
@@ -38,6 +40,31 @@ class AllocationTest {
     assertThat(driver.field("port acme/f", "ip")).isEqualTo("10.0.0.3");
     assertThat(driver.refuse("put port acme/g {subnet: 'web'}"))
         .isEqualTo("409 ops[0] (port acme/g): ip: subnet web (10.0.0.0/29) has no free address");
+  }
+
+  @Test
+  void aChangeAllocatesNothingThatItIsToldToAvoid() {
+    driver.accept("put external_network x {cidr: '203.0.113.0/29', switches: ['hv-1']}");
+    String[] ops = {
+      "put port acme/a {subnet: 'web', switch: 'hv-1'}",
+      "put port acme/b {subnet: 'web', switch: 'hv-1', avoid: [1, 3]}",
+      "put port acme/c {subnet: 'web', switch: 'hv-2'}",
+      "put floating_ip acme/f {external_network: 'x'}",
+      "put router acme/r {external_network: 'x', avoid: ['203.0.113.2', '203.0.113.3', '203.0.113.5']}"
+    };
+    driver.accept(ops);
+    assertThat(Stream.of("a", "b", "c").map(port -> driver.field("port acme/" + port, "ofport")))
+        .containsExactly("2", "4", "1");
+    assertThat(
+            List.of(
+                driver.field("floating_ip acme/f", "ip"),
+                driver.field("router acme/r", "external_ip")))
+        .containsExactlyInAnyOrder("203.0.113.4", "203.0.113.6");
+    Change saved = driver.lastGroup.changes().getFirst();
+    assertThat(OperationParser.change(saved.toJson().getBytes(UTF_8)))
+        .as("for a replay")
+        .isEqualTo(saved.ops());
+    assertThat(Driver.atLevel(FeatureLevel.MENDED).addTenants().refuse(ops[1])).startsWith("409");
   }
 
   @Test

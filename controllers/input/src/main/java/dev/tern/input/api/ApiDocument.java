@@ -1,6 +1,7 @@
 package dev.tern.input.api;
 
 import dev.tern.config.field.Form;
+import dev.tern.config.schema.Avoided;
 import dev.tern.config.schema.Operation.Verb;
 import dev.tern.config.schema.Schema;
 import dev.tern.input.http.ListFilter;
@@ -140,6 +141,16 @@ final class ApiDocument {
               });
       require(operation, "op", word(verb.toString()));
       ObjectNode properties = addGuards(operation);
+      if (Avoided.goesWith(verb, kind)) {
+        properties.set(
+            Avoided.MEMBER,
+            Avoided.typeFor(kind)
+                .describe()
+                .apply(Form.ITEM)
+                .put(
+                    "description",
+                    "Values that the change must not allocate, since a later one will name them: outside addresses, or for a port, ofports of its switch."));
+      }
       if (verb == Verb.DELETE && kind.cascades()) {
         properties.putObject("cascade").put("type", "boolean");
       }
