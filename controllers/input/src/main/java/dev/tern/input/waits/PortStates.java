@@ -3,6 +3,7 @@ package dev.tern.input.waits;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.View;
 import dev.tern.config.store.Catalog;
 import dev.tern.input.clock.Duties;
@@ -14,14 +15,17 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 
 /**
@@ -121,16 +125,30 @@ public final class PortStates {
     return written.stream().filter(PortStates::isPort).map(View::id).toList();
   }
 
-  /** How a change stands once it is installed, and then once the ports that it wrote are up. */
+  /** The ports that the operations write and leave in place. An answer may come without them. */
+  public static List<ResourceName> writtenBy(List<Operation> ops) {
+    Map<String, Set<ResourceName>> byTenant = new HashMap<>();
+    for (Operation op : ops) {
+      ResourceName name = op.target();
+      boolean deletes = op.verb() == Operation.Verb.DELETE;
+      if (name.kind() == Kind.PORT) {
+        Set<ResourceName> ports = byTenant.computeIfAbsent(name.tenant(), _ -> new HashSet<>());
+        var _ = deletes ? ports.remove(name) : ports.add(name);
+      } else if (name.kind() == Kind.TENANT && op.cascade()) {
+        byTenant.remove(name.name());
+      }
+    }
+    return byTenant.values().stream().flatMap(Set::stream).toList();
+  }
+
+  /** How a change stands once it is installed, and then once the ports are up. */
   public CompletableFuture<Standing> after(
-      CompletableFuture<Standing> installing, Call call, List<View> written, Executor worker) {
-    var wanted = new AtomicReference<>(written);
-    call.request().over().thenRun(() -> wanted.set(List.of()));
-    return CompletableFuture.supplyAsync(() -> among(wanted.getAndSet(List.of())), worker)
-        .thenCompose(
-            ports ->
-                installing.thenComposeAsync(
-                    stands -> until(call, ports).thenApply(stands::withUp), worker));
+      CompletableFuture<Standing> installing,
+      Call call,
+      List<ResourceName> ports,
+      Executor worker) {
+    return installing.thenComposeAsync(
+        stands -> until(call, ports).thenApply(stands::withUp), worker);
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.tern.config.command.Cost;
 import dev.tern.config.command.Result;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
 import dev.tern.config.parse.NullsInRules;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Operation;
@@ -209,6 +210,7 @@ public record ChangeRoutes(
     }
     long deadline = call.installDeadline();
     var change = new Change(ops, call.idempotencyKey());
+    List<ResourceName> awaited = until.up ? PortStates.writtenBy(ops) : List.of();
     long arrived = call.request().arrivedNanos();
     long parsed = System.nanoTime();
     long appliedBefore = configuration.group();
@@ -229,7 +231,7 @@ public record ChangeRoutes(
                   ? waits.until(call, until, reach, deadline, workers.bulk(call), ifUnheard(call))
                   : standingNow(call, reach, appliedBefore);
           if (until.up) {
-            standing = ports.after(standing, call, accepted.resources(), workers.bulk(call));
+            standing = ports.after(standing, call, awaited, workers.bulk(call));
           }
           return new ChangeAnswers(configuration.cluster(), ports, workers)
               .when(standing, call, accepted)
