@@ -1,10 +1,14 @@
 package dev.tern.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.client.TernClient;
 import dev.tern.config.ConfigMachine;
+import dev.tern.config.command.Caller;
 import dev.tern.config.field.Form;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Schema;
 import dev.tern.config.state.Image;
 import dev.tern.consensus.disk.NoteFile;
@@ -195,6 +199,20 @@ class StoredFormatTest {
         .filteredOn(port -> port.path("up").asBoolean())
         .extracting(port -> port.path("name").asString())
         .containsExactly("app-2", "db-1");
+  }
+
+  /** None of its switches had confirmed the restore that it began with. */
+  @Test
+  void format7HoldsOutsideAddressesBack() throws IOException {
+    var machine = new ConfigMachine();
+    machine.load(new ByteArrayInputStream(image(7)));
+    String change =
+        """
+        {"ops": [{"op": "put", "kind": "floating_ip", "tenant": "log-7", "name": "new", "external_network": "log-7-out"}]}
+        """;
+    var ops = OperationParser.change(change.getBytes(UTF_8));
+    assertThatThrownBy(() -> machine.dryRun(Caller.OPERATOR, ops, null))
+        .hasMessageContaining("waits for switch log-7-hv");
   }
 
   @Test
