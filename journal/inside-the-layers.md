@@ -612,7 +612,7 @@ tools/kernel-test -Dtest=PluggingTest                   # one class
 | `OddPacketTest` | fragments pass, forged replies do not, and no odd packet changes another's verdict |
 | `NoisyNeighbourTest` | one tenant's connections and floods leave room for another |
 | `UpkeepTest` | saved rules forward after a restart with no controller; `tern-attach` leaves another controller's settings alone |
-| `ForwardingTest` | every frame agrees with a model, through seeded changes, plugging mistakes, migrations and odd packets. `-Dtern.seeds=N` runs more seeds |
+| `PacketModelTest` | every frame agrees with [a model](packet-model.md), through seeded changes, plugging mistakes, migrations and odd packets. `-Dtern.seeds=N` runs more seeds |
 
 All but the last use Linux's own TCP/IP stack as the machines. `tools/rack` makes three hypervisors and their machines as
 network namespaces, and `tern-attach` attaches them. It touches none of your interfaces, and leaves nothing behind. It needs

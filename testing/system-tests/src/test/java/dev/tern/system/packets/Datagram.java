@@ -40,7 +40,7 @@ public record Datagram(Kind kind, End from, End to, int ttl) {
   }
 
   /** Reads a frame of one of the kinds above. */
-  static Datagram parse(byte[] bytes) {
+  public static Datagram parse(byte[] bytes) {
     var frame = ByteBuffer.wrap(bytes);
     String to = HexFormat.ofDelimiter(":").formatHex(bytes, 0, 6);
     String from = HexFormat.ofDelimiter(":").formatHex(bytes, 6, 12);

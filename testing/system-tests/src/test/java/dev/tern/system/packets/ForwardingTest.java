@@ -7,17 +7,21 @@ import dev.tern.client.TernClient;
 import dev.tern.launcher.OpenVSwitch;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.sim.Seeds;
 import dev.tern.pipeline.RandomTenants;
 import dev.tern.system.Fabric;
 import dev.tern.system.Fabric.Frame;
 import dev.tern.system.Fabric.Plug;
-import dev.tern.system.OnRequest;
 import dev.tern.system.Rack;
 import dev.tern.system.TestCluster;
+import dev.tern.system.model.Intent;
+import dev.tern.system.model.Intent.Machine;
+import dev.tern.system.model.Plugging;
+import dev.tern.system.model.World;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
-import dev.tern.system.packets.Intent.Machine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,14 +38,15 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Real packets through stock Open vSwitch, programmed by real controllers. {@code -Dtern.seeds=N}
- * runs more seeds, and {@code -Dtern.trace.one.in=1} traces every first packet. {@code
+ * Real packets through stock Open vSwitch, programmed by real controllers. {@code
  * tools/kernel-test} runs it on the kernel's datapath.
  */
 @Tag("forwarding")
@@ -86,65 +91,6 @@ class ForwardingTest {
     return Seeds.of(1).mapToInt(Math::toIntExact);
   }
 
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("seeds")
-  void everyVerdictAgreesWithTheModelAndWithTrace(int seed) {
-    var changes = new RandomTenants(new Random(seed), SWITCHES);
-    RandomTenants.TENANTS.forEach(tenant -> install(changes.newTenant(tenant)));
-    var comparison = new Comparison(client, fabric, new Random(seed));
-    var migrations = new Random(seed);
-    comparison.observe();
-    for (int round = 0; round < 45; round++) {
-      comparison.round();
-      var next = new ArrayList<JsonNode>(List.of(changes.next(), changes.next(), changes.next()));
-      String destination = SWITCHES.get(migrations.nextInt(SWITCHES.size()));
-      comparison.talker().ifPresent(port -> next.add(bind(port, destination, "")));
-      for (JsonNode ops : next) {
-        offer(ops).ifPresent(saved -> awaitAllBut("", saved));
-        comparison.observe();
-      }
-    }
-    System.out.printf(
-        "seed %d: %d verdicts, %d traces, %s%n",
-        seed, comparison.verdicts, comparison.traces, comparison.cases);
-
-    assertThat(comparison.verdicts).isGreaterThanOrEqualTo(10_000);
-    assertThat(comparison.cases.keySet())
-        .contains("ARP for a port", "ARP for a gateway", "ARP for nobody", "broadcast")
-        .contains("switched on one switch", "switched between switches")
-        .contains("routed on one switch", "routed between switches", "TTL ran out", "gateway ping")
-        .contains("static route between switches", "dead next hop")
-        .contains("spoofed MAC", "spoofed IP", "spoofed ARP", "unasked ARP reply")
-        .contains("allowed only with port_min", "allowed only with remote_cidr", "no egress rule")
-        .contains("allowed only with remote_group", "overlapping rules", "unfiltered")
-        .contains("no ingress rule", "reply", "revoked connection", "from a disabled port")
-        .contains("unlabelled", "at another port's ofport", "left plugged in", "relabelled")
-        .contains("labelled for a port elsewhere", "plugged before its binding")
-        .contains("to a port with no interface", "migration, connected", "move back, connected")
-        .contains("reply that only the client remembers", "reply that only the server remembers")
-        .contains("odd packet delivered")
-        .containsAll(Stream.of(Oddity.values()).map(each -> "odd packet: " + each).toList());
-  }
-
-  @ParameterizedTest(name = "seed {0}")
-  @MethodSource("seeds")
-  @OnRequest
-  void appliancesAndIcmpTypesAgreeWithTheModelAndWithTrace(int seed) {
-    var changes = new RandomTenants(new Random(seed), SWITCHES);
-    RandomTenants.TENANTS.forEach(tenant -> install(changes.newTenant(tenant)));
-    var comparison = new Comparison(client, fabric, new Random(seed));
-    for (int round = 0; round < 20; round++) {
-      for (JsonNode ops :
-          List.of(changes.nextForGuests(), changes.nextForGuests(), changes.next())) {
-        offer(ops).ifPresent(saved -> awaitAllBut("", saved));
-        comparison.observe();
-      }
-      comparison.round();
-    }
-    assertThat(comparison.cases.keySet())
-        .contains("through an appliance", "stale MAC", "allowed only with icmp_type");
-  }
-
   @Test
   void aConnectionLastsAsLongAsAnyRuleAllowsIt() {
     String narrow = "{'direction':'ingress','protocol':'tcp','port_min':80,'port_max':80}";
@@ -163,6 +109,51 @@ class ForwardingTest {
     install(group("red", "server", EGRESS) + "," + group("red", "client", EGRESS + "," + INGRESS));
     assertDropped(CLIENT, syn.again().bytes());
     assertDropped(SERVER, syn.reply().again().bytes());
+  }
+
+  @Test
+  @KnownBug("revoked-flow-resumes-behind-appliance")
+  void aRevokedFlowToAHostBehindAnApplianceStaysShutWhenTheApplianceForgets() {
+    String both = EGRESS + "," + INGRESS;
+    installUp(pair("red", both, both));
+    install(
+        "{'op':'patch','kind':'port','tenant':'red','name':'server','allowed_address_pairs':[{'ip':'172.16.0.0/12'}]}");
+    Datagram direct = ask(Kind.UDP);
+    Datagram behind = direct.between(direct.from().ip(), "172.16.0.9");
+    for (Datagram each : List.of(direct, behind)) {
+      assertArrives(CLIENT, each.bytes(), SERVER);
+      assertArrives(SERVER, each.reply().bytes(), CLIENT);
+    }
+    install(group("red", "server", EGRESS));
+    assertDropped(SERVER, behind.reply().bytes());
+
+    fabric.forgetConnections(SERVER.switchName());
+    assertDropped(SERVER, direct.reply().bytes());
+    KnownBugs.demand(() -> assertDropped(SERVER, behind.reply().bytes()));
+  }
+
+  @ParameterizedTest(name = "the groups allow it: {0}")
+  @ValueSource(booleans = {true, false})
+  @KnownBug("syn-against-an-entry-is-misjudged")
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  void aSynAgainstAHalfOpenEntryIsJudgedByItsOwnHeaders(boolean allowed) {
+    installUp(pair("red", EGRESS, INGRESS));
+    Datagram syn = ask(Kind.SYN);
+    assertArrives(CLIENT, syn.bytes(), SERVER);
+    assertArrives(SERVER, syn.reply().bytes(), CLIENT);
+    assertArrives(CLIENT, syn.again().bytes(), SERVER);
+
+    if (allowed) {
+      fabric.forgetConnections(CLIENT.switchName());
+      assertArrives(SERVER, syn.reply().again().bytes(), CLIENT);
+      KnownBugs.demand(() -> assertArrives(CLIENT, syn.bytes(), SERVER));
+    } else {
+      String itself = "{'direction':'ingress','remote_cidr':'10.0.0.3/32'}";
+      install(group("red", "server", EGRESS + "," + itself));
+      fabric.forgetConnections(SERVER.switchName());
+      assertDropped(SERVER, syn.reply().again().bytes());
+      KnownBugs.demand(() -> assertDropped(CLIENT, syn.bytes()));
+    }
   }
 
   @Test
@@ -273,24 +264,23 @@ class ForwardingTest {
    * switch believes in. Returns how many packets arrived from or at that switch.
    */
   private static int floodAcross(Intent old, String held, Plugging plugging) {
+    Intent now = Intent.read(client);
     List<Machine> live =
-        Intent.read(client).machines().stream()
-            .filter(each -> !each.switchName().equals(held))
-            .toList();
+        now.machines().stream().filter(each -> !each.switchName().equals(held)).toList();
     plugging.plugRightly(live);
     fabric.forgetCachedVerdicts();
     List<Machine> machines = Stream.concat(old.machinesOn(held).stream(), live.stream()).toList();
-    var believed = new Intent(List.of(), machines);
     int across = 0;
     for (Machine sender : machines) {
       List<Frame> frames = new ArrayList<>();
-      for (End to : machines.stream().map(peer -> peer.end(80)).distinct().toList()) {
-        for (End via : List.of(to, to.withMac(Reachability.GATEWAY_MAC))) {
-          var packet = new Datagram(Kind.UDP, sender.end(80), via, Datagram.TTL);
+      for (End to : machines.stream().map(ForwardingTest::end).distinct().toList()) {
+        for (End via : List.of(to, to.withMac(World.GATEWAY_MAC))) {
+          var packet = new Datagram(Kind.UDP, end(sender), via, Datagram.TTL);
           frames.add(new Frame(plugging.of(sender).orElseThrow(), packet.bytes()));
         }
       }
       for (Frame frame : fabric.send(frames)) {
+        Intent believed = frame.plug().switchName().equals(held) ? old : now;
         Machine receiver = plugging.owner(frame.plug(), believed).orElseThrow();
         assertThat(List.of(receiver.tenant(), receiver.era()))
             .as("%s from %s", frame, sender)
@@ -300,6 +290,10 @@ class ForwardingTest {
       }
     }
     return across;
+  }
+
+  private static End end(Machine port) {
+    return new End(port.mac(), Intent.text(port.port(), "ip"), 80);
   }
 
   @Test

@@ -53,12 +53,12 @@ public enum Oddity {
   }
 
   /** Whether it still claims to be untagged IPv4. */
-  boolean ipv4() {
+  public boolean ipv4() {
     return this != VLAN_TAG && this != IPV6 && this != MPLS;
   }
 
   /** Whether it still claims to be TCP. */
-  boolean tcp() {
+  public boolean tcp() {
     return compareTo(PROTOCOL_255) > 0;
   }
 

@@ -6,12 +6,15 @@ import static dev.tern.system.stacks.Rules.in;
 import static dev.tern.system.stacks.Rules.out;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.stacks.Connection.Way;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -181,6 +184,21 @@ class ConnectionsTest {
     pair.assertAllCarry(100);
     filtered.port().allow();
     assertStopped(ways);
+  }
+
+  @Test
+  @KnownBug("unfiltered-fragments-contest-a-flow")
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  void aClientNeedsNoIngressRuleAfterAnUnfilteredServersFragments() {
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+    Vm server = site.vm("red", "server", "10.0.1.3", "hv-1");
+    server.port().patch("'filtered':false");
+    List.of(client, server).forEach(vm -> vm.run("ip address flush dev eth0"));
+    RawFlow asks = RawFlow.between(17, client, 9, server, 53);
+    assertThat(asks.passes()).isTrue();
+    assertThat(RawFlow.between(17, server, 53, client, 9).fragmentsPassing()).isEqualTo(3);
+    client.port().allow(ALL_OUT);
+    KnownBugs.demand(() -> assertThat(asks.passes()).isTrue());
   }
 
   @Test

@@ -1,4 +1,4 @@
-package dev.tern.system.packets;
+package dev.tern.system.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,17 +6,20 @@ import dev.tern.client.TernClient;
 import dev.tern.launcher.Waiting;
 import dev.tern.system.Fabric;
 import dev.tern.system.Fabric.Plug;
-import dev.tern.system.packets.Intent.Machine;
+import dev.tern.system.model.Intent.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -24,7 +27,10 @@ import java.util.function.Supplier;
  * belongs to the port that its label names, if that port is bound to its switch; nothing else
  * counts.
  */
-final class Plugging {
+public final class Plugging {
+  /** The label of a gateway's interface to the external network. */
+  public static final String UPLINK = "uplink/public";
+
   private static final int MOST_STRAYS = 12;
   private static final String NO_LABEL = "";
 
@@ -42,36 +48,58 @@ final class Plugging {
 
   private final Map<Plug, List<String>> unsent = new LinkedHashMap<>();
 
-  Plugging(TernClient client, Fabric fabric, Random random, Consumer<String> cases) {
+  private final List<Plug> uplinks = new ArrayList<>();
+
+  /** Each label and switch for which a hypervisor has done its work, rightly or not. */
+  private Set<List<String>> provided = new HashSet<>();
+
+  public Plugging(TernClient client, Fabric fabric, Random random, Consumer<String> cases) {
     this.client = client;
     this.fabric = fabric;
     this.random = random;
     this.cases = cases;
   }
 
-  Optional<Plug> of(Machine port) {
+  public Optional<Plug> of(Machine port) {
     return find(port.switchName(), port.label());
   }
 
-  private Optional<Plug> find(String switchName, String label) {
-    return labels.keySet().stream()
-        .filter(plug -> plug.switchName().equals(switchName) && labels.get(plug).equals(label))
-        .findAny();
+  public Optional<Plug> find(String switchName, String label) {
+    for (var each : labels.entrySet()) {
+      if (each.getValue().equals(label) && each.getKey().switchName().equals(switchName)) {
+        return Optional.of(each.getKey());
+      }
+    }
+    return Optional.empty();
   }
 
-  /** A switch that is held back may believe in a port that has moved, so a label can have two. */
-  Optional<Machine> owner(Plug plug, Intent intent) {
-    return intent.machinesOn(plug.switchName()).stream()
-        .filter(port -> port.label().equals(labels.get(plug)))
-        .findAny();
+  public Optional<String> label(Plug plug) {
+    return Optional.ofNullable(labels.get(plug));
+  }
+
+  public List<Plug> uplinks() {
+    return uplinks;
+  }
+
+  /** The port that an interface belongs to, if its switch believes in this intent. */
+  public Optional<Machine> owner(Plug plug, Intent intent) {
+    return label(plug)
+        .flatMap(intent::labelled)
+        .filter(port -> port.places().contains(plug.switchName()));
   }
 
   /** The interfaces that belong to no port, oldest first. */
-  List<Plug> strays(Intent intent) {
-    return labels.keySet().stream().filter(plug -> owner(plug, intent).isEmpty()).toList();
+  public List<Plug> strays(Intent intent) {
+    return labels.keySet().stream()
+        .filter(plug -> poses.containsKey(plug) && owner(plug, intent).isEmpty())
+        .toList();
   }
 
-  Machine pose(Plug plug) {
+  String tell(Plug plug) {
+    return poses.containsKey(plug) ? "the interface made for " + pose(plug) : "an uplink";
+  }
+
+  public Machine pose(Plug plug) {
     return poses.get(plug);
   }
 
@@ -85,7 +113,7 @@ final class Plugging {
   }
 
   /** Plugs in, at their ofports, the ports that lack an interface, and waits until they are up. */
-  void plugRightly(List<Machine> ports) {
+  public void plugRightly(List<Machine> ports) {
     ports.stream()
         .filter(port -> of(port).isEmpty())
         .forEach(port -> add(port.switchName(), port.label(), port, port.ofport()));
@@ -93,21 +121,84 @@ final class Plugging {
     await(ports);
   }
 
-  /** Does a round of work, and waits until the cluster has taken it in. */
-  void muddle(Intent intent) {
-    List<Machine> ports = intent.machines();
+  public void plugUplink(String switchName) {
+    var plug = new Plug(switchName, "vm" + devices++);
+    labels.put(plug, UPLINK);
+    uplinks.add(plug);
+    unsent.put(plug, List.of(Fabric.labelled(UPLINK)));
+    sendPlainly();
+  }
+
+  /**
+   * Gives ports an interface on each of these switches that they have newly come to. One that was
+   * left there stays or is replaced.
+   */
+  public void provide(List<Machine> ports, Predicate<String> switches) {
+    var places = new HashSet<List<String>>();
+    for (Machine port : ports) {
+      for (String place : port.places()) {
+        List<String> key = List.of(port.label(), place);
+        if (provided.contains(key) || provide(port, place, switches.test(place))) {
+          places.add(key);
+        }
+      }
+    }
+    provided = places;
+    sendPlainly();
+  }
+
+  private boolean provide(Machine port, String place, boolean hasAgent) {
+    Optional<Plug> left = find(place, port.label());
+    if (hasAgent && left.isPresent() && chance(2)) {
+      cases.accept("plugged before its binding");
+      return true;
+    }
+    unplug(left.stream().toList());
+    if (hasAgent) {
+      add(place, port.label(), port, 0);
+    }
+    return hasAgent;
+  }
+
+  void announce(String switchName, Machine port) {
+    fabric.announce(find(switchName, port.label()).orElseThrow());
+  }
+
+  private void sendPlainly() {
+    List<Plug> fresh = List.copyOf(unsent.keySet());
+    fabric.plug(unsent);
+    unsent.clear();
+    awaitMapped("new interfaces that lack their label", fresh);
+  }
+
+  private void unplug(List<Plug> plugs) {
+    fabric.unplug(plugs);
+    plugs.forEach(labels::remove);
+  }
+
+  void unplugAll() {
+    unplug(List.copyOf(labels.keySet()));
+  }
+
+  /** Does a round of work for these ports, and waits until the cluster has taken it in. */
+  public void muddle(Intent intent, List<Machine> ports) {
+    for (Machine port : ports) {
+      if (provided.add(List.of(port.label(), port.switchName())) && of(port).isPresent()) {
+        cases.accept("plugged before its binding");
+      }
+    }
     List<Plug> strays = strays(intent);
     var gone = new ArrayList<>(strays.subList(0, Math.max(0, strays.size() - MOST_STRAYS)));
     if (chance(3)) {
       of(pick(ports)).ifPresent(gone::add);
     }
-    fabric.unplug(gone);
-    gone.forEach(labels::remove);
+    unplug(gone);
     await(ports);
 
     var evicted = new ArrayList<Plug>();
     for (Machine port : ports) {
-      Machine neighbour = pick(intent.machinesOn(port.switchName()));
+      Machine neighbour =
+          pick(ports.stream().filter(each -> each.switchName().equals(port.switchName())).toList());
       Optional<Plug> neighbours = of(neighbour).filter(plug -> !unsent.containsKey(plug));
       if (of(port).isPresent() || evicted.stream().map(poses::get).anyMatch(port::equals)) {
         continue;
@@ -136,7 +227,11 @@ final class Plugging {
       evicted.add(unlabelled.get());
       relabel(unlabelled.get(), NO_LABEL, victim);
     }
+    List<Plug> changed = List.copyOf(unsent.keySet());
     send();
+    // A number that is still asked for would change hands at some later time.
+    changed.forEach(plug -> unsent.put(plug, List.of("ofport_request=[]")));
+    sendPlainly();
     await(ports);
     // A port's "up" says nothing of the interface that it lost, so look at that on the switch.
     awaitMapped("relabelled interfaces that keep their label", evicted);

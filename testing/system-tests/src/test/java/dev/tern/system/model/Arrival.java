@@ -1,0 +1,125 @@
+package dev.tern.system.model;
+
+import dev.tern.system.Fabric.Frame;
+import dev.tern.system.Fabric.Plug;
+import dev.tern.system.model.Family.Piece;
+import dev.tern.system.model.Intent.Machine;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Bytes that must or may come out of one interface, once. */
+public final class Arrival {
+  private final Plug plug;
+  private final boolean required;
+  private final Object what;
+  private final Function<byte[], Optional<Piece>> fit;
+  private final BitSet heard = new BitSet();
+  private int total = -1;
+
+  private Arrival(Plug plug, boolean required, Object what, Function<byte[], Optional<Piece>> fit) {
+    this.plug = plug;
+    this.required = required;
+    this.what = what;
+    this.fit = fit;
+  }
+
+  /** One frame. */
+  public static Arrival of(Plug plug, boolean required, String what, Predicate<byte[]> fits) {
+    return new Arrival(
+        plug, required, what, frame -> Optional.of(Piece.ALL).filter(_ -> fits.test(frame)));
+  }
+
+  /** What comes of a way: its packet, in pieces if need be, or else an error for its sender. */
+  public static List<Arrival> of(Way way, boolean required) {
+    Family family = way.family();
+    if (way.bounces()) {
+      return errors(way, required);
+    }
+    int longest = Math.min(way.mtu, way.sent.longestPiece());
+    return way
+        .exit()
+        .map(
+            plug ->
+                new Arrival(
+                    plug,
+                    required,
+                    way.packet,
+                    frame ->
+                        family
+                            .piece(expected(way, frame), frame, longest)
+                            .filter(piece -> !way.beheaded || piece.from() > 0)))
+        .stream()
+        .toList();
+  }
+
+  /** They come back like any packet for its source, so to both switches of a migration. */
+  private static List<Arrival> errors(Way way, boolean required) {
+    var errors = new ArrayList<Arrival>();
+    for (Machine port : way.told) {
+      Packet sent = way.sent.framed(port.mac(), way.sent.to().mac());
+      (way.world.lagging() ? way.world.switches() : port.places())
+          .stream()
+              .flatMap(at -> way.world.plugging().find(at, port.label()).stream())
+              .filter(plug -> !plug.equals(way.entry))
+              .forEach(plug -> errors.add(error(way, sent, plug, false)));
+    }
+    errors.add(error(way, way.sent, way.entry, required && way.senderIsTold));
+    return errors;
+  }
+
+  private static Arrival error(Way way, Packet sent, Plug plug, boolean required) {
+    return of(
+        plug,
+        required,
+        "the error for an MTU of " + way.mtu,
+        frame -> way.family().tellsOfMtu(sent, way.mtu, frame));
+  }
+
+  private static Packet expected(Way way, byte[] frame) {
+    return way.renumbers()
+        ? way.packet.with(way.packet.body().renumberedAs(way.family().payload(frame)))
+        : way.packet;
+  }
+
+  /** Counts the frame, if it is a part of this that has not come yet. */
+  boolean takes(Frame frame) {
+    Optional<Piece> piece = frame.plug().equals(plug) ? fit.apply(frame.bytes()) : Optional.empty();
+    if (piece.filter(each -> heard.get(each.from(), each.to()).isEmpty()).isEmpty()) {
+      return false;
+    }
+    heard.set(piece.get().from(), piece.get().to());
+    total = piece.get().total();
+    return true;
+  }
+
+  public Plug plug() {
+    return plug;
+  }
+
+  public boolean came() {
+    return heard.cardinality() == total;
+  }
+
+  boolean required() {
+    return required;
+  }
+
+  boolean missing() {
+    return required && !came();
+  }
+
+  @Override
+  public String toString() {
+    return "%s at %s of %s: %s%s"
+        .formatted(
+            required ? "required" : "permitted",
+            plug.device(),
+            plug.switchName(),
+            what,
+            came() ? " (came)" : heard.isEmpty() ? "" : " (came in part)");
+  }
+}

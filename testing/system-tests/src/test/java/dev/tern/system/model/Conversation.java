@@ -1,0 +1,437 @@
+package dev.tern.system.model;
+
+import dev.tern.system.model.Feature.Cue;
+import dev.tern.system.model.Feature.Dialogue;
+import dev.tern.system.model.Feature.Move;
+import dev.tern.system.model.Feature.Placement;
+import dev.tern.system.model.Intent.Machine;
+import dev.tern.system.model.Ledger.Entry;
+import dev.tern.system.model.Verdicts.Verdict;
+import dev.tern.system.model.World.Event;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The two ends of one connection. They draw their packets from a seed of their own. */
+final class Conversation {
+  static final List<String> SPEAKERS = List.of("client first", "server first");
+  static final List<String> CASES =
+      List.of(
+          "refused",
+          "revoked",
+          "revoked reply",
+          "no way",
+          "reply",
+          "reply to an heir",
+          "answer to nothing",
+          "reply that only the client remembers",
+          "reply that only the server remembers",
+          "reply that nobody remembers",
+          "to a port with no interface",
+          "mid-migration");
+
+  /** Who speaks in a round: the client or the server. */
+  private static final List<String> FIRST_SCRIPTS = List.of("C", "CS", "CSC", "CSC", "CSCS");
+
+  private static final List<String> SCRIPTS =
+      List.of("", "", "", "", "C", "S", "S", "CS", "SC", "SCS", "CSC");
+  private static final int OUTSIDE_MTU = 1500;
+  private static final int SMALL = 12;
+
+  /**
+   * A packet that is about to be sent.
+   *
+   * @param features those that it combines, if its verdict says anything
+   */
+  record Turn(Entry entry, Set<String> features, Runnable settle) {}
+
+  final int number;
+  final int opened;
+  private final World world;
+  private final Opening opening;
+  private final Dialogue dialogue;
+  private final Random random;
+  private final Memory memory = new Memory();
+  private final Verdicts verdicts;
+  private final Set<String> features = new HashSet<>();
+  private final Deque<Boolean> script = new ArrayDeque<>();
+  private final List<Event> history = new ArrayList<>();
+
+  /** The last packet that the client, and the server, got. */
+  private final Map<Boolean, Packet> heard = new HashMap<>();
+
+  /** The labels of deleted ports that a switch may still believe in. */
+  private final Set<String> formerClients = new HashSet<>();
+
+  private Party client;
+  private Party server = new Party.Outside();
+
+  /** The request that the server answers, as it arrived or would have. */
+  private Optional<Packet> asked = Optional.empty();
+
+  private List<Way> forth = List.of();
+  private List<String> identities = List.of();
+  private String speaker = "";
+  private boolean established;
+  private boolean over;
+
+  Conversation(
+      World world, int number, Opening opening, String protocol, Dialogue dialogue, Random random) {
+    this.world = world;
+    this.number = number;
+    this.opening = opening;
+    this.dialogue = dialogue;
+    this.random = random;
+    opened = world.round;
+    client = opening.client();
+    verdicts = new Verdicts(dialogue, memory, this::isClient);
+    features.addAll(List.of(protocol, opening.family().name()));
+    observe();
+    identities = identities();
+  }
+
+  /** A connection from an address pair belongs to all the ports that list the address. */
+  private boolean isClient(Machine port) {
+    Optional<Machine> own =
+        switch (client) {
+          case Party.Guest guest -> Optional.of(guest.was());
+          case Party.At at -> world.plugging().owner(at.plug(), world.view(at.plug().switchName()));
+          case Party.Outside _ -> Optional.empty();
+        };
+    return formerClients.contains(port.label())
+        || own.filter(each -> each.tenant().equals(port.tenant()) && each.era() == port.era())
+            .filter(
+                each ->
+                    each.label().equals(port.label())
+                        || port.pairs(opening.family()).stream()
+                            .anyMatch(pair -> Range.within(opening.from().address(), pair)))
+            .isPresent();
+  }
+
+  /** Takes in a change. It must see each, since a port that moves and returns is not as it was. */
+  void observe() {
+    Packet request = sentBy(client, opening.carrying(dialogue.say(false, SMALL)));
+    forth =
+        Way.of(world, client, request, Optional.empty()).stream()
+            .filter(way -> way.promised && way.agreed())
+            .toList();
+    memory.follow(forth);
+    memory.leaveBehind(world);
+    if (established && !identities().equals(identities)) {
+      verdicts.inherit();
+    }
+  }
+
+  private List<String> identities() {
+    return forth.stream().flatMap(way -> way.stations.stream()).map(Station::identity).toList();
+  }
+
+  /** A guest that was honest about its MAC follows its port to another. */
+  private Packet sentBy(Party party, Packet packet) {
+    return party instanceof Party.Guest guest && packet.from().mac().equals(guest.was().mac())
+        ? packet.framed(guest.now(world).mac(), packet.to().mac())
+        : packet;
+  }
+
+  void forget(String switchName, Predicate<String> name, boolean surely) {
+    memory.forget(switchName, name, surely);
+  }
+
+  /** The names of the ports and the switches on its way. */
+  Set<String> names() {
+    var names = new HashSet<String>();
+    for (Way way : forth) {
+      way.stations.forEach(each -> names.addAll(List.of(each.name(), each.switchName())));
+    }
+    return names;
+  }
+
+  void livedThrough(String upheaval) {
+    features.add(upheaval);
+  }
+
+  /** Whether its first packet would have to arrive. */
+  boolean welcome() {
+    return forth.stream().anyMatch(way -> Groups.allow(way, false, dialogue.service(false)));
+  }
+
+  boolean over() {
+    return over || !established;
+  }
+
+  /** Draws who speaks in this round. At times an end answers what nobody has asked. */
+  void beginRound() {
+    String speakers = World.pick(random, established ? SCRIPTS : FIRST_SCRIPTS);
+    if (!established && !forth.isEmpty() && random.nextInt(25) == 0) {
+      speakers = "S";
+      address(forth.getFirst());
+      heard.put(true, forth.getFirst().packet);
+    }
+    script.clear();
+    speakers.chars().forEach(each -> script.add(each == 'S'));
+    speaker = established && !speakers.isEmpty() ? SPEAKERS.get(script.getFirst() ? 1 : 0) : "";
+    if (established && random.nextBoolean()) {
+      if (client instanceof Party.Guest guest) {
+        formerClients.add(guest.was().label());
+      }
+      client = heirOf(client);
+      server = heirOf(server);
+      observe();
+    }
+  }
+
+  /** Whoever has taken a deleted port's name goes on with its connections, or tries to. */
+  private Party heirOf(Party party) {
+    return party instanceof Party.Guest guest && !dialogue.symmetric()
+        ? guest.heir(world).<Party>map(heir -> heir).orElse(party)
+        : party;
+  }
+
+  private void address(Way way) {
+    asked =
+        Optional.of(
+            way.packet.framed(way.answerAt.orElse(way.packet.from().mac()), way.packet.to().mac()));
+    server = way.receiver.<Party>map(Party.Guest::new).orElse(new Party.Outside());
+  }
+
+  Optional<Turn> next() {
+    Optional<Boolean> owed = dialogue.owed().filter(_ -> established);
+    over |= memory.stale();
+    if (over || (owed.isEmpty() && script.isEmpty())) {
+      return Optional.empty();
+    }
+    boolean reply = owed.orElseGet(script::removeFirst);
+    Party sender = reply ? server : client;
+    if ((reply && asked.isEmpty()) || sender.plugs(world).isEmpty()) {
+      over |= owed.isPresent() || !established;
+      return Optional.empty();
+    }
+
+    Packet.Body small = dialogue.say(reply, SMALL);
+    Packet plain =
+        world
+            .ledger()
+            .number(sentBy(sender, reply ? asked.get().answer(small) : opening.carrying(small)));
+    Optional<String> asker =
+        reply ? Optional.of(opening.from().address()) : asked.map(each -> each.to().address());
+    int mtu =
+        sender instanceof Party.Guest guest
+            ? world
+                .intent()
+                .labelled(guest.was().label())
+                .map(port -> world.intent().mtu(port.tenant(), port.network()))
+                .orElse(World.LEAST_MTU)
+            : sender instanceof Party.Outside ? OUTSIDE_MTU : World.LEAST_MTU;
+    List<Way> plainWays = Way.of(world, sender, plain, asker);
+    if (!dialogue.distinct(plain, plainWays)) {
+      over = true;
+      return Optional.empty();
+    }
+    int pathMtu = plainWays.stream().mapToInt(way -> way.mtu).reduce(mtu, Math::min);
+    var cue =
+        new Cue(
+            dialogue,
+            reply,
+            sender instanceof Party.Outside,
+            plain,
+            Optional.ofNullable(heard.get(reply)),
+            mtu,
+            pathMtu,
+            random);
+    List<Move> moves = new ArrayList<>();
+    world
+        .features(Move.class)
+        .forEach(move -> moves.addAll(Collections.nCopies(move.weight(), move)));
+    Collections.shuffle(moves, random);
+
+    for (Move move : moves) {
+      Optional<Packet> made = move.make(cue);
+      if (made.isPresent()) {
+        List<Way> ways =
+            made.get().equals(plain) ? plainWays : Way.of(world, sender, made.get(), asker);
+        Optional<String> fault = KnownFaults.met(ways, reply, dialogue, memory);
+        fault.ifPresent(name -> world.note("ended before " + name));
+        over = fault.isPresent();
+        return over ? Optional.empty() : Optional.of(turn(sender, made.get(), ways, reply, move));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Turn turn(Party sender, Packet packet, List<Way> ways, boolean reply, Move move) {
+    verdicts.before(ways, reply);
+    var arrivals = new ArrayList<Arrival>();
+    var due = new ArrayList<Way>();
+    boolean unseen = false;
+    for (Way way : ways.stream().sorted(Comparator.comparing(way -> !way.promised)).toList()) {
+      Verdict verdict = verdicts.on(way, reply);
+      boolean required = verdict == Verdict.REQUIRED;
+      // However many copies it would have had, it is measured once.
+      if (verdict == Verdict.FORBIDDEN
+          || (way.bounces() && arrivals.stream().anyMatch(each -> each.plug().equals(way.entry)))) {
+        continue;
+      }
+      List<Arrival> arrival = Arrival.of(way, required);
+      arrivals.addAll(arrival);
+      if (arrival.isEmpty()) {
+        world.note("to a port with no interface");
+      }
+      unseen |= arrival.isEmpty() || way.inPieces();
+      if (required && !arrival.isEmpty()) {
+        due.add(way);
+      }
+    }
+    Entry entry = world.ledger().entry(sender, packet, arrivals, this::replay);
+    String line = sender + ": " + packet + " is " + entry.verdict() + "; " + verdicts;
+    history.add(new Event(world.round, line, List.of()));
+    note(ways, reply, !due.isEmpty(), arrivals.isEmpty() && !unseen);
+    if (!established
+        && !reply
+        && packet.cutting().at() == 0
+        && !ways.stream().anyMatch(Way::tooLarge)) {
+      Traces.compare(world, opening, packet, dialogue, ways, number);
+    }
+    boolean blind = unseen;
+    return new Turn(
+        entry,
+        !due.isEmpty() || (arrivals.isEmpty() && established && !ways.isEmpty())
+            ? combined(ways, move)
+            : Set.of(),
+        () ->
+            settle(
+                ways,
+                reply,
+                packet,
+                due.stream().filter(way -> !reply || memory.mirrors(way)).toList(),
+                blind || arrivals.stream().anyMatch(Arrival::came)));
+  }
+
+  private Set<String> combined(List<Way> ways, Move move) {
+    var all = new HashSet<>(features);
+    all.addAll(List.of(move.name(), speaker));
+    Way way = ways.stream().filter(each -> each.promised).findAny().orElse(ways.getFirst());
+    all.addAll(way.tags);
+    forth.forEach(each -> all.addAll(each.tags));
+    world
+        .features(Placement.class)
+        .filter(each -> each.holds(way))
+        .forEach(each -> all.add(each.name()));
+    return all;
+  }
+
+  private void note(List<Way> ways, boolean reply, boolean required, boolean forbidden) {
+    if (ways.isEmpty()) {
+      world.note("no way");
+    } else if (reply && !established) {
+      world.note("answer to nothing");
+    } else if (reply
+        && ways.stream().noneMatch(way -> way.receiver.stream().allMatch(this::isClient))) {
+      world.note("reply to an heir");
+    } else if (reply
+        && ways.stream().flatMap(way -> way.stations.stream()).noneMatch(memory::mayKnow)) {
+      world.note("reply that nobody remembers");
+    } else if (forbidden) {
+      world.note(!established ? "refused" : reply ? "revoked reply" : "revoked");
+    } else if (required && reply) {
+      List<Station> stations = ways.getFirst().stations;
+      world.note(
+          !memory.mayKnow(stations.getFirst())
+              ? "reply that only the client remembers"
+              : !memory.mayKnow(stations.getLast())
+                  ? "reply that only the server remembers"
+                  : "reply");
+    }
+    if (required
+        && ways.stream().anyMatch(way -> way.promised && way.stations.getLast().arriving())) {
+      world.note("mid-migration");
+    }
+  }
+
+  private void settle(
+      List<Way> ways, boolean reply, Packet packet, List<Way> due, boolean mayHaveArrived) {
+    verdicts.after(ways, reply, packet.body(), due, mayHaveArrived);
+    if (packet.body().isError()) {
+      return;
+    }
+    Optional<Way> arrived = due.stream().filter(way -> !way.bounces()).findAny();
+    over |= !dialogue.after(reply, packet.body(), arrived.isPresent());
+    over |= ways.stream().anyMatch(way -> way.answered || way.renumbers());
+    arrived.ifPresent(way -> heard.put(!reply, way.packet));
+    if (!reply && arrived.isPresent()) {
+      established = true;
+      address(arrived.get());
+    } else if (!established) {
+      // The server answers all the same, once.
+      script.clear();
+      over = reply || ways.isEmpty() || ways.getFirst().answered;
+      if (!over) {
+        address(ways.getFirst());
+        script.add(true);
+      }
+    }
+  }
+
+  /** All that has happened since it opened, and its ends as they are now. */
+  private String replay() {
+    var lines = new ArrayList<String>();
+    lines.add("To send only this conversation, add -Dtern.conversation=" + number);
+    List<String> tenants =
+        Stream.of(client, server)
+            .flatMap(
+                party ->
+                    party instanceof Party.Guest guest
+                        ? Stream.of(guest.was().tenant())
+                        : Stream.of())
+            .toList();
+    Stream<Event> upheavals =
+        world.story.stream()
+            .filter(each -> each.round() >= opened)
+            .filter(
+                each -> each.tenants().isEmpty() || !Collections.disjoint(each.tenants(), tenants));
+    Stream.concat(upheavals, history.stream())
+        .sorted(Comparator.comparingInt(Event::round))
+        .forEach(each -> lines.add("  round %d: %.400s".formatted(each.round(), each.text())));
+    for (Party party : List.of(client, server)) {
+      if (party instanceof Party.Guest guest) {
+        Machine port = guest.now(world);
+        Intent view = world.view(world.runsOn(port));
+        lines.add(
+            "%s is %s on %s of %s, %s"
+                .formatted(
+                    port,
+                    port.address(opening.family()),
+                    world.runsOn(port),
+                    port.places(),
+                    port.filtered()
+                        ? "with "
+                            + view.labelled(port.label()).stream()
+                                .flatMap(each -> Groups.rules(view, each))
+                                .map(World::brief)
+                                .toList()
+                        : "unfiltered"));
+      }
+    }
+    String own = ".*(port|id)=%d[,)].*".formatted(dialogue.service(true).port());
+    for (String name : world.switches()) {
+      world
+          .site()
+          .rack()
+          .appctl(name, "dpctl/dump-conntrack")
+          .lines()
+          .filter(line -> line.matches(own))
+          .forEach(line -> lines.add(name + " tracks " + line));
+    }
+    return String.join("\n", lines);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tern.system.model;
+
+import dev.tern.system.model.Feature.Dialogue;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Open bugs that would fail a run, by their files in {@code journal/bugs}. The verdicts make no
+ * allowance for them. A conversation ends instead of sending a packet that would meet one, unless
+ * {@code -Dtern.known.faults=true}. Whoever fixes one deletes its line.
+ */
+final class KnownFaults {
+  private static final boolean DRAWN = Boolean.getBoolean("tern.known.faults");
+
+  /** A packet that is about to be sent. */
+  record Case(Way way, boolean reply, Dialogue dialogue, Memory memory) {}
+
+  private static final Map<String, Predicate<Case>> FAULTS =
+      Map.of(
+          "revoked-flow-resumes-behind-appliance",
+          KnownFaults::forgetfulApplianceAnswers,
+          "syn-against-an-entry-is-misjudged",
+          packet -> packet.way.sent.body().starts() && packet.memory.backToFront(),
+          "unfiltered-fragments-contest-a-flow",
+          KnownFaults::unfilteredFragmentsAnswerFirst);
+
+  private KnownFaults() {}
+
+  static Optional<String> met(List<Way> ways, boolean reply, Dialogue dialogue, Memory memory) {
+    return FAULTS.keySet().stream()
+        .filter(_ -> !DRAWN)
+        .filter(
+            name ->
+                ways.stream()
+                    .anyMatch(way -> FAULTS.get(name).test(new Case(way, reply, dialogue, memory))))
+        .findAny();
+  }
+
+  private static boolean unfilteredFragmentsAnswerFirst(Case packet) {
+    List<Station> stations = packet.way.stations;
+    return packet.reply
+        && packet.way.inPieces()
+        && stations.getFirst().kind() == Station.Kind.UNFILTERED
+        && stations.getLast().kind() == Station.Kind.FILTERED
+        && !packet.memory.sure(0);
+  }
+
+  private static boolean forgetfulApplianceAnswers(Case packet) {
+    Way way = packet.way;
+    String source = way.sent.from().address();
+    return packet.reply
+        && !packet.memory.serverIsSure()
+        && way.sender.stream()
+            .flatMap(port -> port.pairs(way.family()).stream())
+            .anyMatch(pair -> !Range.single(pair) && Range.within(source, pair))
+        && !Groups.letOut(way, true, packet.dialogue.service(false))
+        && Groups.letOut(way, false, packet.dialogue.service(true));
+  }
+}

@@ -1,0 +1,183 @@
+package dev.tern.system.model;
+
+import dev.tern.launcher.Waiting;
+import dev.tern.system.Fabric;
+import dev.tern.system.Fabric.Frame;
+import dev.tern.system.stacks.Site;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Sends packets through the real switches, and accounts for every frame that comes out. A frame is
+ * held against the verdict on its own packet however late it comes, so nothing rests on a silence.
+ */
+public final class Ledger {
+  private static final int SERIALS = 0xffff;
+
+  /** The user-space tracker hands on 32 fragments at a visit, and drops the rest. */
+  private static final int DATAGRAMS_IN_PIECES_AT_ONCE = 4;
+
+  /** So many packets wait at a gateway whose agent has to ask for the next hop again. */
+  private static final int LEAVING_AT_ONCE = 16;
+
+  /**
+   * Frames, and all that must or may come of them. With no arrivals they are forbidden.
+   *
+   * @param serial 0 for frames that carry none
+   * @param story says how it came to this, if it goes wrong
+   */
+  public record Entry(
+      int serial,
+      List<Frame> frames,
+      boolean inPieces,
+      List<Arrival> arrivals,
+      Supplier<String> story) {
+    public Entry(Frame frame, List<Arrival> arrivals, Supplier<String> story) {
+      this(0, List.of(frame), false, arrivals, story);
+    }
+
+    String verdict() {
+      return arrivals.isEmpty()
+          ? "forbidden"
+          : arrivals.stream().anyMatch(Arrival::required) ? "required" : "permitted";
+    }
+  }
+
+  /** How many packets had each verdict. */
+  final Map<String, Integer> verdicts = new TreeMap<>();
+
+  private final World world;
+  private final Fabric fabric;
+  private final Map<Integer, Entry> numbered = new HashMap<>();
+  private final List<Arrival> unnumbered = new ArrayList<>();
+  private List<Entry> latest = List.of();
+  private int serials;
+
+  Ledger(World world, Fabric fabric) {
+    this.world = world;
+    this.fabric = fabric;
+  }
+
+  public Packet number(Packet packet) {
+    return packet.numbered(1 + serials++ % SERIALS);
+  }
+
+  /** For a packet that has been {@linkplain #number numbered}. */
+  public Entry entry(Party sender, Packet packet, List<Arrival> arrivals, Supplier<String> story) {
+    var pieces = new ArrayList<>(packet.family().frames(packet));
+    if (packet.cutting().reordered()) {
+      Collections.rotate(pieces, 1 + new Random(packet.length()).nextInt(pieces.size() - 1));
+    }
+    List<Frame> frames =
+        sender.plugs(world).stream()
+            .flatMap(plug -> pieces.stream().map(bytes -> new Frame(plug, bytes)))
+            .toList();
+    boolean inPieces = packet.cutting().allowed() && packet.length() > World.LEAST_MTU;
+    return new Entry(packet.serial(), frames, inPieces, arrivals, story);
+  }
+
+  /** Returns when all that is required has come out, and fails if anything forbidden has. */
+  public void send(List<Entry> entries) {
+    var batch = new ArrayList<Entry>();
+    int leaving = 0;
+    for (Entry entry : entries.stream().filter(each -> !each.inPieces).toList()) {
+      boolean leaves =
+          entry.arrivals.stream().map(Arrival::plug).anyMatch(world.plugging().uplinks()::contains);
+      if (leaves && leaving++ == LEAVING_AT_ONCE) {
+        sendAtOnce(List.copyOf(batch));
+        batch.clear();
+        leaving = 1;
+      }
+      batch.add(entry);
+    }
+    sendAtOnce(batch);
+    entries.stream()
+        .filter(Entry::inPieces)
+        .gather(Gatherers.windowFixed(DATAGRAMS_IN_PIECES_AT_ONCE))
+        .forEach(this::sendAtOnce);
+  }
+
+  public void sendAtOnce(List<Entry> entries) {
+    if (entries.isEmpty()) {
+      return;
+    }
+    latest = entries;
+    for (Entry entry : entries) {
+      verdicts.merge(entry.verdict(), 1, Integer::sum);
+      if (entry.serial == 0) {
+        unnumbered.addAll(entry.arrivals);
+      } else {
+        numbered.put(entry.serial, entry);
+      }
+    }
+    exchange(entries.stream().flatMap(each -> each.frames.stream()).toList());
+    Waiting.until(
+        Duration.ofSeconds((long) Site.PATIENCE_SECONDS),
+        () -> {
+          if (lost(entries).isPresent()) {
+            exchange(List.of());
+          }
+          return lost(entries).isEmpty();
+        });
+    lost(entries).ifPresent(entry -> fail("lost: a required packet did not arrive", entry));
+    unnumbered.removeIf(Arrival::came);
+  }
+
+  private static Optional<Entry> lost(List<Entry> entries) {
+    return entries.stream()
+        .filter(each -> each.arrivals.stream().anyMatch(Arrival::missing))
+        .findFirst();
+  }
+
+  private void exchange(List<Frame> frames) {
+    var answers = new ArrayList<Frame>();
+    for (Frame frame : fabric.send(frames)) {
+      Optional<Entry> entry =
+          world
+              .features(Family.class)
+              .flatMapToInt(family -> family.serial(frame.bytes()).stream())
+              .mapToObj(numbered::get)
+              .flatMap(Stream::ofNullable)
+              .findAny();
+      if (Stream.concat(entry.stream().flatMap(each -> each.arrivals.stream()), unnumbered.stream())
+          .sequential()
+          .noneMatch(arrival -> arrival.takes(frame))) {
+        answers.addAll(overhear(frame, entry));
+      }
+    }
+    if (!answers.isEmpty()) {
+      exchange(answers);
+    }
+  }
+
+  private List<Frame> overhear(Frame frame, Optional<Entry> entry) {
+    for (Feature feature : world.features()) {
+      Optional<List<Frame>> answers = feature.overhear(world, frame);
+      if (answers.isPresent()) {
+        return answers.get();
+      }
+    }
+    String what =
+        "leaked: this came out at %s: %.220s".formatted(world.plugging().tell(frame.plug()), frame);
+    entry.ifPresent(known -> fail(what, known));
+    List<String> suspects =
+        latest.stream().filter(each -> each.serial == 0).map(each -> each.story.get()).toList();
+    throw world.failure(what + "\nIt has no serial. Last sent with none: " + suspects);
+  }
+
+  private void fail(String what, Entry entry) {
+    throw world.failure(
+        "%s\nThe packet was %s: %s\n%s"
+            .formatted(what, entry.verdict(), entry.arrivals, entry.story.get()));
+  }
+}

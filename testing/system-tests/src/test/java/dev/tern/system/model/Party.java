@@ -1,0 +1,59 @@
+package dev.tern.system.model;
+
+import dev.tern.system.Fabric.Plug;
+import dev.tern.system.model.Intent.Machine;
+import java.util.List;
+import java.util.Optional;
+
+/** Somebody who sends packets. */
+public sealed interface Party {
+  /** Where its frames enter the switches now. */
+  List<Plug> plugs(World world);
+
+  /** A virtual machine. It follows its port, and stays where it was when that is gone. */
+  record Guest(Machine was) implements Party {
+    public Machine now(World world) {
+      return world.lastSeen(was.label());
+    }
+
+    /** The port that has taken its name. */
+    Optional<Guest> heir(World world) {
+      return world
+          .intent()
+          .named(was.tenant(), was.name())
+          .filter(port -> !port.label().equals(was.label()))
+          .map(Guest::new);
+    }
+
+    @Override
+    public List<Plug> plugs(World world) {
+      return world.plugging().find(world.runsOn(now(world)), was.label()).stream().toList();
+    }
+
+    @Override
+    public String toString() {
+      return was.toString();
+    }
+  }
+
+  /** Whatever is behind one interface. */
+  record At(Plug plug) implements Party {
+    @Override
+    public List<Plug> plugs(World world) {
+      return world.plugging().label(plug).isPresent() ? List.of(plug) : List.of();
+    }
+  }
+
+  /** The external network is a hub: every gateway gets all that it sends. */
+  record Outside() implements Party {
+    @Override
+    public List<Plug> plugs(World world) {
+      return world.plugging().uplinks();
+    }
+
+    @Override
+    public String toString() {
+      return "the outside";
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tern.system.model;
+
+import static dev.tern.system.model.Intent.text;
+
+import dev.tern.system.model.Feature.Dialogue;
+import dev.tern.system.model.Intent.Machine;
+import java.util.List;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** Holds {@code tern trace} to the model, for some first packets and their replies. */
+public final class Traces {
+  static final List<String> CASES = List.of("traced", "traced a reply");
+
+  private static final int ONE_IN = Integer.getInteger("tern.trace.one.in", 10);
+
+  private Traces() {}
+
+  static void compare(
+      World world, Opening opening, Packet packet, Dialogue dialogue, List<Way> ways, int number) {
+    if (number % ONE_IN != 0
+        || world.lagging()
+        || !(opening.client() instanceof Party.Guest guest)) {
+      return;
+    }
+    Machine sender = guest.was();
+    Service service = dialogue.service(false);
+    String query = "protocol=%s&ttl=%d".formatted(service.protocol(), packet.ttl());
+    if (service.port() >= 0) {
+      query += "&src_port=%d&dst_port=%d".formatted(dialogue.service(true).port(), service.port());
+    }
+    JsonNode trace = ask(world, sender, packet.from(), packet.to(), query);
+    // A trace sees one tenant, and does not know who has announced a shared address.
+    boolean abroad =
+        !ways.isEmpty()
+            ? !ways.getFirst().tenant.equals(sender.tenant())
+            : told(trace).equals("delivered");
+    if (abroad) {
+      // It only leaves, as it would for a far host.
+      Packet far = packet.between(packet.from().address(), packet.family().farHost(0));
+      if (Way.of(world, guest, far, Optional.empty()).isEmpty() && ways.isEmpty()) {
+        demand(world, trace, List.of("dropped"));
+      }
+      ways.forEach(
+          way ->
+              demand(
+                  world,
+                  trace,
+                  List.of(Groups.letOut(way, false, service) ? "delivered" : "dropped")));
+      return;
+    }
+    List<String> possible =
+        ways.stream()
+            .map(way -> Groups.allow(way, false, service) ? told(way) : "dropped")
+            .toList();
+    demand(world, trace, possible.isEmpty() ? List.of("dropped") : possible);
+    if (trace.hasNonNull("reply")
+        && ways.stream().anyMatch(way -> way.promised && told(way).equals(told(trace)))) {
+      Way way = ways.stream().filter(each -> each.promised).findAny().orElseThrow();
+      compareReply(world, trace.get("reply"), way, dialogue);
+    }
+  }
+
+  private static void compareReply(World world, JsonNode trace, Way way, Dialogue dialogue) {
+    Party server = way.receiver.<Party>map(Party.Guest::new).orElse(new Party.Outside());
+    Packet answer = way.packet.answer(dialogue.say(true, 0));
+    List<Way> back = Way.of(world, server, answer, Optional.of(way.sent.from().address()));
+    Machine client = way.sender.orElseThrow();
+    if (back.isEmpty() && !server.plugs(world).isEmpty()) {
+      demand(world, trace, List.of("dropped"));
+    } else if (!back.isEmpty()
+        && way.sent.from().address().equals(client.address(way.family()))
+        && back.stream().allMatch(each -> each.receiver.equals(way.sender))) {
+      boolean allowed = Groups.allow(back.getFirst(), true, dialogue.service(false));
+      demand(world, trace, List.of(allowed ? told(back.getFirst()) : "dropped"));
+      world.note("traced a reply");
+    }
+  }
+
+  public static JsonNode ask(
+      World world, Machine sender, Packet.End from, Packet.End to, String query) {
+    String path =
+        "/v1/tenants/%s/ports/%s/trace?%s&to=%s&dst_mac=%s&src_ip=%s&src_mac=%s"
+            .formatted(
+                sender.tenant(),
+                sender.name(),
+                query,
+                to.address(),
+                to.mac(),
+                from.address(),
+                from.mac());
+    return world.site().client().get(path).get("trace");
+  }
+
+  public static void demand(World world, JsonNode trace, List<String> possible) {
+    if (!possible.contains(told(trace)) || text(trace, "reason").isBlank()) {
+      throw world.failure(
+          "mistraced: the model says %s, and the trace %s, because %s: %s"
+              .formatted(
+                  possible, told(trace), text(trace, "reason"), trace.findValuesAsString("text")));
+    }
+    world.note("traced");
+  }
+
+  private static String told(JsonNode trace) {
+    return (text(trace, "verdict") + " " + text(trace, "port")).strip();
+  }
+
+  private static String told(Way way) {
+    return way.answered
+        ? "answered"
+        : ("delivered " + way.receiver.map(Machine::name).orElse("")).strip();
+  }
+}

@@ -1,0 +1,303 @@
+package dev.tern.system.model;
+
+import dev.tern.system.model.Feature.Dialogue;
+import dev.tern.system.model.Intent.Machine;
+import dev.tern.system.model.Packet.Body;
+import dev.tern.system.model.Station.Kind;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
+
+/**
+ * What the manual promises for the next packet of one connection, and what it rules out.
+ *
+ * <p>Packets pass both ways just if today's rules allow the first, as long as one station of each
+ * pair knows who opened it. Where none may, a packet is not promised. It may then also pass as part
+ * of a connection that the server could open, but never by one end's rule for each reading.
+ */
+final class Verdicts {
+  enum Verdict {
+    FORBIDDEN,
+    PERMITTED,
+    REQUIRED;
+
+    static Verdict of(boolean permitted, boolean required) {
+      return !permitted ? FORBIDDEN : required ? REQUIRED : PERMITTED;
+    }
+  }
+
+  private final Dialogue dialogue;
+  private final Memory memory;
+  private final Predicate<Machine> isClient;
+
+  /** The server has spoken where its switch may have taken it for the opener, unchallenged. */
+  private boolean guessed;
+
+  /** The switches may hold the server for the opener. */
+  private boolean turned;
+
+  /** The client's switch has learnt of it from a packet that could have been a reply too. */
+  private boolean twoWay;
+
+  /**
+   * Both ends have sent before they heard, as of this count of upsets. It then needs the rules for
+   * both directions, so it still ends with its own.
+   */
+  private OptionalInt contested = OptionalInt.empty();
+
+  /** An end, an address or a translation has changed, so the two ends may know different flows. */
+  private boolean inherited;
+
+  /**
+   * It has crossed switches that disagree on who has its addresses, and so on who its client is.
+   */
+  private boolean muddled;
+
+  /**
+   * @param isClient says whether replies are meant for a port
+   */
+  Verdicts(Dialogue dialogue, Memory memory, Predicate<Machine> isClient) {
+    this.dialogue = dialogue;
+    this.memory = memory;
+    this.isClient = isClient;
+  }
+
+  void inherit() {
+    inherited = true;
+  }
+
+  boolean inDoubt() {
+    return turned || muddled;
+  }
+
+  /** Takes in what a packet that is about to be judged may do to the switches. */
+  void before(List<Way> ways, boolean reply) {
+    muddled |= !ways.stream().allMatch(Way::agreed);
+    if (contested.isPresent()) {
+      turned |= contested.getAsInt() != memory.upsets() || ways.stream().anyMatch(Way::inPieces);
+    } else if (!reply && !memory.rolesKnown()) {
+      turned |= guessed || (dialogue.misledByPorts() && dialogue.owed().isEmpty());
+    }
+    // An unfiltered port's fragments say nothing of their part.
+    turned |=
+        !reply
+            && guessed
+            && ways.stream()
+                .anyMatch(
+                    way -> way.inPieces() && way.stations.getFirst().kind() == Kind.UNFILTERED);
+  }
+
+  Verdict on(Way way, boolean reply) {
+    Body body = way.sent.body();
+    if (way.bounces()) {
+      // It is measured before it meets its receiver's groups.
+      boolean leaves = leaves(way, reply, false) || leaves(way, reply, true);
+      boolean known = !reply || memory.heldByAll(false);
+      return Verdict.of(leaves, known && due(way) && judge(way, reply) == Verdict.REQUIRED);
+    }
+    if (!body.opens() && way.stations.stream().anyMatch(each -> refusesStray(each))) {
+      return Verdict.FORBIDDEN;
+    }
+    Verdict verdict = judge(way, reply);
+    if (verdict == Verdict.FORBIDDEN
+        && !body.peer(way.packet).equals(way.packet.from().address())) {
+      // An error from a router on the way may also pass as that router's own packet.
+      return Verdict.of(Groups.letInAnything(way), false);
+    }
+    return verdict == Verdict.REQUIRED && !due(way) ? Verdict.PERMITTED : verdict;
+  }
+
+  private boolean due(Way way) {
+    return way.promised
+        && (!way.sent.body().fragile() || memory.sawAll())
+        && !muddled
+        && !way.stranded();
+  }
+
+  /** An answer or an error needs a connection. */
+  private boolean refusesStray(Station station) {
+    return station.kind() == Kind.FILTERED && !memory.mayKnow(station);
+  }
+
+  private Verdict judge(Way way, boolean reply) {
+    if (!way.translated()
+        && way.stations.stream().allMatch(each -> each.kind() == Kind.UNFILTERED)) {
+      return Verdict.of(true, !inDoubt());
+    }
+    if (!reply
+        && way.receiver.isPresent()
+        && way.stations.get(way.stations.size() - 2).kind() == Kind.MASQUERADE) {
+      // The address that it calls has passed to a router, through which the server may have called.
+      return Verdict.of(guessed && enters(way, false, true), false);
+    }
+    if (reply && !passesRouters(way)) {
+      return Verdict.FORBIDDEN;
+    }
+    boolean straight = leaves(way, reply, false) && enters(way, reply, false);
+    if (contested.isPresent() && !inDoubt() && way.promised) {
+      way.world.note(straight ? "contested" : "contested and revoked");
+      return Verdict.of(straight, reversed(way, reply) && !way.sent.body().isError());
+    }
+    if (!reply && !turned) {
+      return Verdict.of(straight, carried(way, false));
+    }
+    if (reply && memory.mirrors(way) && !inDoubt() && rolesHold(way)) {
+      boolean swaps = dialogue.symmetric() && !way.translated() && reversed(way, true);
+      return Verdict.of(straight || swaps, straight && carried(way, true));
+    }
+    boolean reversed = reversed(way, reply);
+    if (way.stations.stream().noneMatch(memory::mayKnow)) {
+      // To all switches it is a first packet.
+      return Verdict.of(reply ? reversed : straight, way.sent.body().opens());
+    }
+    boolean toClient = !reply || muddled || way.receiver.stream().allMatch(isClient);
+    boolean mixed =
+        (inherited || muddled || !toClient)
+            && (leaves(way, reply, false) || leaves(way, reply, true))
+            && (enters(way, reply, true) || (toClient && enters(way, reply, false)));
+    // Between two outside addresses each tenant sees only the outside, and may have called it.
+    boolean crossed =
+        way.stations.size() > 2
+            && toClient
+            && leaves(way, reply, reply)
+            && enters(way, reply, !reply);
+    // It may contest the connection, which then needs the rules for both directions.
+    boolean contests = !memory.rolesKnown() && !reversed && (guessed || leaves(way, reply, true));
+    return Verdict.of(
+        (straight && toClient) || reversed || mixed || crossed,
+        !contests
+            && straight
+            && reply
+            && !turned
+            && memory.mirrors(way)
+            && carried(way, true)
+            && !misleads(way));
+  }
+
+  /** Whether the stations know enough to pass a packet that the rules allow. */
+  private boolean carried(Way way, boolean reply) {
+    Body body = way.sent.body();
+    if (body.isError()) {
+      return memory.passedAll(!reply) && !guessed;
+    }
+    if (!body.opens()) {
+      return memory.heldByAll(dialogue.owed().isPresent());
+    }
+    return !reply || (way.inPieces() ? memory.heldByAll(false) : memory.vouchedFor());
+  }
+
+  private boolean rolesHold(Way back) {
+    return memory.rolesKnown() && (!back.inPieces() || memory.heldByAll(false)) && !misleads(back);
+  }
+
+  /**
+   * A migrating client's other switch may not know, and so believe a partner that has forgotten.
+   */
+  private boolean misleads(Way back) {
+    return back.receiver.filter(Machine::migrating).isPresent()
+        && (!memory.sure(1) || back.inPieces())
+        && enters(back, true, true);
+  }
+
+  /** A router's address lets in only what it was asked for, and lets out only what could open. */
+  private boolean passesRouters(Way back) {
+    for (int i = 0; i < back.stations.size(); i++) {
+      Station station = back.stations.get(i);
+      if (station.kind() == Kind.MASQUERADE
+          && !(i % 2 == 0
+              ? memory.mayKnow(station) && (muddled || back.receiver.stream().allMatch(isClient))
+              : leaves(back, true, true))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether it could belong to a connection that the server has opened. */
+  private boolean reversed(Way way, boolean reply) {
+    return (way.sent.body().opens() || turned || guessed)
+        && leaves(way, reply, true)
+        && enters(way, reply, true);
+  }
+
+  private boolean leaves(Way way, boolean reply, boolean reversed) {
+    return Groups.letOut(way, reply != reversed, dialogue.service(reversed));
+  }
+
+  private boolean enters(Way way, boolean reply, boolean reversed) {
+    return Groups.letIn(way, reply != reversed, dialogue.service(reversed));
+  }
+
+  /**
+   * @param due the way on which it had to arrive, if any
+   * @param mayHaveArrived whether it came out anywhere, or could have unseen
+   */
+  void after(List<Way> ways, boolean reply, Body body, List<Way> due, boolean mayHaveArrived) {
+    boolean unknown =
+        ways.stream().flatMap(way -> way.stations.stream()).noneMatch(memory::mayKnow);
+    memory.touch(ways, reply && !body.isError());
+    if (body.isError()) {
+      return;
+    }
+    if (due.isEmpty() && mayHaveArrived) {
+      memory.mayHaveMissed();
+    }
+    if (reply && body.opens()) {
+      boolean trusted =
+          !ways.isEmpty() && memory.rolesKnown() && ways.stream().anyMatch(memory::mirrors);
+      guessed |=
+          ways.stream().allMatch(way -> leaves(way, true, true))
+              && !(trusted && memory.serverIsSure());
+      if (unknown && ways.size() == 1 && !due.isEmpty() && toldByPorts(due.getFirst())) {
+        memory.clientGuessedRight();
+        return;
+      }
+      if (contested.isEmpty() && due.size() == 1 && contests(due.getFirst())) {
+        contested = OptionalInt.of(memory.upsets());
+      }
+      turned |= mayHaveArrived && (due.isEmpty() || unknown);
+      // An end that may no longer reply may open such a flow itself.
+      turned |=
+          dialogue.symmetric()
+              && due.isEmpty()
+              && ways.stream().anyMatch(way -> leaves(way, true, true));
+    }
+    if (!due.isEmpty() && !due.getFirst().bounces() && !inDoubt() && contested.isEmpty()) {
+      boolean inPieces = due.getFirst().inPieces();
+      if (!reply && !memory.holds(0)) {
+        twoWay = !inPieces && leaves(due.getFirst(), false, true);
+      }
+      memory.learn(reply, body, inPieces, dialogue.sequenced());
+      guessed &= reply || inPieces || !memory.serverIsSure();
+    }
+  }
+
+  private boolean contests(Way back) {
+    return twoWay
+        && back.stations.size() == 2
+        && memory.holds(0)
+        && !memory.rolesKnown()
+        && !back.inPieces()
+        && !dialogue.symmetric()
+        && reversed(back, true);
+  }
+
+  private boolean toldByPorts(Way back) {
+    return dialogue.toldByPorts()
+        && !back.translated()
+        && memory.mirrors(back)
+        && !back.stations.getLast().arriving()
+        && leaves(back, true, false)
+        && enters(back, true, false);
+  }
+
+  @Override
+  public String toString() {
+    return memory
+        + (guessed ? ", guessed" : "")
+        + (contested.isPresent() ? ", contested" : "")
+        + (turned ? ", turned" : "")
+        + (inherited ? ", inherited" : "")
+        + (muddled ? ", muddled" : "");
+  }
+}

@@ -1,0 +1,292 @@
+package dev.tern.system.model;
+
+import dev.tern.system.Fabric.Plug;
+import dev.tern.system.model.Intent.Machine;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Where a packet is led, whatever the groups say. The features lead it from stage to stage, and
+ * each switch goes by the intent that it holds. A packet that nobody leads on is dropped.
+ */
+public final class Way {
+  public enum Stage {
+    /** A port has sent it, as itself or as one of its pairs. */
+    SENT,
+    /** It is at {@link #router}. */
+    ROUTING,
+    /** It is for whoever has {@link #nextHop} on {@link #network}. */
+    RESOLVING,
+    /** It is at its router's gateway, and still has its inside source. */
+    LEAVING,
+    /** It is at that gateway, and has an outside source. */
+    LEFT,
+    /** It is for an outside address, which this switch may serve. */
+    ENTERING
+  }
+
+  public final World world;
+
+  /** An end with no port is outside. */
+  public final Optional<Machine> sender;
+
+  public final Plug entry;
+  public final Packet sent;
+
+  /** The inside address that a router's address may take it to, as a reply. */
+  public final Optional<String> asker;
+
+  public Stage stage = Stage.SENT;
+  public Packet packet;
+
+  /** The switch that has it. */
+  public String at;
+
+  public String tenant = "";
+  public String router = "";
+  public String network = "";
+  public String nextHop = "";
+
+  /** The networks on which the two ends' switches see the other end, or "" for the outside. */
+  public String seenOn = "";
+
+  public String cameFrom = "";
+
+  /** The least MTU that it is measured against. */
+  public int mtu = Integer.MAX_VALUE;
+
+  public Optional<Machine> receiver = Optional.empty();
+
+  /** The MAC at which its receiver knows its source, if that is not the frame's. */
+  public Optional<String> answerAt = Optional.empty();
+
+  /** The ports that may get an error for its source, and whether its sender must. */
+  public List<Machine> told;
+
+  public boolean senderIsTold = true;
+
+  /** False for a copy, and where the manual allows a loss. */
+  public boolean promised = true;
+
+  /** Whether its first fragment is dropped, while the others may go on. */
+  public boolean beheaded;
+
+  /** Whether the sender's own switch answers it. */
+  public boolean answered;
+
+  /** In pairs. The two of a pair vouch for each other. */
+  public final List<Station> stations = new ArrayList<>();
+
+  final Set<String> tags = new HashSet<>();
+  final Set<String> measurers = new HashSet<>();
+  private final Set<String> switches = new HashSet<>();
+  private final Set<String> tenants = new HashSet<>();
+
+  private Way(
+      World world, Optional<Machine> sender, Plug entry, Packet sent, Optional<String> asker) {
+    this.world = world;
+    this.sender = sender;
+    this.entry = entry;
+    this.sent = sent;
+    this.asker = asker;
+    packet = sent;
+    told = sender.stream().toList();
+    at = entry.switchName();
+    switches.add(at);
+  }
+
+  /** All the ways that a packet takes. */
+  public static List<Way> of(World world, Party party, Packet packet, Optional<String> asker) {
+    return party.plugs(world).stream()
+        .flatMap(plug -> from(world, plug, packet, asker).stream())
+        .toList();
+  }
+
+  private static List<Way> from(World world, Plug plug, Packet packet, Optional<String> asker) {
+    if (world.plugging().uplinks().contains(plug)) {
+      return new Way(world, Optional.empty(), plug, packet, asker).onward(Stage.ENTERING);
+    }
+    Optional<Machine> sender = world.admitted(plug, packet.family(), packet.from(), "IP");
+    if (sender.isEmpty()) {
+      return List.of();
+    }
+    var way = new Way(world, sender, plug, packet, asker);
+    way.enter(sender.get().tenant());
+    way.network = way.seenOn = way.cameFrom = sender.get().network();
+    way.stations.add(Station.of(sender.get(), way.at));
+    return way.onward(Stage.SENT);
+  }
+
+  public List<Way> onward(Stage next) {
+    stage = next;
+    for (Feature feature : world.features()) {
+      Optional<List<Way>> ways = feature.lead(this);
+      if (ways.isPresent()) {
+        return ways.get();
+      }
+    }
+    return dropped("nowhere to go from " + next);
+  }
+
+  public List<Way> dropped(String why) {
+    world.note(why);
+    return List.of();
+  }
+
+  public Way fork() {
+    var copy = new Way(world, sender, entry, sent, asker);
+    copy.stage = stage;
+    copy.packet = packet;
+    copy.at = at;
+    copy.tenant = tenant;
+    copy.router = router;
+    copy.network = network;
+    copy.nextHop = nextHop;
+    copy.seenOn = seenOn;
+    copy.cameFrom = cameFrom;
+    copy.mtu = mtu;
+    copy.told = told;
+    copy.senderIsTold = senderIsTold;
+    copy.beheaded = beheaded;
+    copy.answerAt = answerAt;
+    copy.promised = promised;
+    copy.stations.addAll(stations);
+    copy.tags.addAll(tags);
+    copy.measurers.addAll(measurers);
+    copy.switches.addAll(switches);
+    copy.tenants.addAll(tenants);
+    return copy;
+  }
+
+  /** What the switch that has it believes. */
+  public Intent view() {
+    return world.view(at);
+  }
+
+  public Family family() {
+    return packet.family();
+  }
+
+  /** A resource's field, for this packet's family. */
+  public String field(JsonNode resource, String name) {
+    return Intent.text(resource, family().field(name));
+  }
+
+  public Way tag(Feature path) {
+    tags.add(path.name());
+    return this;
+  }
+
+  public void enter(String owner) {
+    tenant = owner;
+    tenants.add(owner);
+  }
+
+  /** This switch's agent cuts up what is longer, or tells the sender. */
+  public void measure(int most) {
+    mtu = Math.min(mtu, most);
+    measurers.add(at);
+  }
+
+  /** Takes it to another switch, and says whether that knows the same tenant. */
+  public boolean travel(String switchName) {
+    long era = view().era(tenant);
+    at = switchName;
+    switches.add(at);
+    return view().era(tenant) == era;
+  }
+
+  /**
+   * Takes it to the port's switch, which looks the MAC up for itself. A migrating port gets it on
+   * both its switches, and a switch that the port has left by a live migration passes it on.
+   */
+  public List<Way> deliver(Machine port) {
+    packet = packet.framed(packet.from().mac(), port.mac());
+    Optional<Machine> there = travel(port.switchName()) ? addressee() : Optional.empty();
+    if (there.filter(found -> found.servedBy(at)).isEmpty()) {
+      return dropped("to a port that has left");
+    }
+    var ways = new ArrayList<Way>();
+    boolean relays = there.get().migrating() || !there.get().switchName().equals(at);
+    for (String place : relays ? world.switches() : List.of(at)) {
+      Way copy = fork();
+      Optional<Machine> found = copy.travel(place) ? copy.addressee() : Optional.empty();
+      if (found.filter(each -> each.places().contains(place)).isEmpty()) {
+        continue;
+      }
+      boolean itself =
+          !translated() && sender.map(Machine::label).equals(found.map(Machine::label));
+      if (itself && !relays && place.equals(entry.switchName())) {
+        return dropped("back to its sender");
+      }
+      copy.receiver = found;
+      copy.stations.add(Station.of(found.get(), place));
+      copy.promised &=
+          !itself
+              && place.equals(world.runsOn(found.get()))
+              && (place.equals(found.get().switchName()) || world.switchedOver(found.get()))
+              && (place.equals(at) || found.get().places().equals(there.get().places()));
+      ways.add(copy);
+    }
+    return ways;
+  }
+
+  private Optional<Machine> addressee() {
+    return view()
+        .live(tenant, network)
+        .filter(each -> each.mac().equals(packet.to().mac()))
+        .findAny();
+  }
+
+  /** Where it comes out, if anything is plugged in there. */
+  public Optional<Plug> exit() {
+    return answered
+        ? Optional.of(entry)
+        : world.plugging().find(at, receiver.map(Machine::label).orElse(Plugging.UPLINK));
+  }
+
+  public boolean translated() {
+    return !stations.stream().allMatch(Station::isPort);
+  }
+
+  /** Whether the switches on the way agree on its tenants' addresses and routes. */
+  boolean agreed() {
+    return !world.lagging()
+        || tenants.stream()
+            .allMatch(
+                owner ->
+                    switches.stream().map(each -> world.view(each).shape(owner)).distinct().count()
+                        == 1);
+  }
+
+  boolean renumbers() {
+    return translated() && packet.body().mayBeRenumbered();
+  }
+
+  boolean tooLarge() {
+    return sent.longestPiece() > mtu;
+  }
+
+  /** Whether its sender is told of the MTU, and the packet goes no further. */
+  boolean bounces() {
+    return tooLarge() && !sent.cutting().allowed();
+  }
+
+  boolean inPieces() {
+    return sent.cutting().at() > 0 || tooLarge();
+  }
+
+  /** Whether it needs an agent that is not there. */
+  boolean stranded() {
+    return inPieces() && !measurers.stream().allMatch(world::hasAgent);
+  }
+
+  @Override
+  public String toString() {
+    return "%s on %s".formatted(receiver.map(Machine::toString).orElse("the outside"), at);
+  }
+}

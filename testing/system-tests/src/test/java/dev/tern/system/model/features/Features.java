@@ -1,0 +1,74 @@
+package dev.tern.system.model.features;
+
+import dev.tern.system.model.Feature;
+import dev.tern.system.model.Intent.Machine;
+import dev.tern.system.model.World;
+import java.util.List;
+
+/** All that the model knows. They furnish, settle and are offered a packet in this order. */
+public final class Features {
+  private Features() {}
+
+  public static List<Feature> all() {
+    return List.of(
+        new Ipv4(),
+        // Tenants and their interfaces
+        new ExternalNetwork(),
+        new Estates(),
+        new Churn(),
+        new Taps(),
+        new Bursts(),
+        new Witnesses(),
+        // Protocols
+        new Tcp(),
+        new Udp(),
+        new Ping(),
+        new Portless(),
+        // Paths
+        new Routed(),
+        new Appliance(),
+        new SharedAddress(),
+        new Switched(),
+        new FloatingIp(),
+        new SourceNat(),
+        new Hairpin(),
+        new Uplink(),
+        // Placements
+        Placements.ONE_SWITCH,
+        Placements.TWO_SWITCHES,
+        Placements.ON_THE_GATEWAY,
+        Placements.OFF_THE_GATEWAY,
+        Placements.FILTERED,
+        Placements.UNFILTERED,
+        // Packets within a conversation
+        new Data(),
+        new Tcp.Reset(),
+        new Tcp.ReusedPorts(),
+        new Fragments(),
+        new Oversize(),
+        new Errors(),
+        // Packets outside conversations
+        new OddPackets(),
+        new Arp(),
+        new CarelessGuests(),
+        // Upheavals
+        new Revocation(),
+        new ColdMigration(),
+        new LiveMigration(),
+        new Readdressing(),
+        new Replacement(),
+        new SharedAddress.Handover(),
+        new FloatingIp.Move(),
+        new SourceNat.Change(),
+        new ExternalNetwork.Failover(),
+        new Forgetting(),
+        new Restart(),
+        new AbsentAgent(),
+        new Lag());
+  }
+
+  /** Those that upheavals strike at. */
+  public static List<Machine> guests(World world) {
+    return Estates.guests(world).toList();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.tern.system.model.features;
+
+import dev.tern.system.model.Feature;
+import dev.tern.system.model.Intent.Machine;
+import dev.tern.system.model.World;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A switch loses its tracked connections, and at times a second does too. */
+final class Forgetting implements Feature.Upheaval {
+  @Override
+  public String name() {
+    return "forgetting";
+  }
+
+  @Override
+  public int weight() {
+    return 4;
+  }
+
+  @Override
+  public void strike(World world, Machine guest, Stage stage) {
+    var switches = new ArrayList<>(List.of(near(world, guest)));
+    if (world.random.nextInt(3) == 0) {
+      switches.add(world.pick(world.switches()));
+    }
+    for (String name : switches) {
+      world.site().rack().appctl(name, "dpctl/flush-conntrack");
+      world.forgot(name, "forgets its connections");
+    }
+    stage.play(switches.toArray(String[]::new));
+  }
+
+  /** The guest's switch, its gateway, or any. */
+  static String near(World world, Machine guest) {
+    String gateway = world.feature(ExternalNetwork.class).gateway();
+    return world.pick(
+        List.of(world.runsOn(guest), world.runsOn(guest), gateway, world.pick(world.switches())));
+  }
+}
