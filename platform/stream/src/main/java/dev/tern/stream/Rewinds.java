@@ -15,12 +15,19 @@ final class Rewinds {
   /** The groups at which receivers stood when the load that is under way was begun for them. */
   private long[] askedFor = {};
 
+  /** The oldest group that the sources had for that load, if they said so. */
+  private long reach;
+
   private long began;
   private long outOfReach;
   private long offeredUntilNanos;
 
   void rewinding(LongStream awaited) {
     askedFor = awaited.toArray();
+  }
+
+  void sourcesReach(long group) {
+    reach = group == Message.ANY_GROUP ? 0 : group;
   }
 
   void started(long group, long nowNanos) {
@@ -30,6 +37,7 @@ final class Rewinds {
     }
     began = group;
     outOfReach = LongStream.of(askedFor).filter(at -> at < group).reduce(outOfReach, Math::max);
+    outOfReach = Math.max(outOfReach, reach - 1);
     askedFor = new long[0];
   }
 

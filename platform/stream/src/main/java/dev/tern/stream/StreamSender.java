@@ -96,8 +96,11 @@ public final class StreamSender {
   /**
    * The oldest group, from the given one on, at which a receiver waits for this sender to load; or
    * {@link Message#ANY_GROUP}. From there it can continue that receiver's stream.
+   *
+   * @param from the oldest group that this replica could load, as far as it knows
    */
   public long oldestAwaited(long from) {
+    rewinds.sourcesReach(from);
     return awaited().filter(group -> group >= from).min().orElse(Message.ANY_GROUP);
   }
 
