@@ -5,13 +5,15 @@ import dev.tern.confirm.log.Departures;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A switch that is late or in trouble, as one chassis replica sees it.
  *
- * @param lacks empty if the switch is in trouble but has confirmed every update
+ * @param lacks in order of their ends; empty if the switch is in trouble but has confirmed every
+ *     update
  * @param foreignCluster the id of the other cluster whose rules it holds, or 0
  * @param deleted whether it is a deleted switch that has yet to be emptied
  * @param driven whether the reporter is the replica that writes to it
@@ -80,6 +82,10 @@ public record LaggingSwitch(
     }
   }
 
+  public LaggingSwitch {
+    lacks = lacks.stream().sorted(Comparator.comparingLong(Lack::through)).toList();
+  }
+
   /** As release 0.5.0 reports it. */
   public LaggingSwitch(
       int key,
@@ -137,8 +143,10 @@ public record LaggingSwitch(
     if (gone()) {
       return false;
     }
-    for (int tenant : change.tenants()) {
-      for (Lack lack : lacks) {
+    // A switch that is long away has hundreds of lacks that have ended, which a new change skips.
+    for (int i = lacks.size() - 1; i >= 0 && change.reachesBackTo(lacks.get(i).through()); i--) {
+      Lack lack = lacks.get(i);
+      for (int tenant : change.tenants()) {
         if (lack.covers(tenant, change)
             && (lack.tenant() == tenant || mayHaveCarried(tenant, lack.through(), departures))) {
           return true;
