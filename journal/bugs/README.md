@@ -362,6 +362,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [subnet-move-outlasts-40-seconds](subnet-move-outlasts-40-seconds.md): Guests were back 53 s after a subnet's move, not 40
 - [switch-follows-forked-history](switch-follows-forked-history.md): Once a log that had gone back had grown again, switches followed it, and the loss went unnoticed
 - [switch-registered-again-holds-lost-rules](switch-registered-again-holds-lost-rules.md): After a restore, a revocation read as installed while a switch that was registered again held lost rules
+- [switch-registered-again-is-overlooked](switch-registered-again-is-overlooked.md): A change was called installed while its switch was being registered again
 - [switch-restart-darkens-shared-address](switch-restart-darkens-shared-address.md): A restart of the master's switch left a shared address dark
 - [switch-status-forgets-waiting-change](switch-status-forgets-waiting-change.md): After the chassis controllers had restarted, a switch's status named the wrong changes and tenants
 - [tenant-learns-external-network](tenant-learns-external-network.md): A refusal told a tenant the pool of an external network

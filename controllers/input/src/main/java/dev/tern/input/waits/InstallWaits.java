@@ -2,8 +2,8 @@ package dev.tern.input.waits;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tern.config.ConfigMachine;
 import dev.tern.config.schema.Access;
+import dev.tern.config.state.Leavers;
 import dev.tern.config.store.Catalog;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.report.Shards;
@@ -18,6 +18,7 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -228,34 +229,48 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
     if (pending.undecided().isEmpty()) {
       return completedFuture(new Standing(false, names, pending.allAway(), null));
     }
-    // In this order, a switch that a tenant leaves meanwhile is in one of the two.
-    Catalog catalog = configuration.current();
     return configuration
-        .peek(ConfigMachine::leavers)
+        .peek(
+            machine ->
+                new Moment(machine.catalog(), machine.leavers(), installs.heirs(reach.awaited())))
         .thenApplyAsync(
-            leavers -> {
-              int listed = names.size();
-              IntPredicate mayLack = mayLack(reach, pending);
-              names.addAll(carriers(catalog, reach, mayLack));
-              if (installs.meetsLostRules(reach.awaited())) {
-                configuration
-                    .switches()
-                    .filter(node -> pending.undecided(node.key()))
-                    .forEach(node -> names.add(node.name()));
-              }
-              var heirs = new Reach(reach.group(), List.of(), installs.heirs(reach.awaited()));
-              names.addAll(carriers(catalog, heirs, pending::undecided));
-              long since = installs.mayRepeat(reach.awaited()) ? 0 : reach.group();
-              leavers
-                  .of(catalog, since, reach.tenants(), reach.switches())
-                  .filter(node -> mayLack.test(node.key()))
-                  .forEach(node -> names.add(node.name()));
-              boolean reached = pending.allAway() && names.size() == listed;
+            moment -> {
+              boolean more = names.addAll(unheard(reach, pending, moment));
               return names.isEmpty()
                   ? Standing.INSTALLED
-                  : new Standing(false, names, reached, null);
+                  : new Standing(false, names, pending.allAway() && !more, null);
             },
             worker);
+  }
+
+  /** Read in one step, since a switch may pass from any of them to another at any time. */
+  private record Moment(Catalog catalog, Leavers leavers, List<Integer> heirs) {}
+
+  /** The switches of undecided shards that the change may concern. */
+  private List<String> unheard(Reach reach, Pending pending, Moment moment) {
+    Catalog catalog = moment.catalog;
+    IntPredicate mayLack = mayLack(reach, pending);
+    List<String> names = new ArrayList<>(carriers(catalog, reach, mayLack));
+    if (installs.meetsLostRules(reach.awaited())) {
+      configuration
+          .switches()
+          .filter(node -> pending.undecided(node.key()))
+          .forEach(node -> names.add(node.name()));
+    }
+    // An heir may be newer than the reports, and its key in a shard that they call decided.
+    names.addAll(carriers(catalog, new Reach(reach.group(), List.of(), moment.heirs), _ -> true));
+    moment
+        .leavers
+        .of(catalog, 0, List.of(), moment.heirs)
+        .filter(node -> pending.undecided(node.key()))
+        .forEach(node -> names.add(node.name()));
+    long since = installs.mayRepeat(reach.awaited()) ? 0 : reach.group();
+    moment
+        .leavers
+        .of(catalog, since, reach.tenants(), reach.switches())
+        .filter(node -> mayLack.test(node.key()))
+        .forEach(node -> names.add(node.name()));
+    return names;
   }
 
   /** The switches that the change wrote, or that carry one of its tenants now. */
