@@ -14,7 +14,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
-- [old-export-with-reserved-mac-is-refused](old-export-with-reserved-mac-is-refused.md): An export of 0.4.0 is refused if a port has a newly reserved MAC
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member or witness is in reach
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): A GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
@@ -219,6 +218,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-change-waits-for-strangers-switch](old-change-waits-for-strangers-switch.md): A wait for an old change was thought to hang on a dead switch that never carried its tenant
 - [old-copy-of-a-change-is-proposed](old-copy-of-a-change-is-proposed.md): A member that woke from a long pause proposed changes that had been retried elsewhere long before
 - [old-disks-say-installed](old-disks-say-installed.md): With old copies of the disks, a disabled port was called installed and still got traffic
+- [old-export-with-reserved-mac-is-refused](old-export-with-reserved-mac-is-refused.md): An export of 0.4.0 was refused if a port had a newly reserved MAC
 - [old-files-drop-new-members](old-files-drop-new-members.md): Two lost disks of five lost a saved change, just after the cluster had grown
 - [old-founder-stops-the-cluster](old-founder-stops-the-cluster.md): One old disk lost a saved change and stopped the majority, in a cluster that had grown from one member
 - [old-founder-takes-lower-layers-away](old-founder-takes-lower-layers-away.md): After an old image of the first member had led alone, nothing was installed any more

@@ -11,6 +11,10 @@ Status: open
 **Failed fix.** Counting the leader's pings as heartbeats while a follower's long frame is on its way. A client that stayed then got its 200 after 52 s, and one that tried another controller after 10.3 s.
 But a tester narrowed the lines into the leader, and sent a long change to both followers. They kept that leader, and nothing was saved for 22 s, where it had been 0.7 s. So it was undone.
 
-**Left to try.** Answer a retry from the kept answers, without sending it through the log again.
+**Partial fix.** The retry of a change of over 64 KiB is answered from the kept answers, once its first try has been applied (`SubmitterTest.theRetryOfALongChangeDoesNotCrossTheLogAgain`).
+With every member's line for the log at 5 Mbit/s, a change of 7.7 MB got nine 504s in 76 s before, and now gets its 200 after 26 s, at the third try. That was one run of each.
+One crossing takes 12 s there, so 10 s cannot be kept. The second try still crosses too, and a follower can still lose its leader.
+
+**Left to try.** Let a retry wait for a first try that is still on its way.
 
 **Test.** `NarrowLeaderTest.aFollowerKeepsItsLeaderWhileItSendsALongChange`, which is expected to fail. It shows the lost leader.

@@ -14,6 +14,6 @@ If they do not fit, tenants that leave none out go first, and of the others, wha
 A first fix had only that order. A tester found that it always refused a file in which one tenant gave up the address that another named. That still takes two applies if the two sorts are over 20,000 operations,
 since only the cluster's state tells what a put gives up, and a repeated command must find the same parts.
 
-No order helps a floating IP that names its address and needs a router that does not: the two must share a change. So if what goes ahead itself leaves values out, and is over 20,000 operations, [a clash is still possible](parts-clash-past-one-change.md).
+No order helps a floating IP that names its address and needs a router that does not: the two must share a change. So if what goes ahead itself leaves values out, and is over 20,000 operations, [a clash was still possible](parts-clash-past-one-change.md).
 
 **Test** `ClientCommandsTest.noPartIsGivenAnOutsideAddressThatALaterTenantNames`, and `PartsTest`, which fails without the fix.

@@ -411,6 +411,21 @@ public final class ConfigMachine {
     return state.store.count(kind);
   }
 
+  /** Whether an answer is kept for the caller's idempotency key. Thread-safe. */
+  public synchronized boolean hasAnswer(Access caller, String key) {
+    return state.answers.has(caller, key);
+  }
+
+  /** What applying a change again would give, if its answer is kept; or else null. Thread-safe. */
+  public @Nullable Result keptAnswer(byte[] command) {
+    var logged = new Logged(command);
+    var submit = (Command.Submit) logged.command;
+    Answers.Key key = logged.key(authenticate(submit.caller()));
+    synchronized (this) {
+      return key == null ? null : state.answers.kept(key, submit.change().ops());
+    }
+  }
+
   /** For a {@link Command.Dated}. Thread-safe. */
   public long answersClock() {
     return state.answers.clock();

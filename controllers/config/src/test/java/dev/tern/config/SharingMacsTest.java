@@ -2,8 +2,10 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Caller;
 import dev.tern.config.command.Command;
 import dev.tern.node.FeatureLevel;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +27,20 @@ class SharingMacsTest {
     for (String op : older) {
       assertThat(driver.refuse(op)).startsWith("400").contains("kept for shared addresses");
     }
+  }
+
+  @Test
+  void anOperatorsExportBringsItAlongUnlessItStandsForAnAddressThatMayBeShared() {
+    String export = "put port acme/a {subnet: 'web', mac: '0e:80:%s', revision: 5}";
+    String harmless = export.formatted("5b:1c:33:07");
+    assertThat(Driver.atLevel(FeatureLevel.MENDED).addTenants().refuse(harmless)).startsWith("400");
+    Driver driver = Driver.withTenants();
+    assertThat(driver.refuse(export.formatted("0a:00:00:c8"))).startsWith("400");
+    var token = Caller.Token.of("secret");
+    driver.apply(new Command.IssueToken("acme", token));
+    assertThat(Driver.refused(driver.send(token, null, harmless))).startsWith("400");
+    driver.accept(harmless);
+    assertThat(driver.field("port acme/a", "mac")).isEqualTo("0e:80:5b:1c:33:07");
   }
 
   @ParameterizedTest

@@ -2,8 +2,11 @@ package dev.tern.cli.file;
 
 import dev.tern.cli.common.KindName;
 import dev.tern.cli.common.ResourceFinder;
+import dev.tern.config.field.Literals;
+import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Operation;
+import dev.tern.model.Addresses;
 import dev.tern.model.Kind;
 import dev.tern.node.Suggestions;
 import java.io.IOException;
@@ -129,7 +132,8 @@ public final class OperationFiles {
   }
 
   /**
-   * A floating IP with no way out can only be made as something that was read, so it stays that.
+   * A floating IP with no way out, and a port with a reserved MAC, can only be made as something
+   * that was read, so they stay that.
    */
   public void ignoreRevisions() {
     Map<ResourceName, JsonNode> read = new HashMap<>();
@@ -140,10 +144,22 @@ public final class OperationFiles {
     }
     read.forEach(
         (name, op) -> {
-          if (name.kind() == Kind.FLOATING_IP && lacksWayOut(op, read)) {
+          if (name.kind() == Kind.PORT
+              ? hasReservedMac(op)
+              : name.kind() == Kind.FLOATING_IP && lacksWayOut(op, read)) {
             ((ObjectNode) op).put("revision", Operation.ANY_READ);
           }
         });
+  }
+
+  private static boolean hasReservedMac(JsonNode port) {
+    try {
+      return port.findValuesAsString("mac").stream()
+          .mapToLong(Literals::mac)
+          .anyMatch(Addresses::isForSharing);
+    } catch (Refusal _) {
+      return false; // The cluster will name the mistake.
+    }
   }
 
   private static boolean lacksWayOut(JsonNode floatingIp, Map<ResourceName, JsonNode> read) {

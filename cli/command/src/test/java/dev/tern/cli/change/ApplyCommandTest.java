@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tern.cli.Tern;
+import dev.tern.config.schema.Operation;
 import dev.tern.daemon.ExitCode;
 import dev.tern.node.Json;
 import dev.tern.node.http.Response;
@@ -179,6 +180,15 @@ class ApplyCommandTest {
     assertThat(apply("kind: tenant\nname: t\n" + guard, "--overwrite")).isEqualTo(ExitCode.USAGE);
     assertThat(err).contains("in.yaml:3", "has no value").doesNotContain("write null");
     assertThat(saved).isEmpty();
+  }
+
+  @Test
+  void aPortWithAReservedMacStaysSomethingThatWasRead() throws IOException {
+    String port =
+        "- {kind: port, tenant: t, name: %s, subnet: s, mac: '%<s:80:5b:1c:33:07', revision: 5}\n";
+    assertThat(apply(port.formatted("0e") + port.formatted("02"), "--overwrite")).isZero();
+    assertThat(saved.getFirst().findValuesAsString("revision"))
+        .containsExactly("" + Operation.ANY_READ);
   }
 
   @Test

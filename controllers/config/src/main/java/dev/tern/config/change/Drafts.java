@@ -254,10 +254,17 @@ public final class Drafts {
   }
 
   /**
-   * Whether it puts what an export has with an outside address. That has a revision, unless it is
-   * to overwrite the deletion of its tenant.
+   * Whether it puts what an export has: a port, or something with an outside address. That has a
+   * revision, unless it is to overwrite the deletion of its tenant. A port counts only if an
+   * operator puts it, who could as well restore it from a backup.
    */
   private boolean putsBack(Operation op) {
+    if (op.target().kind() == Kind.PORT) {
+      return level >= FeatureLevel.REGION
+          && access.isOperator()
+          && op.verb() == Verb.PUT
+          && op.readAt() != 0;
+    }
     if (level < FeatureLevel.MENDED || op.verb() != Verb.PUT || !Outlets.namesAddress(op)) {
       return false;
     }

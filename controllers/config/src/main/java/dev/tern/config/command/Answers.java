@@ -25,6 +25,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first answer to each recent idempotency key. There are millions, so they are appended to
@@ -192,19 +193,12 @@ public final class Answers {
     long high = key.high;
     long low = key.low;
     long body = key.ops;
-    TaggedIndex table = table(high);
-    long tag = tag(high);
-    for (int slot = table.first(tag); slot != TaggedIndex.END; slot = table.next(tag, slot)) {
-      ByteBuf entry = entry(table.value(slot));
-      if (entry.readLong() == high && entry.readLong() == low) {
-        boolean same = entry.readLong() == body;
-        Wire.readVarInt(entry);
-        Wire.readVarInt(entry);
-        if (!same) {
-          throw reused(AnswerCodec.groupOf(entry));
-        }
-        return AnswerCodec.read(entry, ops);
+    ByteBuf entry = find(key);
+    if (entry != null) {
+      if (entry.readLong() != body) {
+        throw reused(AnswerCodec.groupOf(skipToAnswer(entry)));
       }
+      return AnswerCodec.read(skipToAnswer(entry), ops);
     }
     AnswerSpace room = room(caller);
     Result result = apply.apply(room);
@@ -220,6 +214,38 @@ public final class Answers {
       append(high, low, body, caller.key(), scratch);
     }
     return result;
+  }
+
+  /** Whether the caller has used the key, for whatever request. */
+  public boolean has(Access caller, String key) {
+    return find(Key.of(caller, key, 0)) != null;
+  }
+
+  /** The answer that this very request got, or null. It changes nothing. */
+  public @Nullable Result kept(Key key, List<Operation> ops) {
+    ByteBuf entry = find(key);
+    return entry == null || entry.readLong() != key.ops
+        ? null
+        : AnswerCodec.read(skipToAnswer(entry), ops);
+  }
+
+  /** The key's entry, read up to the hash of its operations. */
+  private @Nullable ByteBuf find(Key key) {
+    TaggedIndex table = table(key.high);
+    long tag = tag(key.high);
+    for (int slot = table.first(tag); slot != TaggedIndex.END; slot = table.next(tag, slot)) {
+      ByteBuf entry = entry(table.value(slot));
+      if (entry.readLong() == key.high && entry.readLong() == key.low) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  private static ByteBuf skipToAnswer(ByteBuf entry) {
+    Wire.readVarInt(entry);
+    Wire.readVarInt(entry);
+    return entry;
   }
 
   /** For a {@code LookAhead}. It takes the first bytes of a key. */

@@ -12,6 +12,7 @@ import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
 import dev.tern.model.AddressPair;
 import dev.tern.model.Addresses;
+import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
@@ -230,10 +231,20 @@ public final class PortSchema extends Schema<Port> {
         List.of());
   }
 
-  /** A port that has such a MAC from an earlier release keeps it. */
+  /** Such a MAC ends in the shared address that it stands for. */
+  private static boolean mayShare(Written it, int ip) {
+    return ((Subnet) it.saved(Kind.SUBNET, it.keyOf(SUBNET))).cidr().contains(ip)
+        || it.fields().getOr(PAIRS, List.of()).stream()
+            .anyMatch(pair -> pair.require(AddressPairs.IP).equals(new Cidr(ip, Integer.SIZE)));
+  }
+
+  /**
+   * A port that has such a MAC from an earlier release keeps it, also through an operator's export.
+   */
   private static void checkMac(Written it, long mac, Field<?> field) {
     if (Addresses.isForSharing(mac)
         && it.level() >= FeatureLevel.MENDED
+        && !(it.isPutBack() && !mayShare(it, (int) mac))
         && !(it.before() instanceof Port old
             && (old.mac() == mac || old.pairs().stream().anyMatch(pair -> pair.mac() == mac)))) {
       throw Refusal.invalid(

@@ -27,6 +27,7 @@ import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Conditions;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -150,6 +151,17 @@ public final class Configuration {
     } catch (Refusal refusal) {
       throw new Refusal(current().explain(call.access(), refusal.problem(), ops));
     }
+  }
+
+  /**
+   * The answer that an earlier try of the call's change got, if this node has applied that. The
+   * barrier is for a token that may have been revoked.
+   */
+  public CompletableFuture<Optional<Result>> keptAnswer(
+      Call call, String key, byte[] command, Executor worker) {
+    return machine.hasAnswer(call.access(), key)
+        ? caughtUp().thenApplyAsync(_ -> Optional.ofNullable(machine.keptAnswer(command)), worker)
+        : CompletableFuture.completedFuture(Optional.empty());
   }
 
   /** A tenant's tokens, or the system tenant's, oldest first. */

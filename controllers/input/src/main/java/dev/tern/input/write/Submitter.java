@@ -31,6 +31,12 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
   /** Longer than a slow upload takes, and shorter than an idempotency key is kept. */
   private static final long OLDEST_NANOS = TimeUnit.MINUTES.toNanos(8);
 
+  /**
+   * A change of this size may take longer to cross a narrow line than a proposal is awaited. So its
+   * retry is not sent again if the first try has been applied.
+   */
+  private static final int LONG_BYTES = 64 << 10;
+
   /** Runs a try in its turn. */
   interface Gate {
     CompletableFuture<Result> pass(LongFunction<CompletableFuture<Result>> save);
@@ -47,8 +53,22 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
                 ? new Command.Sparing(command(call, change), !all)
                 : command(call, change));
     byte[] bytes = command.encode();
-    return pass(call, configuration.prepare(command, bytes, wide))
-        .thenCompose(ifRefused(call, problem -> tryAgain(call, bytes, problem)));
+    var save = configuration.prepare(command, bytes, wide);
+    String key = change.idempotencyKey();
+    if (key == null || bytes.length < LONG_BYTES) {
+      return log(call, bytes, save);
+    }
+    return configuration
+        .keptAnswer(call, key, bytes, workers.bulk(call))
+        .thenCompose(
+            kept ->
+                kept.map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> log(call, bytes, save)));
+  }
+
+  private CompletableFuture<Result> log(
+      Call call, byte[] bytes, LongFunction<CompletableFuture<Result>> save) {
+    return pass(call, save).thenCompose(ifRefused(call, problem -> tryAgain(call, bytes, problem)));
   }
 
   /**

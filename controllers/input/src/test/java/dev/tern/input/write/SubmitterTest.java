@@ -77,6 +77,9 @@ class SubmitterTest {
               if (method.getName().equals("applyThread")) {
                 return (Executor) Runnable::run;
               }
+              if (method.getName().equals("readBarrier")) {
+                return CompletableFuture.completedFuture(null);
+              }
               var done = (Consumer<Outcome<Result>>) arguments[2];
               done.accept(new Outcome.Applied<>(apply((byte[]) arguments[0])));
               return null;
@@ -135,6 +138,22 @@ class SubmitterTest {
     var retried = (Result.Accepted) send("key", group(verb, "'revision': 1"));
     assertThat(retried.group()).isEqualTo(first.group());
     assertKeyReused(send("key", put("network", "t/other", "'revision': 1")));
+  }
+
+  @Test
+  void theRetryOfALongChangeDoesNotCrossTheLogAgain() {
+    machine.found(1);
+    String[] ops =
+        IntStream.range(0, 400)
+            .mapToObj(i -> put("tenant", "t" + i, "'description': '" + "d".repeat(200) + "'"))
+            .toArray(String[]::new);
+    var first = (Result.Accepted) send("key", ops);
+    var retried = (Result.Accepted) send("key", ops);
+    assertThat(logged).isEqualTo(1);
+    assertThat(retried.group()).isEqualTo(first.group());
+    assertThat(retried.resources()).isEqualTo(first.resources());
+    ops[0] = put("tenant", "other", "");
+    assertKeyReused(send("key", ops));
   }
 
   @Test
