@@ -69,6 +69,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [seats](seats.md) | Knowing an interface by its id, and moving it to its number through OVSDB |
 | [port-up](port-up.md) | Where a port's `up` lives |
 | [connections](connections.md) | The other end's switch vouches for a forgotten connection; fragments, odd packets and a port's share of a hypervisor |
+| [associations](associations.md) | The agent remembers the flows whose ports the user-space tracker does not read |
 | [ordinary-hypervisors](ordinary-hypervisors.md) | No meters, no flush, and a connection limit only for a port that crowds the table |
 | [real-switches](real-switches.md) | What seating and the hypervisor's scripts cost; a new seat in one trip; a slow start of commands |
 | [restore](restore.md) | Keys, MACs and seats after a restore |

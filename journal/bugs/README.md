@@ -315,6 +315,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [saved-rules-pass-packets](saved-rules-pass-packets.md): Rules that `ovs-ctl restart` put back passed revoked packets, and gave a guest another's
 - [saved-rules-serve-ports-by-number](saved-rules-serve-ports-by-number.md): Older rules that `ovs-ctl restart` put back served ports that are plugged in by number
 - [scattered-late-changes-told-twice](scattered-late-changes-told-twice.md): With very many second events owed, the feed told some changes as installed twice
+- [sctp-ports-pass-as-one-flow](sctp-ports-pass-as-one-flow.md): On the user-space datapath, a peer reached all of a guest's SCTP, DCCP and UDP-Lite ports
 - [seat-release-hides-departure](seat-release-hides-departure.md): One tenant's release on a switch hid another's, and a deletion was called installed
 - [second-event-waits-for-unrelated-switch](second-event-waits-for-unrelated-switch.md): An installed change got no second event while an unrelated switch was dead
 - [second-interface-takes-label-after-restart](second-interface-takes-label-after-restart.md): After a restart of Open vSwitch, a second interface took a running guest's port

@@ -12,12 +12,12 @@ def _read(path):
         return file.read(4096)
 
 
-def named(prefix, parent):
-    """The folders of the threads, among those in a folder of /proc, whose names start so."""
+def named(prefixes, parent):
+    """The folders of the threads, among those in a folder of /proc, whose names have such a prefix."""
     found = []
     for number in filter(str.isdigit, os.listdir(parent)):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if _read(f"{parent}/{number}/comm").startswith(prefix.encode()):
+            if _read(f"{parent}/{number}/comm").decode(errors="replace").startswith(prefixes):
                 found.append(f"{parent}/{number}")
     return found
 
@@ -31,6 +31,6 @@ def _look(folders):
 
 
 def all_asleep(folders):
-    """Whether they all slept at one moment. One look could miss work that passes among them."""
+    """Whether they all slept, or stood still, at one moment. One look could miss work that passes among them."""
     first = _look(folders)
-    return all(state in b"SI" for state, _ in first) and first == _look(folders)
+    return all(state in b"SITZ" for state, _ in first) and first == _look(folders)

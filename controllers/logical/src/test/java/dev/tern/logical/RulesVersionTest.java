@@ -54,12 +54,12 @@ class RulesVersionTest {
     SECURITY_GROUPS(
         "a467a4a4e06c5e75", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
-    SIZES("3088b35f623454c3", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
+    SIZES("d4cea351c6090296", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
-    QUESTIONS("d4508b768c789215", Table.ASK, Table.ASKED, Table.RESUME),
+    QUESTIONS("55798785570577f", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "e2ed61af7d2b4ebc",
+        "c48d4dda5cf8a13b",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -73,7 +73,7 @@ class RulesVersionTest {
         Table.SENDER),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("6c0013436b08eeed"),
+    CONNECTIONS("69487eb425574e4d"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

@@ -51,7 +51,7 @@ public final class Agent {
     start("map", binder);
     start("zones", zones);
     start("upkeep", upkeep);
-    start("answers", new Responder(ovs, uplinks::needed, binder::knowsGuests));
+    start("answers", new Responder(ovs, uplinks::needed, binder::knowsGuests, database::onKernel));
     start("tunnel", new TunnelProbe(ovs, database, binder::called, complaints));
   }
 

@@ -90,6 +90,7 @@ final class Connections {
                     Action.move(STAMP, RIGHT.bits(aboveZone, 1)),
                     Action.set(STAMP, 0),
                     Table.COMPARE.call(),
+                    Table.PROTOCOLS.call(),
                     Table.CONNECTION.call()),
                 Table.CONNECTION.rule(9, DIFFERENT.is(1)),
                 Table.CONNECTION.rule(8, lateSyn.and(translating), Table.TRANSLATED.call()),

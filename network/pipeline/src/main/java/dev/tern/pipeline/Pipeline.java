@@ -37,6 +37,7 @@ public final class Pipeline {
                   Roles.base(),
                   FirstFragments.base(),
                   Guesses.base(),
+                  Associations.base(),
                   IcmpErrors.base(),
                   SecurityGroups.base(),
                   PortRanges.base(),

@@ -6,6 +6,7 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Slice;
+import dev.tern.universal.Association;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 
@@ -17,24 +18,23 @@ public enum Register {
   NETWORK(MatchField.REG0.all(), "The network's key"),
   ROUTER(MatchField.REG1.all(), "The router's key"),
   ADDRESS(Question.ADDRESS, "The IP to look up: sender, ARP target, next hop or remote end"),
-  IDENTITY(
-      MatchField.METADATA.all(), "Who has that IP: the low bits of the port's key, then its MAC"),
+  IDENTITY(Association.PEER, "Who has that IP: the low bits of the port's key, then its MAC"),
   MAC(Question.MAC, "That MAC alone"),
   SEAT(
       MatchField.REG3.slice(0, 16),
       "The number of the port being filtered, among those of its switch"),
   ZONE(Question.ASKER, "Its connection tracking zone"),
   FILTERED(MatchField.REG4.slice(0, 1), "The port is filtered"),
-  INBOUND(MatchField.REG4.slice(1, 1), "The packet is on its way to the port, not from it"),
+  INBOUND(Association.INBOUND, "The packet is on its way to the port, not from it"),
   FIRST_INBOUND(
       MatchField.REG4.slice(2, 1), "The first packet that the tracker saw went to the port"),
   UNKNOWN(MatchField.REG4.slice(3, 1), "The port does not remember the connection"),
-  ALLOWED(MatchField.REG4.slice(4, 1), "A security group rule matched"),
+  ALLOWED(Association.MAY_OPEN, "A security group rule matched"),
   SURE(MatchField.REG4.slice(5, 1), "The port remembers who is at the other end"),
   DIFFERENT(MatchField.REG4.slice(6, 1), "A comparison found a difference"),
   SUPPOSING(
       MatchField.REG4.slice(7, 1), "The packet is being tried in a part that it may not have"),
-  ALLOWED_AS_REPLY(MatchField.REG4.slice(8, 1), "That trial succeeded"),
+  ALLOWED_AS_REPLY(Association.MAY_SERVE, "That trial succeeded"),
   STORE(MatchField.REG4.slice(9, 1), "The connection is to be remembered, if it is allowed"),
   JUDGED(MatchField.REG4.slice(10, 1), "The packet is allowed, and back from the tracker"),
   UNTRACKED(MatchField.REG4.slice(11, 1), "The port's connections are not tracked"),
@@ -51,6 +51,8 @@ public enum Register {
       MatchField.REG4.slice(21, 1),
       "The label has the port number that is being judged, or a gateway's mark the opener"),
   PAIRED(MatchField.REG4.slice(22, 1), "The port that sends it has address pairs"),
+  UNREAD(Association.UNREAD, "The tracker does not read its ports, so the agent must"),
+  PORTS_SEEN(Association.PORTS_SEEN, "The tracker has read them after all"),
   GROUP(MatchField.REG5.all(), "The key of the port's group being tried"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
   MEASURED_IN(
@@ -61,10 +63,10 @@ public enum Register {
       "The port number that the opener called, or its ICMP type and code"),
   MTU(Question.MTU, "An MTU, for the agent"),
   PROTOCOL(MatchField.REG7.slice(16, 8), "The connection's IP protocol"),
-  INGRESS(MatchField.REG7.slice(24, 1), "The remote end opened the connection"),
+  INGRESS(Association.SERVING, "The remote end opened the connection"),
   OWNER(Question.OWNER, "The port's key, with which its connections are marked"),
   REVERSED(MatchField.REG2.slice(31, 1), "The first packet that the tracker saw was a reply"),
-  CLAIM(MatchField.REG9.slice(0, 2), "What the sender's switch says of the packet"),
+  CLAIM(Association.CLAIM, "What the sender's switch says of the packet"),
   TURNED(MatchField.REG9.slice(2, 1), "The packet may go back into the tunnel"),
   HUSHED(Question.HUSHED, "One of the agent's tables has flagged it"),
   QUESTION(Question.CODE, "Why it goes to the agent"),

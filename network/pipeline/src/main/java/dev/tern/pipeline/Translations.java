@@ -56,7 +56,10 @@ final class Translations {
             false, false, Register.ZONE.slice(), 0, Table.TRACKED.id(), List.of(Action.Nat.KNOWN));
     Action inward = Table.INWARD.call();
     Action reply = VouchedRole.REPLY.make();
-    Action[] admit = {NETWORK.set(0), ADDRESS.copyFrom(MatchField.IP_DST), Table.HOP.call()};
+    // For an association, the flag says that the outside may open it.
+    Action[] admit = {
+      Register.ALLOWED.set(1), NETWORK.set(0), ADDRESS.copyFrom(MatchField.IP_DST), Table.HOP.call()
+    };
     var rules =
         new ArrayList<>(
             List.of(

@@ -2,6 +2,7 @@ package dev.tern.pipeline;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
+import dev.tern.universal.Association.Claim;
 
 /**
  * The part in its connection for which the sender's switch has allowed a packet. It lets a switch
@@ -9,18 +10,18 @@ import dev.tern.openflow.Match;
  */
 enum VouchedRole {
   /** Allowed whoever opened the connection, or the sender's switch says nothing. */
-  EITHER(0),
+  EITHER(Claim.EITHER),
   /** Allowed if the sender opened the connection. */
-  OPENER(1),
+  OPENER(Claim.OPENER),
   /** Allowed as a reply: the sender's switch saw the receiver open the connection. */
-  REPLY(2),
+  REPLY(Claim.REPLY),
   /** Allowed only as a reply, to a connection that the sender's switch does not know. */
-  UNPROVEN_REPLY(3);
+  UNPROVEN_REPLY(Claim.UNPROVEN_REPLY);
 
   private final int code;
 
-  VouchedRole(int code) {
-    this.code = code;
+  VouchedRole(Claim claim) {
+    this.code = claim.code();
   }
 
   /** {@link #EITHER} or {@link #OPENER}. */

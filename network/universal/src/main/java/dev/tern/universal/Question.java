@@ -29,7 +29,9 @@ public enum Question {
    * The agent resumes with it to ask a guest if it holds a shared address. Copy and answer come
    * back.
    */
-  HOLDS(7);
+  HOLDS(7),
+  /** A packet belongs to an {@link Association}, whose opener the agent remembers. */
+  ASSOCIATION(8);
 
   /** The id of the agent's connection. */
   public static final int AGENT = 0x7472;

@@ -7,6 +7,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.universal.Question;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * How often each port or outside address may ask. One that asks more is shut out by a rule for a
@@ -14,23 +15,32 @@ import java.util.Map;
  */
 final class Allowances {
   /** An asker may be this far ahead of its rate. */
-  private static final long BURST_MILLIS = 2000;
+  private static final long BURST_MICROS = 2_000_000;
+
+  /** Anybody may send a port an association's packets, so those have an allowance of their own. */
+  private record Asker(long zone, boolean associations) {
+    Match match() {
+      Match all = Match.ANY.with(Question.ASKER, zone);
+      return associations ? all.with(Question.CODE, Question.ASSOCIATION.code()) : all;
+    }
+  }
 
   private final Outbox out;
 
-  /** By asker, of which there are 65,536 at most: until when it has used up its allowance. */
-  private final Map<Long, Long> spentUntil = new HashMap<>();
+  /** Until which microsecond each has used up its allowance. There are 65,536 zones at most. */
+  private final Map<Asker, Long> spentUntil = new HashMap<>();
 
-  private final Map<Long, Long> hushedAt = new HashMap<>();
+  private final Map<Asker, Long> hushedAt = new HashMap<>();
 
   Allowances(Outbox out) {
     this.out = out;
   }
 
   boolean admits(PacketIn packet, Question question, long now) {
-    long asker = packet.get(Question.ASKER);
-    long until = Math.max(now, spentUntil.getOrDefault(asker, now)) + millisOf(question);
-    if (until - now <= BURST_MILLIS) {
+    var asker = new Asker(packet.get(Question.ASKER), question == Question.ASSOCIATION);
+    long micros = TimeUnit.MILLISECONDS.toMicros(now);
+    long until = Math.max(micros, spentUntil.getOrDefault(asker, micros)) + microsOf(question);
+    if (until - micros <= BURST_MICROS) {
       spentUntil.put(asker, until);
       return true;
     }
@@ -38,22 +48,19 @@ final class Allowances {
     if (last == null || now - last >= 1000) {
       hushedAt.put(asker, now);
       out.add(
-          Rule.of(
-                  Question.QUIET,
-                  0,
-                  Match.ANY.with(Question.ASKER, asker),
-                  Action.set(Question.HUSHED, 1))
+          Rule.of(Question.QUIET, 0, asker.match(), Action.set(Question.HUSHED, 1))
               .encode()
               .expiring(0, 1));
     }
     return false;
   }
 
-  private static int millisOf(Question question) {
+  private static int microsOf(Question question) {
     return switch (question) {
-      case DHCP -> 50;
-      case ANNOUNCED, HOLDS -> 10;
-      default -> 1;
+      case DHCP -> 50_000;
+      case ANNOUNCED, HOLDS -> 10_000;
+      case ASSOCIATION -> 200;
+      default -> 1_000;
     };
   }
 }

@@ -38,8 +38,9 @@ record Outbox(ByteBuf bytes) {
   }
 
   /** Hands a frame to the rules, with the registers of the packet that it takes the place of. */
-  void resume(PacketIn asked, Question as, byte[] frame) {
+  void resume(PacketIn asked, Question as, byte[] frame, Action... changes) {
     List<Action> actions = asked.registers();
+    actions.addAll(List.of(changes));
     actions.add(Action.set(Question.CODE, as.code()));
     actions.add(Action.resubmit(Question.RESUME));
     send(actions, frame);

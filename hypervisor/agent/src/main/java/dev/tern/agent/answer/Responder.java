@@ -9,6 +9,7 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
+import dev.tern.universal.Association;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Lease;
 import dev.tern.universal.Question;
@@ -38,13 +39,20 @@ public final class Responder implements Runnable {
   private final Consumer<Set<Long>> uplinks;
   private final Bequest claims;
   private final Sharers sharers;
+  private final BooleanSupplier onKernel;
 
   /**
    * The listener is told the marks of the uplinks that the switch has outside addresses on.
    *
    * @param guestsMapped whether a guest that is plugged in can be reached yet
+   * @param onKernel whether the bridge is known to use the kernel's datapath
    */
-  public Responder(LocalSwitch ovs, Consumer<Set<Long>> uplinks, BooleanSupplier guestsMapped) {
+  public Responder(
+      LocalSwitch ovs,
+      Consumer<Set<Long>> uplinks,
+      BooleanSupplier guestsMapped,
+      BooleanSupplier onKernel) {
+    this.onKernel = onKernel;
     this.sharers = new Sharers(System::currentTimeMillis, guestsMapped);
     this.uplinks = uplinks;
     this.ovs = ovs;
@@ -56,7 +64,7 @@ public final class Responder implements Runnable {
   public void run() {
     while (true) {
       try (SwitchLink link = ovs.openFlow()) {
-        new Session(link.out(), sharers, uplinks, () -> NextHops.inUse(ovs))
+        new Session(link.out(), sharers, onKernel, uplinks, () -> NextHops.inUse(ovs))
             .serve(link, ovs, claims);
       } catch (IOException _) {
         Pause.sleep(Duration.ofMillis(100));
@@ -71,11 +79,14 @@ public final class Responder implements Runnable {
     private final OutsideAddresses addresses;
     private final NextHops neighbours;
     private final Sharers sharers;
+    private final Associations associations;
+    private final ReadPorts readPorts;
     private final List<TableWatch> tables;
 
     Session(
         ByteBuf unsent,
         Sharers sharers,
+        BooleanSupplier onKernel,
         Consumer<Set<Long>> uplinks,
         Supplier<IntPredicate> inUse) {
       this.sharers = sharers;
@@ -83,6 +94,8 @@ public final class Responder implements Runnable {
       allowances = new Allowances(out);
       addresses = new OutsideAddresses(out, uplinks);
       neighbours = new NextHops(out, addresses, inUse);
+      associations = new Associations(out);
+      readPorts = new ReadPorts(out, onKernel);
       var witness = new Witness(out);
       tables =
           List.of(
@@ -94,6 +107,8 @@ public final class Responder implements Runnable {
                     addresses.tableHas(rules, now);
                     neighbours.askForRouters();
                   }),
+              new TableWatch(
+                  unsent, Association.READ_PORTS, (rules, _) -> readPorts.tableHas(rules)),
               new TableWatch(unsent, Question.NEIGHBOURS, neighbours::tableHas),
               new TableWatch(
                   unsent, Question.RESUME, (rules, _) -> witness.resumingTableHas(rules)),
@@ -165,6 +180,10 @@ public final class Responder implements Runnable {
           case NEIGHBOUR_FOUND -> neighbours.found(packet, now);
           case TOO_LARGE -> PathMtu.answer(packet, out);
           case PING_ID -> PingIds.answer(packet, out);
+          case ASSOCIATION -> {
+            readPorts.asked(packet);
+            associations.answer(packet, now);
+          }
           case ERROR -> {}
         }
       } catch (RuntimeException malformed) {

@@ -58,6 +58,11 @@ public final class Database implements Runnable {
     return bridge == null ? null : new Reading(bridge, answered);
   }
 
+  /** Whether the bridge is known to use the kernel's datapath. */
+  public synchronized boolean onKernel() {
+    return bridge != null && bridge.datapathType().equals("system");
+  }
+
   /** Asks for a reading that has everything written so far. */
   public synchronized long ticket() {
     taken++;

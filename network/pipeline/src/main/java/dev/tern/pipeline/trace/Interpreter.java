@@ -13,6 +13,7 @@ import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.Register;
 import dev.tern.pipeline.Table;
+import dev.tern.universal.Association;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
@@ -97,11 +98,13 @@ final class Interpreter {
 
   /**
    * Every port's interface is taken to be plugged in, at the number of its seat. So is every
-   * uplink, and its neighbours answer.
+   * uplink, and its neighbours answer. The tracker reads the ports of every protocol.
    */
   private void playAgent(int switchKey, int table, Packet packet) {
     if (table == Question.NEIGHBOURS) {
       packet.set(Question.MAC.field(), 2);
+    } else if (table == Association.READ_PORTS) {
+      packet.set(Association.UNREAD, 0);
     } else if (table == InterfaceMap.TO && packet.get(Register.LEAVING) == 1) {
       exit = new Exit(switchKey, UPLINK, packet.copy());
     }

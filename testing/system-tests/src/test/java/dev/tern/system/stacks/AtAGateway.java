@@ -74,6 +74,22 @@ abstract class AtAGateway {
     return vm;
   }
 
+  /** A guest whose stack answers nothing. */
+  static Vm silent(String name, String ip, String switchName, String... rules) {
+    Vm vm = site.vm("red", name, ip, switchName, rules);
+    vm.run("ip address flush dev eth0");
+    return vm;
+  }
+
+  /** Such a guest on hv-0, with a floating IP that the outside has heard from. */
+  static Vm floating(String... rules) {
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", rules);
+    outside.floatTo("vm");
+    assertThat(vm.pings(FAR, 56)).isTrue();
+    vm.run("ip address flush dev eth0");
+    return vm;
+  }
+
   static End far(int port) {
     return new End(GATEWAY_MAC, FAR, port);
   }

@@ -1,13 +1,11 @@
 package dev.tern.system.stacks;
 
-import static dev.tern.system.stacks.Outside.FAR;
 import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,33 +17,17 @@ class OpenersTest extends AtAGateway {
   private static final int UDP = 17;
   private static final int GRE = 47;
 
-  /** A flow's two directions. */
-  private record Talk(RawFlow asks, RawFlow answers) {
-    Talk reversed() {
-      return new Talk(/* asks= */ answers, /* answers= */ asks);
-    }
-
-    void isShut() {
-      // Twice, as each direction may teach a switch what lets the other through.
-      assertThat(List.of(asks, answers, asks, answers)).noneMatch(RawFlow::passes);
-    }
-
-    void isOpen() {
-      assertThat(List.of(asks, answers)).allMatch(RawFlow::passes);
-    }
-  }
-
   @ParameterizedTest(name = "protocol {0}; the opener sends again before the revocation: {1}")
   @CsvSource({"17,true", "17,false", "47,false"})
   void aFlowFromOutsideThatIsFirstAnsweredAfterAMigrationEndsWithItsRule(
       int protocol, boolean again) {
     Vm vm = floating(ALL_IN, ALL_OUT);
-    Talk talk = fromOutside(protocol, vm);
-    assertThat(talk.asks.passes()).isTrue();
+    Talk talk = Talk.fromOutside(protocol, outside, vm);
+    assertThat(talk.asks().passes()).isTrue();
     vm.migrate("hv-2");
-    assertThat(talk.answers.passes()).isTrue();
+    assertThat(talk.answers().passes()).isTrue();
     if (again) {
-      assertThat(talk.asks.passes()).isTrue();
+      assertThat(talk.asks().passes()).isTrue();
       vm.port().allow(ALL_IN);
       talk.isOpen();
     }
@@ -56,14 +38,13 @@ class OpenersTest extends AtAGateway {
   @Test
   void aFlowFromOutsideThatIsFirstAnsweredInFragmentsEndsWithItsRule() {
     Vm vm = floating(ALL_IN, ALL_OUT);
-    Talk talk = fromOutside(UDP, vm);
-    assertThat(talk.asks.passes()).isTrue();
+    Talk talk = Talk.fromOutside(UDP, outside, vm);
+    assertThat(talk.asks().passes()).isTrue();
     forget("hv-0");
-    assertThat(talk.answers.fragmentsPassing()).isEqualTo(3);
-    assertThat(talk.asks.passes()).isTrue();
+    assertThat(talk.answers().fragmentsPassing()).isEqualTo(3);
+    assertThat(talk.asks().passes()).isTrue();
     vm.port().allow(ALL_OUT);
     talk.isShut();
-    assertThat(List.of(talk.asks, talk.answers)).allMatch(way -> way.fragmentsPassing() == 0);
   }
 
   /** The switches see the same if the outside opened it, and the guest's first answer was lost. */
@@ -71,10 +52,10 @@ class OpenersTest extends AtAGateway {
   @ValueSource(strings = {ALL_IN, ALL_OUT})
   void aFlowToTheOutsideThatIsFirstAnsweredAfterAFailoverEndsWithEitherRule(String left) {
     Vm vm = floating(ALL_IN, ALL_OUT);
-    Talk talk = fromOutside(UDP, vm).reversed();
-    assertThat(talk.asks.passes()).isTrue();
+    Talk talk = Talk.fromOutside(UDP, outside, vm).reversed();
+    assertThat(talk.asks().passes()).isTrue();
     forget("hv-1");
-    assertThat(talk.answers.passes()).isTrue();
+    assertThat(talk.answers().passes()).isTrue();
     talk.isOpen();
     vm.port().allow(left);
     talk.isShut();
@@ -84,9 +65,9 @@ class OpenersTest extends AtAGateway {
   @Test
   void aGuestOpensAFlowToAHostWhosePacketsItHasRefused() {
     Vm vm = floating(ALL_OUT);
-    Talk talk = fromOutside(UDP, vm);
-    assertThat(talk.asks.passes()).isFalse();
-    assertThat(talk.answers.passes()).isTrue();
+    Talk talk = Talk.fromOutside(UDP, outside, vm);
+    assertThat(talk.asks().passes()).isFalse();
+    assertThat(talk.answers().passes()).isTrue();
     talk.isOpen();
     vm.port().allow();
     talk.isShut();
@@ -104,10 +85,10 @@ class OpenersTest extends AtAGateway {
       int protocol, String loser, boolean again) {
     Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
     Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN, ALL_OUT);
-    Talk talk = between(protocol, client, server);
-    assertThat(talk.asks.passes()).isTrue();
+    Talk talk = Talk.between(protocol, client, 9, server);
+    assertThat(talk.asks().passes()).isTrue();
     forget("hv-2");
-    assertThat(talk.answers.passes()).isTrue();
+    assertThat(talk.answers().passes()).isTrue();
     if (again) {
       talk.isOpen();
     }
@@ -124,8 +105,8 @@ class OpenersTest extends AtAGateway {
   void aFlowThatEitherEndCouldHaveOpenedNeedsOnlyItsOpenersRules(int protocol) {
     Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
     Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN, ALL_OUT);
-    Talk talk = between(protocol, client, server);
-    assertThat(talk.asks.passes()).isTrue();
+    Talk talk = Talk.between(protocol, client, 9, server);
+    assertThat(talk.asks().passes()).isTrue();
     client.port().allow(ALL_OUT);
     server.port().allow(ALL_IN);
     talk.isOpen();
@@ -136,12 +117,12 @@ class OpenersTest extends AtAGateway {
   void fragmentsFromAServerThatHasMigratedEndWithItsRule(String destination) {
     Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
     Vm server = silent("server", "10.0.1.3", "hv-1", Rules.in("udp", 53), ALL_OUT);
-    Talk talk = between(UDP, client, server);
+    Talk talk = Talk.between(UDP, client, 9, server);
     talk.isOpen();
     server.migrate(destination);
-    assertThat(talk.answers.fragmentsPassing()).isEqualTo(3);
+    assertThat(talk.answers().fragmentsPassing()).isEqualTo(3);
     server.port().allow(Rules.in("udp", 54), ALL_OUT);
-    assertThat(talk.answers.fragmentsPassing()).isZero();
+    assertThat(talk.answers().fragmentsPassing()).isZero();
     talk.isShut();
   }
 
@@ -150,38 +131,11 @@ class OpenersTest extends AtAGateway {
   void aFlowThatBothEndsHaveForgottenEndsWithItsRule() {
     Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
     Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN, ALL_OUT);
-    Talk talk = between(UDP, client, server);
+    Talk talk = Talk.between(UDP, client, 9, server);
     talk.isOpen();
     forget("hv-0", "hv-2");
-    assertThat(talk.answers.passes()).isTrue();
+    assertThat(talk.answers().passes()).isTrue();
     server.port().allow(ALL_OUT);
     KnownBugs.demand(talk::isShut);
-  }
-
-  private static Vm floating(String... rules) {
-    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", rules);
-    outside.floatTo("vm");
-    assertThat(vm.pings(FAR, 56)).isTrue();
-    vm.run("ip address flush dev eth0");
-    return vm;
-  }
-
-  /** A guest whose stack answers nothing. */
-  private static Vm silent(String name, String ip, String switchName, String... rules) {
-    Vm vm = site.vm("red", name, ip, switchName, rules);
-    vm.run("ip address flush dev eth0");
-    return vm;
-  }
-
-  private static Talk fromOutside(int protocol, Vm vm) {
-    return new Talk(
-        RawFlow.inward(protocol, outside, 9, vm, Outside.floating(53)),
-        RawFlow.outward(protocol, vm, 53, outside, 9));
-  }
-
-  private static Talk between(int protocol, Vm client, Vm server) {
-    return new Talk(
-        RawFlow.between(protocol, client, 9, server, 53),
-        RawFlow.between(protocol, server, 53, client, 9));
   }
 }

@@ -30,6 +30,12 @@ record RawFlow(int protocol, Datagram datagram, Wire from, Wire to) {
     return of(protocol, from.port().end(source), to.port().end(target), Wire.of(from), Wire.of(to));
   }
 
+  /** To an address that leads to the other guest. */
+  static RawFlow routed(int protocol, Vm from, int source, Vm to, String ip, int target) {
+    End far = new End(AtAGateway.GATEWAY_MAC, ip, target);
+    return of(protocol, from.port().end(source), far, Wire.of(from), Wire.of(to));
+  }
+
   static RawFlow outward(int protocol, Vm vm, int source, Outside outside, int target) {
     End stranger = new End(AtAGateway.GATEWAY_MAC, STRANGER, target);
     return of(protocol, vm.port().end(source), stranger, Wire.of(vm), Wire.of(outside));

@@ -186,16 +186,7 @@ class SwitchCachesTest {
   }
 
   @Test
-  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  @KnownBug("sctp-ports-pass-as-one-flow")
   void anSctpServerOpensNoAssociationToItsClient() {
-    List<String> intruded = sctpFromTheServer();
-    KnownBugs.demand(() -> assertThat(intruded).noneMatch(Frames::isIp));
-  }
-
-  @Test
-  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  void onTheKernelAnSctpServerOpensNoAssociationToItsClient() {
     assertThat(sctpFromTheServer()).noneMatch(Frames::isIp);
   }
 

@@ -1,0 +1,109 @@
+package dev.tern.agent.answer;
+
+import dev.tern.openflow.Action;
+import dev.tern.openflow.PacketIn;
+import dev.tern.universal.Association;
+import dev.tern.universal.Association.Claim;
+import dev.tern.universal.Question;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers each {@link Association} by its ports, and passes its packets by their {@link Part}.
+ */
+final class Associations {
+  /** In all zones together. Past it, the zone that has most gives up its idlest. */
+  static final int MOST = 32_768;
+
+  /** Several of SCTP's heartbeats. */
+  static final long IDLE_MILLIS = 300_000;
+
+  private static final long MAC = Question.MAC.mask();
+
+  /** Seen from the end that is asked about. */
+  private record Key(long owner, int protocol, int address, long remote, int ports) {}
+
+  private record Memory(Part part, long peer, long usedAt) {}
+
+  private final Outbox out;
+  private final Fragments fragments = new Fragments();
+
+  /** In each zone, the idlest come first. */
+  private final Map<Long, LinkedHashMap<Key, Memory>> zones = new HashMap<>();
+
+  private int count;
+
+  Associations(Outbox out) {
+    this.out = out;
+  }
+
+  void answer(PacketIn packet, long now) {
+    fragments.take(
+        packet,
+        now,
+        first -> {
+          Part.Pass pass = judge(first, now);
+          return pass == null ? _ -> {} : each -> resume(each, pass);
+        });
+  }
+
+  private void resume(PacketIn packet, Part.Pass pass) {
+    out.resume(
+        packet,
+        Question.ASSOCIATION,
+        packet.frame(),
+        Action.set(Association.CLAIM, pass.claim().code()),
+        Action.set(Association.SERVING, pass.serving() ? 1 : 0));
+  }
+
+  /** Null if the packet is refused. */
+  Part.@Nullable Pass judge(PacketIn packet, long now) {
+    var zone = zones.computeIfAbsent(packet.get(Question.ASKER), _ -> new LinkedHashMap<>());
+    ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
+    boolean inbound = packet.get(Association.INBOUND) == 1;
+    int ports = frame.getInt(Headers.payload(frame));
+    var key =
+        new Key(
+            packet.get(Question.OWNER),
+            frame.getUnsignedByte(Headers.IP_PROTOCOL),
+            frame.getInt(inbound ? Headers.IP_DESTINATION : Headers.IP_SOURCE),
+            packet.get(Question.ADDRESS),
+            inbound ? Integer.rotateLeft(ports, Short.SIZE) : ports);
+    long peer = packet.get(Association.PEER);
+    if (!inbound) {
+      peer = peer & ~MAC | Headers.mac(frame, 0);
+    }
+    Memory memory = zone.get(key);
+    if (memory == null
+        || now - memory.usedAt > IDLE_MILLIS
+        || (memory.peer != 0 && memory.peer != peer)) {
+      memory = new Memory(Part.UNKNOWN, 0, now);
+    }
+
+    var may =
+        new Part.Rights(
+            packet.get(Association.MAY_OPEN) == 1, packet.get(Association.MAY_SERVE) == 1);
+    Part.Pass pass =
+        inbound
+            ? memory.part.receive(Claim.in(packet), may, Fragments.isWhole(frame))
+            : memory.part.send(may);
+    Part known = pass == null ? memory.part : pass.known();
+    if (known != Part.UNKNOWN) {
+      keep(zone, key, new Memory(known, inbound && pass != null ? peer : memory.peer, now));
+    }
+    return pass;
+  }
+
+  private void keep(LinkedHashMap<Key, Memory> zone, Key key, Memory memory) {
+    if (zone.putLast(key, memory) == null && ++count > MOST) {
+      Collections.max(zones.values(), Comparator.comparingInt(Map::size)).pollFirstEntry();
+      count--;
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package dev.tern.agent.answer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.agent.answer.Part.Pass;
+import dev.tern.agent.answer.Part.Rights;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.PacketIn;
+import dev.tern.universal.Association;
+import dev.tern.universal.Association.Claim;
+import dev.tern.universal.Question;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The port that is asked about may open associations, and may not be called. */
+class AssociationsTest {
+  private static final long PEER = 0x5254_0000_0002L;
+  private static final Rights ALL = new Rights(true, true);
+
+  private final Associations associations = new Associations(new Outbox(Unpooled.buffer()));
+
+  @Test
+  void anAssociationIsForgottenOnlyAfterASilence() {
+    associations.judge(sent(1, 9), 0);
+    assertThat(associations.judge(answer(1, 9, PEER), Associations.IDLE_MILLIS)).isNotNull();
+    assertThat(associations.judge(answer(1, 9, PEER), 2 * Associations.IDLE_MILLIS)).isNotNull();
+    assertThat(associations.judge(answer(1, 9, PEER), 3 * Associations.IDLE_MILLIS + 1)).isNull();
+  }
+
+  @Test
+  void theNextPortWithAPeersAddressInheritsNoAssociation() {
+    associations.judge(sent(1, 9), 0);
+    assertThat(associations.judge(answer(1, 9, PEER), 0)).isNotNull();
+    assertThat(associations.judge(answer(1, 9, 1L << 48 | PEER), 0)).isNull();
+  }
+
+  @Test
+  void aPortWithTooManyAssociationsLosesOnlyItsOwnIdlest() {
+    associations.judge(sent(1, 9), 0);
+    IntStream.range(0, Associations.MOST).forEach(port -> associations.judge(sent(2, port), 0));
+    assertThat(associations.judge(answer(1, 9, PEER), 0)).isNotNull();
+    assertThat(associations.judge(answer(2, 0, PEER), 0)).isNull();
+    assertThat(associations.judge(answer(2, 1, PEER), 0)).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1,2", "1,0,2", "2,1,0"})
+  void fragmentsInAnyOrderShareTheFateOfTheirOwnFirst(int one, int two, int three) {
+    var fragments = new Fragments();
+    List<Integer> fates = new ArrayList<>();
+    for (int datagram = 0; datagram < 2; datagram++) {
+      int fate = datagram;
+      for (int index : List.of(one, two, three)) {
+        PacketIn part = sent(1, 9);
+        Unpooled.wrappedBuffer(part.frame())
+            .setShort(Headers.IP_FRAGMENT, (index < 2 ? 0x2000 : 0) | index);
+        fragments.take(part, 0, _ -> _ -> fates.add(fate));
+      }
+    }
+    assertThat(fates).containsExactly(0, 0, 0, 1, 1, 1);
+  }
+
+  /** Each sequence of six packets, which either end may send, after one end has forgotten. */
+  @ParameterizedTest(name = "the client forgets: {0}")
+  @ValueSource(booleans = {true, false})
+  void eitherRevocationStopsAnAssociationThatOneEndHasForgotten(boolean clientForgets) {
+    for (int turns = 0; turns < 1 << 6; turns++) {
+      for (int revokedAt = 0; revokedAt < 6; revokedAt++) {
+        for (int loser = 0; loser < 2; loser++) {
+          Part[] ends = {Part.OPENER, Part.SERVER};
+          ends[clientForgets ? 0 : 1] = Part.UNKNOWN;
+          Rights[] rights = {ALL, ALL};
+          for (int turn = 0; turn < 6; turn++) {
+            if (turn == revokedAt) {
+              rights[loser] = new Rights(loser == 1, loser == 0);
+            }
+            assertThat(passes(ends, rights, turns >> turn & 1))
+                .as("turn %d of %x; end %d lost its rule at %d", turn, turns, loser, revokedAt)
+                .isEqualTo(turn < revokedAt);
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean passes(Part[] ends, Rights[] rights, int from) {
+    Pass sent = ends[from].send(rights[from]);
+    if (sent == null) {
+      return false;
+    }
+    ends[from] = sent.known();
+    Pass received = ends[1 - from].receive(sent.claim(), rights[1 - from], true);
+    if (received != null) {
+      ends[1 - from] = received.known();
+    }
+    return received != null;
+  }
+
+  private static PacketIn sent(int zone, int port) {
+    return packet(zone, 1, 2, port << Short.SIZE | 53, Match.ANY);
+  }
+
+  private static PacketIn answer(int zone, int port, long peer) {
+    Match fields =
+        Match.ANY
+            .with(Association.INBOUND, 1)
+            .with(Association.PEER, peer)
+            .with(Association.CLAIM, Claim.EITHER.code());
+    return packet(zone, 2, 1, 53 << Short.SIZE | port, fields);
+  }
+
+  private static PacketIn packet(int zone, int from, int to, int ports, Match fields) {
+    var header = Unpooled.buffer().writeInt(ports).writeInt(0);
+    return new PacketIn(
+        0,
+        Headers.ip(PEER, 1, to, from, Association.SCTP, header),
+        fields.with(Question.ASKER, zone).with(Association.MAY_OPEN, 1),
+        new byte[0]);
+  }
+}

@@ -1,0 +1,39 @@
+# Flows whose ports the tracker does not read
+
+## Problem
+
+The user-space tracker takes all SCTP between two addresses for one flow, before Open vSwitch 3.2, and all DCCP and UDP-Lite in any release. So
+[a peer reached closed ports](bugs/sctp-ports-pass-as-one-flow.md). Rules can read SCTP's ports, except in later fragments. `miniflow_extract` in `lib/flow.c` reads none for the other two,
+so no rule can tell their replies from anything else. One path already uses all six of the visits to the tracker that this datapath allows.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Judge every such packet as a first packet. Built, and undone | No association works between an egress rule and an ingress rule |
+| Keep the opener's ports in the label | Two hosts share one entry, so all but the last association would lose their replies. The label has no 32 free bits |
+| Write the ports into an address for the visit | Fragments and ICMP errors have the true addresses. SCTP only |
+| `learn` the reverse ports. Tried on a bare switch: replies passed, and 0 of 20 to other ports | SCTP only. A stranger could fill the table, whose limit all tenants would share. It would need the claims a second time in rules, for ports and for gateways |
+| The agent dresses the packet as UDP for the tracker | Two trips at each end, true UDP flows would mix with it, and a gateway would have to mend three kinds of checksum |
+| The agent only checks a reply's ports, under the tracker's roles | It closes the ports, but associations in opposite directions would still share one opener, so a revocation would miss one |
+| The agent remembers each association, and gives the verdict | Chosen |
+
+## How it works
+
+Groups name no ports for these protocols. So the rules judge a packet in both parts, and hand it over with the two verdicts and the sender's claim. `Part` in the agent then does what `Roles`
+and `Guesses` do in rules, and makes the same claims. An end with the agent therefore works with one that has the kernel's tracker, and a migration needs nothing new. A gateway asks the
+same question, with the outside in the port's place.
+
+The tracker still joins fragments, translates, and places ICMP errors. A packet that comes back from the agent starts its count of visits anew, so no path gains one.
+
+The rules ask unless the agent has said that this tracker reads a protocol's ports. So a missing agent closes these protocols, and opens nothing. The agent says so on the kernel datapath
+if the kernel has the protocol, and for SCTP as soon as it is handed a packet whose ports the tracker has read.
+
+**A wrong guess.** The tracker hands out a datagram's fragments in their order, so the agent at first kept only the last first fragment's verdict. One test in 18 then lost a datagram.
+The likely cause is that the datapath runs a packet that misses its cache before one that hits. Later fragments now wait for their first.
+
+## Cost
+
+@@COST
+
+Two ends on one hypervisor forget together when its agent restarts. So do all when the rules are upgraded, unless a packet passes in between. A server is then heard again once its client has sent.

@@ -1,0 +1,139 @@
+package dev.tern.pipeline;
+
+import static dev.tern.pipeline.Packets.IP;
+import static dev.tern.pipeline.Register.ADDRESS;
+import static dev.tern.pipeline.Register.ALLOWED;
+import static dev.tern.pipeline.Register.ALLOWED_AS_REPLY;
+import static dev.tern.pipeline.Register.IDENTITY;
+import static dev.tern.pipeline.Register.INBOUND;
+import static dev.tern.pipeline.Register.INGRESS;
+import static dev.tern.pipeline.Register.LEAVING;
+import static dev.tern.pipeline.Register.TRANSLATING;
+import static dev.tern.pipeline.Register.UNREAD;
+
+import dev.tern.openflow.Action;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.Association;
+import dev.tern.universal.Question;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * SCTP, DCCP and UDP-Lite, where the tracker takes all that passes between two addresses for one
+ * flow. Rules cannot read the ports of the last two at all. So the agent remembers who opened each
+ * {@link Association}, in the place of {@link Roles} and of a gateway's marks.
+ *
+ * <p>Groups name no ports for these protocols, so a packet goes to the agent with the verdicts for
+ * both parts. The tracker still joins its fragments, translates it, and places its ICMP errors.
+ */
+final class Associations {
+  /** Above all other rules of the tables in which it is used. */
+  private static final int PRIORITY = 13;
+
+  private static final Match ASSOCIATED = IP.and(UNREAD.is(1));
+  private static final Action JUDGE = Table.JUDGE.call();
+
+  private Associations() {}
+
+  static List<Rule> base() {
+    return Stream.of(protocols(), atAPort(), atAGateway()).flatMap(List::stream).toList();
+  }
+
+  private static List<Rule> protocols() {
+    Action[] unread = {UNREAD.set(1), Table.READ_PORTS.call()};
+    Match sctp = Connections.VALID.with(MatchField.IP_PROTO, Association.SCTP);
+    return List.of(
+        Table.PROTOCOLS.rule(IP.with(MatchField.IP_PROTO, Association.DCCP), unread),
+        Table.PROTOCOLS.rule(IP.with(MatchField.IP_PROTO, Association.UDP_LITE), unread),
+        Table.PROTOCOLS.rule(
+            1,
+            sctp.with(MatchField.CT_NW_PROTO, Association.SCTP).with(MatchField.CT_TP_DST, 0),
+            unread),
+        Table.PROTOCOLS.rule(sctp, before(unread, Register.PORTS_SEEN.set(1))));
+  }
+
+  private static List<Rule> atAPort() {
+    Match back = ASSOCIATED.and(TRANSLATING.is(0));
+    return List.of(
+        // A later fragment too, since nothing here depends on ports.
+        Table.CHECK.rule(PRIORITY, ASSOCIATED.and(Register.FILTERED.is(1)), Table.GROUPS.call()),
+        asking(0, MatchField.IP_DST),
+        asking(1, MatchField.IP_SRC),
+        Table.ROLE.rule(
+            PRIORITY + 1,
+            ASSOCIATED.and(Register.ONLY_REPLY.is(1)),
+            Register.ONLY_REPLY.set(0),
+            VouchedRole.UNPROVEN_REPLY.make(),
+            Table.ROLE.call()),
+        resume(0, back, pass(Register.STORE.copyFrom(Register.UNKNOWN))),
+        resume(1, back.and(VouchedRole.UNPROVEN_REPLY.made()), pass(Register.STORE.set(0))));
+  }
+
+  private static Rule asking(int inbound, MatchField remote) {
+    return Table.ROLE.rule(
+        PRIORITY,
+        ASSOCIATED.and(Connections.VALID).and(INBOUND.is(inbound)),
+        ask(
+            JUDGE,
+            Table.NOTE.call(),
+            ADDRESS.copyFrom(remote),
+            INGRESS.set(1),
+            JUDGE,
+            ALLOWED_AS_REPLY.copyFrom(ALLOWED),
+            INGRESS.set(0),
+            JUDGE,
+            Register.GROUP.set(0),
+            IDENTITY.set(0),
+            Table.ADDRESSES.call()));
+  }
+
+  /** It is judged again, in the part that the agent has found. The tracker's entry is a guess. */
+  private static Action[] pass(Action store) {
+    return new Action[] {JUDGE, UNREAD.set(0), store, IDENTITY.set(0), Table.VERDICT.call()};
+  }
+
+  /**
+   * The end that the agent is asked about is the outside. It may answer anything, and call a
+   * floating IP. The guest is known by its MAC alone, since one of its addresses is translated.
+   */
+  private static List<Rule> atAGateway() {
+    Match crossing = ASSOCIATED.and(TRANSLATING.is(1));
+    Match in = crossing.and(LEAVING.is(0));
+    Match out = crossing.and(LEAVING.is(1));
+    Action[] aboutTheOutside =
+        ask(
+            ALLOWED_AS_REPLY.set(1),
+            ADDRESS.set(0),
+            Action.set(IDENTITY.bits(MatchField.ETH_SRC.bits(), Short.SIZE), 0));
+    Action done = UNREAD.set(0);
+    return List.of(
+        Table.TRANSLATED.rule(
+            PRIORITY, out, before(aboutTheOutside, INBOUND.set(1), ALLOWED.set(1))),
+        resume(0, out, done, INBOUND.set(0), Table.TRANSLATED.call()),
+        Table.TRANSLATED.rule(PRIORITY, in, Table.INWARD.call()),
+        Table.SIZED.rule(PRIORITY, in, aboutTheOutside),
+        // Another guest's reply opens nothing.
+        Table.SIZED.rule(
+            PRIORITY + 1,
+            in.and(VouchedRole.onlyReplies()),
+            before(aboutTheOutside, ALLOWED.set(0))),
+        resume(0, in, done, Table.SIZED.call()));
+  }
+
+  private static Action[] ask(Action... first) {
+    return before(Asking.ask(Question.ASSOCIATION), first);
+  }
+
+  private static Rule resume(int priority, Match match, Action... actions) {
+    return Table.RESUME.rule(
+        priority,
+        match.and(Register.QUESTION.is(Question.ASSOCIATION.code())),
+        before(actions, Register.QUESTION.set(0)));
+  }
+
+  private static Action[] before(Action[] rest, Action... first) {
+    return Stream.concat(Stream.of(first), Stream.of(rest)).toArray(Action[]::new);
+  }
+}
