@@ -32,8 +32,16 @@ if the kernel has the protocol, and for SCTP as soon as it is handed a packet wh
 **A wrong guess.** The tracker hands out a datagram's fragments in their order, so the agent at first kept only the last first fragment's verdict. One test in 18 then lost a datagram.
 The likely cause is that the datapath runs a packet that misses its cache before one that hits. Later fragments now wait for their first.
 
+The packet model found another: a packet from the agent has no input port, so a guest's SCTP to its own address came back to it. The rules now keep that port in a register.
+
 ## Cost
 
-@@COST
+Packets of 1,200 bytes between two hypervisors in namespaces, all on four shared cores, in one run:
+
+| | UDP | SCTP through both agents |
+| --- | --- | --- |
+| One way, median of 200 | 0.39 ms | 1.15 ms |
+| Arrived of 12,000, at 4,000 a second | all | all |
+| Arrived of 30,000, at 10,000 a second | all | 19,998, as the allowance is 5,000 a second |
 
 Two ends on one hypervisor forget together when its agent restarts. So do all when the rules are upgraded, unless a packet passes in between. A server is then heard again once its client has sent.

@@ -29,7 +29,6 @@ These have no test yet.
 
 - After a forced recovery with the chassis controllers stopped, a change that leaves an outside address out gets a 503 until they run. Name the addresses, as after a restore.
 - If a sole input controller is replaced while a logical or chassis controller is paused or cut off, that one [needs a restart](bugs/moved-sole-input-is-never-heard.md).
-- Just after a failover from a gateway that is cut off but alive, floating IPs that had moved reached their former ports, until the new guests sent.
 - `tern bench --scale 0.2 --scenario bully` with kills broke the 10 s on seven starved cores, and was not repeated on free ones.
 - On badly starved cores the 10 s can break, as in three of four short audits. [One cause](bugs/wide-change-starves-on-unsettled.md) has been fixed since.
 - On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s, and in another run 120 took up to 13.1 s. [On free cores](bound.md#a-slow-gateway) none took over 5.4 s from its accepted sending.
@@ -41,7 +40,7 @@ These have no test yet.
 - `UpheavalsTest` once failed on a busy machine for no known cause. Its failure on the kernel datapath [most likely](bugs/new-agent-forgets-next-hops.md) had one that is fixed.
 - Once, a restarted switch's table never equalled the copy that a test had taken before. The copy may have lacked the agent's rules. In 96 restarts, many in mid-fill, no switch stayed unfilled.
 - In one trial, IP protocol 58 passed no group that allows all. Most likely the user-space tracker takes it for ICMPv6 even in IPv4, and lets only an echo request open a flow: see `icmp6_valid_new` in `lib/conntrack-icmp.c`.
-- A gateway is not replaced for a fault beyond its uplink's live link. One that is cut off from the controllers, but alive, still answers ARP.
+- A gateway is not replaced for a fault beyond its uplink's live link.
 
 ## Speed
 

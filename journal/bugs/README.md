@@ -72,6 +72,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [crashed-client-cannot-reconnect-from-its-port](crashed-client-cannot-reconnect-from-its-port.md): A crashed client could not connect again from the same port
 - [crossed-announcements-leave-no-owner](crossed-announcements-leave-no-owner.md): Two announcements at once left a shared address with no owner
 - [cut-driver-hides-dead-agent](cut-driver-hides-dead-agent.md): An input controller that did not hear a switch's driver showed none of that switch's trouble
+- [cut-off-gateway-serves-moved-addresses](cut-off-gateway-serves-moved-addresses.md): A gateway that was cut off from the controllers went on serving addresses that had moved
 - [cut-off-shard-gets-all-refused](cut-off-shard-gets-all-refused.md): A chassis shard that had lost only the logical layer got every tenant refused
 - [dead-gateway-never-replaced](dead-gateway-never-replaced.md): A dead gateway was never replaced if its tenants were large
 - [dead-hypervisor-stops-outside-addresses](dead-hypervisor-stops-outside-addresses.md): After an upgrade from 0.4.0, one dead hypervisor stopped every allocation of an outside address
@@ -250,6 +251,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [pipelined-change-refused-when-idle](pipelined-change-refused-when-idle.md): On an idle cluster, a change that was pipelined behind a wait got 429
 - [port-stays-up-while-no-chassis-is-heard](port-stays-up-while-no-chassis-is-heard.md): While no chassis controller of its shard was heard, a dead guest's port read as up
 - [port-takes-a-shared-address-mac](port-takes-a-shared-address-mac.md): A port could have a MAC that the rules keep for shared addresses
+- [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): A GRE or ESP flow through a router's address stayed dead after its guest gets another address
 - [power-loss-in-a-replacement-stops-the-cluster](power-loss-in-a-replacement-stops-the-cluster.md): A loss of power in the middle of a replacement stopped the cluster, though all four machines returned
 - [proxys-answer-called-not-applied](proxys-answer-called-not-applied.md): A command said that nothing was applied, or that all was, on a proxy's word
 - [prune-cannot-repeat-its-key](prune-cannot-repeat-its-key.md): The advised repeat of `--prune` exited with 1, though its change was saved

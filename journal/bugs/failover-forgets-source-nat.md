@@ -11,6 +11,15 @@ sends, as the packet model demands. If the old gateway had given it another port
 a gateway that has died could not send one.
 
 **Fix.** None. The reply names only the router's address and a port, so no rule on a new gateway can tell whose it is. Offering it to all of the router's guests would show one guest's data to
-another that used the same port. It needs a standby gateway that sees every connection open, or a range of outside ports for each guest, and either is a new feature. A floating IP avoids it.
+another that used the same port. A floating IP avoids it.
+
+These were weighed, and none was built:
+
+| idea | why not |
+| --- | --- |
+| A range of outside ports for each guest | It names the guest, but not the guest's own port, which only the old gateway knew. Sixteen bits cannot hold both: Linux alone draws from 28,232 |
+| The same, with the guest's switch translating the port | The connection would then die at each migration, which today it survives |
+| The guests' agents replay their flows to the new gateway | They cannot read TCP's sequence numbers, so the new entry's window would refuse the true segments |
+| Gateways tell each other of every connection | It would work. It costs the agent a packet for each connection, and needs a private channel between gateways, which Tern lacks |
 
 **Test.** `GatewayMemoryTest.aServerReachesItsClientThroughARoutersAddressAfterAFailover`, which is expected to fail.

@@ -1,6 +1,6 @@
-# A GRE or ESP flow through a router's address stays dead after its guest gets another address
+# A GRE or ESP flow through a router's address stayed dead after its guest gets another address
 
-Status: open
+Status: fixed
 
 **Found by** the tester of clients and connectors.
 
@@ -11,6 +11,8 @@ Status: open
 **Tried and undone.** The gateway ended the entry when a reply found its port gone, with `ct(commit,force)`, the only action that removes one. The test still failed. `process_one` in
 `lib/conntrack.c` then makes an entry for the reply itself, which takes up the same tuple.
 
-**Rejected.** A new zone for the router would cut all of its tenant's connections at each change of an address. A flush of one tuple by the agent needs Open vSwitch 3.1, and was not built.
+**Rejected.** A new zone for the router would cut all of its tenant's connections at each change of an address.
 
-**Test.** `GatewayTest.aGuestSendsEspFromItsNewAddress`, which is expected to fail.
+**Fix.** A reply with no ports that finds its port gone goes to the agent, which has the switch end just that flow. The switch searches its whole tracker for that, so the agent ends four a second at most.
+
+**Test.** `GatewayTest.aGuestSendsEspFromItsNewAddress`, which failed without the fix.

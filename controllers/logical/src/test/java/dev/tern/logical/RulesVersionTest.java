@@ -30,7 +30,7 @@ class RulesVersionTest {
 
   /** A part of the output, and its digest. Blank lines let changes to neighbours merge. */
   enum Feature {
-    ADMISSION("c696c01df4a0676a", Table.ENTER, Table.ADMIT),
+    ADMISSION("11a503a2b74d4520", Table.ENTER, Table.ADMIT),
 
     DHCP("f172f8d1abb36106", Table.LEASE, Table.DHCP, Table.MTU),
 
@@ -54,12 +54,12 @@ class RulesVersionTest {
     SECURITY_GROUPS(
         "a467a4a4e06c5e75", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
-    SIZES("d4cea351c6090296", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
+    SIZES("4b22f9e8a245ac38", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
-    QUESTIONS("55798785570577f", Table.ASK, Table.ASKED, Table.RESUME),
+    QUESTIONS("55a4149831a0b77a", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "c48d4dda5cf8a13b",
+        "829301d886e75ddc",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -73,7 +73,7 @@ class RulesVersionTest {
         Table.SENDER),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("69487eb425574e4d"),
+    CONNECTIONS("1da9ca8d0a83039d"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

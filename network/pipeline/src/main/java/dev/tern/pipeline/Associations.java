@@ -42,7 +42,7 @@ final class Associations {
   }
 
   private static List<Rule> protocols() {
-    Action[] unread = {UNREAD.set(1), Table.READ_PORTS.call()};
+    Action[] unread = {UNREAD.set(1), Table.FLAGS.call()};
     Match sctp = Connections.VALID.with(MatchField.IP_PROTO, Association.SCTP);
     return List.of(
         Table.PROTOCOLS.rule(IP.with(MatchField.IP_PROTO, Association.DCCP), unread),
@@ -86,12 +86,23 @@ final class Associations {
             JUDGE,
             Register.GROUP.set(0),
             IDENTITY.set(0),
-            Table.ADDRESSES.call()));
+            Table.ADDRESSES.call(),
+            Register.RIGHT.copyFrom(MatchField.IN_PORT)));
   }
 
-  /** It is judged again, in the part that the agent has found. The tracker's entry is a guess. */
+  /**
+   * It is judged again, in the part that the agent has found. The tracker's entry is a guess. With
+   * its input port back, it cannot return to its sender.
+   */
   private static Action[] pass(Action store) {
-    return new Action[] {JUDGE, UNREAD.set(0), store, IDENTITY.set(0), Table.VERDICT.call()};
+    return new Action[] {
+      Register.RIGHT.copyTo(MatchField.IN_PORT),
+      JUDGE,
+      UNREAD.set(0),
+      store,
+      IDENTITY.set(0),
+      Table.VERDICT.call()
+    };
   }
 
   /**

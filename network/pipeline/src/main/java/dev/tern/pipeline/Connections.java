@@ -1,6 +1,7 @@
 package dev.tern.pipeline;
 
 import static dev.tern.openflow.CtState.INVALID;
+import static dev.tern.openflow.CtState.NEW;
 import static dev.tern.openflow.CtState.REPLY;
 import static dev.tern.openflow.CtState.TRACKED;
 import static dev.tern.openflow.MatchField.IP_DST;
@@ -57,6 +58,9 @@ final class Connections {
    */
   static final Slice IN_TRANSIT = MatchField.CT_LABEL.slice(Packets.MULTICAST_BIT, 1);
 
+  /** Stands in the label for an address that no port has. */
+  private static final long NOBODY = Packets.GATEWAY_MAC | 0x04_0000;
+
   private static final Slice STAMP = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT, 1);
   private static final Slice MARKED_OWNER = MatchField.CT_MARK.slice(0, OWNER.slice().bits());
   private static final Slice MARKED_REVERSED = MatchField.CT_MARK.slice(OWNER.slice().bits(), 1);
@@ -110,7 +114,9 @@ final class Connections {
         rules.add(orient(inbound, reply, 1));
       }
     }
+    rules.addAll(sides());
     rules.addAll(recall());
+    rules.addAll(nobody());
     rules.addAll(reopening());
     return rules;
   }
@@ -191,13 +197,45 @@ final class Connections {
             Action.move(IDENTITY.slice(), LABEL)));
   }
 
+  /**
+   * Sets {@link Register#DIFFERENT} if the packet goes against the first that the tracker saw. The
+   * user-space tracker does not say so of a SYN from a side that has not spoken yet.
+   */
+  private static List<Rule> sides() {
+    Action orient = Table.ORIENT.call();
+    return List.of(
+        Table.CONNECTION.rule(VALID.withCtState(REPLY, 0), DIFFERENT.set(1), orient),
+        Table.CONNECTION.rule(VALID.withCtState(0, REPLY), orient),
+        Table.CONNECTION.rule(
+            1,
+            VALID.withCtState(NEW, REPLY).and(Packets.TCP_SYN).and(JUDGED.is(0)),
+            LEFT.copyFrom(IP_SRC),
+            RIGHT.copyFrom(MatchField.CT_NW_SRC),
+            Table.COMPARE.call(),
+            orient));
+  }
+
+  /**
+   * No port has an address behind an appliance. Having heard from it still makes a switch sure, for
+   * as long as no port gets that address.
+   */
+  private static List<Rule> nobody() {
+    Match nameless = IDENTITY.is(0);
+    return List.of(
+        Table.VERDICT.rule(
+            4,
+            nameless.and(INBOUND.is(1)).and(ALLOWED.is(1)).and(Register.STORE.is(1)),
+            IDENTITY.set(NOBODY),
+            Table.VERDICT.call()),
+        Table.REMOTE.rule(2, nameless.with(LABEL, NOBODY), Register.SURE.set(1)),
+        Table.REMOTE.rule(1, Match.ANY.with(LABEL, NOBODY)));
+  }
+
   private static Rule orient(int inbound, int reply, int reversed) {
     int firstInbound = inbound ^ reply;
-    return Table.CONNECTION.rule(
-        VALID
-            .withCtState(reply * REPLY, (1 - reply) * REPLY)
-            .and(INBOUND.is(inbound))
-            .with(MARKED_REVERSED, reversed),
+    return Table.ORIENT.rule(
+        VALID.and(DIFFERENT.is(reply)).and(INBOUND.is(inbound)).with(MARKED_REVERSED, reversed),
+        DIFFERENT.set(0),
         Register.FIRST_INBOUND.set(firstInbound),
         Register.INGRESS.set(firstInbound ^ reversed),
         Register.ADDRESS.copyFrom(firstInbound == 1 ? MatchField.CT_NW_SRC : MatchField.CT_NW_DST),

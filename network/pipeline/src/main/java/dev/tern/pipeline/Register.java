@@ -16,7 +16,7 @@ import dev.tern.universal.Question;
  */
 public enum Register {
   NETWORK(MatchField.REG0.all(), "The network's key"),
-  ROUTER(MatchField.REG1.all(), "The router's key"),
+  ROUTER(Question.ROUTER.all(), "The router's key"),
   ADDRESS(Question.ADDRESS, "The IP to look up: sender, ARP target, next hop or remote end"),
   IDENTITY(Association.PEER, "Who has that IP: the low bits of the port's key, then its MAC"),
   MAC(Question.MAC, "That MAC alone"),

@@ -41,6 +41,11 @@ final class Translations {
 
   private static final Match IN = IP.and(LEAVING.is(0));
   private static final Match OUT = IP.and(LEAVING.is(1));
+  private static final Match PORTLESS =
+      Connections.VALID
+          .withCtState(0, CtState.RELATED)
+          .with(MatchField.CT_TP_SRC, 0)
+          .with(MatchField.CT_TP_DST, 0);
   private static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
 
   /** Anybody on the way may send these about a connection, so they leave its entry as it is. */
@@ -90,7 +95,9 @@ final class Translations {
                 // flow.
                 Table.SOURCE.rule(1, IP.withCtState(CtState.RELATED, 0), admit),
                 Table.SENDER.rule(1, Match.ANY.with(Connections.LABEL, 0), Table.ROUTE.call()),
-                Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call())));
+                Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call()),
+                Table.SENDER.rule(
+                    PORTLESS.and(Register.DIFFERENT.is(1)), Asking.ask(Question.ORPHAN))));
     for (int type : ICMP_ERRORS) {
       Match error = OUT.with(MatchField.IP_PROTO, Packets.ICMP).with(MatchField.ICMP_TYPE, type);
       // The kernel translates one that goes the opener's way only if it is committed.

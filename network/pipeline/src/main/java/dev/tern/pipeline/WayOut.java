@@ -69,7 +69,8 @@ final class WayOut {
                     Register.MAC.copyTo(MatchField.ETH_DST),
                     Table.SIZE.call()),
                 // The next hop may be another address of this very switch.
-                Table.SIZED.rule(LEAVING.is(1), Action.CT_CLEAR, Table.OUTSIDE.call()),
+                Table.SIZED.rule(
+                    LEAVING.is(1), Action.CT_CLEAR, Table.FLAGS.call(), Table.OUTSIDE.call()),
                 Table.OUTSIDE.rule(
                     LEAVING.is(1),
                     Register.IDENTITY.set(0),
@@ -94,7 +95,19 @@ final class WayOut {
     LOCAL.forEach(
         range -> rules.add(Table.NEXT_HOP.rule(2, Packets.within(exit, MatchField.IP_DST, range))));
     rules.addAll(tunnelsBarred());
+    rules.addAll(yielding());
     return rules;
+  }
+
+  /** The agent hears from other gateways which routers have moved, if no controller tells it. */
+  private static List<Rule> yielding() {
+    Match claim = Packets.ARP.with(MatchField.ARP_OP, Question.ARP_CLAIM);
+    Match flagged = Register.HUSHED.is(1);
+    return List.of(
+        Table.ADMIT.rule(1, claim, Table.FLAGS.call(), Table.ENTRANCE.call()),
+        Table.ENTRANCE.rule(2, claim.and(flagged), Asking.ask(Question.RIVAL)),
+        Table.ENTRANCE.rule(1, flagged),
+        Table.UPLINK.rule(3, flagged));
   }
 
   /**
@@ -188,6 +201,7 @@ final class WayOut {
                     Register.choose(owner, at),
                     ROUTER.set(router),
                     Register.IDENTITY.set(OUTSIDE_MACS | ip),
+                    Table.FLAGS.call(),
                     Table.ENTRANCE.call())
                 .withCookie(unsigned(outlet.gatewayIp())),
             Translations.outward(zone(at), outlet.ip()),

@@ -14,9 +14,7 @@ public final class Association {
   public static final int SCTP = 132;
   public static final int UDP_LITE = 136;
 
-  /** The agent's. Clears {@link #UNREAD} for the protocols whose ports this tracker does read. */
-  public static final int READ_PORTS = 247;
-
+  /** The tracker may not have read the packet's ports. {@link Question#FLAGS} can clear it. */
   public static final Slice UNREAD = MatchField.REG4.slice(23, 1);
 
   /** The packet goes to this end, not from it. */

@@ -31,7 +31,13 @@ public enum Question {
    */
   HOLDS(7),
   /** A packet belongs to an {@link Association}, whose opener the agent remembers. */
-  ASSOCIATION(8);
+  ASSOCIATION(8),
+  /** Another gateway has said which outside addresses it has, in an {@link #ARP_CLAIM}. */
+  RIVAL(9),
+  /**
+   * A reply with no ports has come through a router's address, for a port that has left its own.
+   */
+  ORPHAN(10);
 
   /** The id of the agent's connection. */
   public static final int AGENT = 0x7472;
@@ -60,6 +66,17 @@ public enum Question {
   /** The agent's. Sets {@link #HUSHED} for an {@link #ASKER} that asks too often. */
   public static final int QUIET = 245;
 
+  /**
+   * The agent's. Clears {@link Association#UNREAD} for the protocols whose ports this tracker
+   * reads. For a packet without that flag, sets {@link #HUSHED} if another gateway has taken over
+   * its {@link #ROUTER}, or if it is an {@link #ARP_CLAIM} from an uplink.
+   */
+  public static final int FLAGS = 247;
+
+  /** An operation of ARP that is set aside for experiments, and that hosts ignore. */
+  public static final int ARP_CLAIM = 24;
+
+  public static final MatchField ROUTER = MatchField.REG1;
   public static final Slice NETWORK = MatchField.REG0.all();
   public static final Slice CODE = MatchField.REG9.slice(8, 4);
   public static final Slice HUSHED = MatchField.REG9.slice(3, 1);

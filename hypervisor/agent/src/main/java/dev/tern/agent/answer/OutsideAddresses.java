@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class OutsideAddresses {
   /** An address on the uplink with this mark. */
   record Address(long mark, int ip, long mac) {
+    /** A MAC that is no address's. */
+    long asker() {
+      return mac ^ ASKER_BIT;
+    }
+
     byte[] ask(long to, int target) {
       return Headers.arpRequest(to, mac, ip, target);
     }
@@ -34,7 +39,6 @@ final class OutsideAddresses {
   private static final int CALLS = 3;
   private static final long APART_MILLIS = 500;
 
-  /** Turns an address's MAC into one that is no address's. */
   private static final long ASKER_BIT = 1L << 44;
 
   private final Outbox out;
@@ -134,10 +138,10 @@ final class OutsideAddresses {
         address.mark,
         held.contains(address)
             ? address.ask(Headers.BROADCAST, address.ip)
-            : Headers.arpRequest(Headers.BROADCAST, address.mac ^ ASKER_BIT, 0, address.ip));
+            : Headers.arpRequest(Headers.BROADCAST, address.asker(), 0, address.ip));
   }
 
-  private static Stream<Address> given(Rule rule) {
+  static Stream<Address> given(Rule rule) {
     long mark = rule.match().value(InterfaceMap.MARK);
     int ip = (int) rule.match().value(Question.ADDRESS.field());
     return rule.actions().stream()

@@ -7,6 +7,7 @@ import dev.tern.openflow.MatchField;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.Association;
+import dev.tern.universal.Question;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -28,6 +29,9 @@ final class ReadPorts {
           Association.DCCP, "/proc/sys/net/netfilter/nf_conntrack_dccp_loose",
           Association.UDP_LITE, "/proc/net/udplite");
 
+  /** Tells its rules from the others of their table. */
+  private static final int PRIORITY = 1;
+
   private final Outbox out;
   private final BooleanSupplier onKernel;
   private final Set<EncodedRule> rules = new HashSet<>();
@@ -40,7 +44,9 @@ final class ReadPorts {
   /** A rule that was put back after a restart may be about another tracker. */
   void tableHas(List<EncodedRule> present) {
     learnOfKernel();
-    present.stream().filter(rule -> !rules.contains(rule)).forEach(out::remove);
+    present.stream()
+        .filter(rule -> rule.priority() == PRIORITY && !rules.contains(rule))
+        .forEach(out::remove);
     rules.stream().filter(rule -> !present.contains(rule)).forEach(out::add);
   }
 
@@ -62,7 +68,12 @@ final class ReadPorts {
   private void spare(int protocol) {
     Match match = Match.ANY.with(MatchField.ETH_TYPE, 0x0800).with(MatchField.IP_PROTO, protocol);
     EncodedRule rule =
-        Rule.of(Association.READ_PORTS, 0, match, Action.set(Association.UNREAD, 0)).encode();
+        Rule.of(
+                Question.FLAGS,
+                PRIORITY,
+                match.with(Association.UNREAD, 1),
+                Action.set(Association.UNREAD, 0))
+            .encode();
     if (rules.add(rule)) {
       out.add(rule);
     }

@@ -9,7 +9,6 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
-import dev.tern.universal.Association;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Lease;
 import dev.tern.universal.Question;
@@ -81,6 +80,9 @@ public final class Responder implements Runnable {
     private final Sharers sharers;
     private final Associations associations;
     private final ReadPorts readPorts;
+    private final Rivals rivals;
+    private final Orphans orphans;
+    private final TableWatch outside;
     private final List<TableWatch> tables;
 
     Session(
@@ -97,18 +99,30 @@ public final class Responder implements Runnable {
       associations = new Associations(out);
       readPorts = new ReadPorts(out, onKernel);
       var witness = new Witness(out);
+      rivals =
+          new Rivals(
+              out,
+              (rules, now) -> {
+                addresses.tableHas(rules, now);
+                neighbours.askForRouters();
+              });
+      orphans = new Orphans(out);
+      // Both are read before the addresses, which are announced at once.
+      var map = new TableWatch(unsent, InterfaceMap.TO, addresses::mapHas);
+      var flags =
+          new TableWatch(
+              unsent,
+              Question.FLAGS,
+              (rules, _) -> {
+                rivals.tableHas(rules);
+                readPorts.tableHas(rules);
+              });
+      outside = new TableWatch(unsent, Question.OUTSIDE, rivals::addressesAre);
       tables =
           List.of(
-              new TableWatch(unsent, InterfaceMap.TO, addresses::mapHas),
-              new TableWatch(
-                  unsent,
-                  Question.OUTSIDE,
-                  (rules, now) -> {
-                    addresses.tableHas(rules, now);
-                    neighbours.askForRouters();
-                  }),
-              new TableWatch(
-                  unsent, Association.READ_PORTS, (rules, _) -> readPorts.tableHas(rules)),
+              map,
+              flags,
+              outside,
               new TableWatch(unsent, Question.NEIGHBOURS, neighbours::tableHas),
               new TableWatch(
                   unsent, Question.RESUME, (rules, _) -> witness.resumingTableHas(rules)),
@@ -127,6 +141,7 @@ public final class Responder implements Runnable {
 
     private boolean busy() {
       return addresses.busy()
+          || rivals.busy()
           || neighbours.busy()
           || sharers.busy()
           || tables.stream().anyMatch(TableWatch::busy);
@@ -145,6 +160,8 @@ public final class Responder implements Runnable {
           case PacketIn packet -> answer(packet, now);
           case Reply.Failure failure when failure.xid() == Outbox.XID ->
               LOG.warn("the switch refuses an answer: {}", failure.error());
+          case Reply.Flows version when version.xid() == InterfaceMap.VERSION ->
+              rivals.versionIs(version, outside.current(), now);
           case null -> {}
           default -> tables.forEach(table -> table.handle(reply, now));
         }
@@ -152,6 +169,7 @@ public final class Responder implements Runnable {
           tickedAt = now;
           tables.forEach(TableWatch::tick);
           addresses.tick(now);
+          rivals.tick(now);
           neighbours.tick(now);
           if (sharers.wantsCount(now)) {
             sharers.counted(Tallies.read(ovs), now, out);
@@ -184,6 +202,8 @@ public final class Responder implements Runnable {
             readPorts.asked(packet);
             associations.answer(packet, now);
           }
+          case RIVAL -> rivals.heard(packet);
+          case ORPHAN -> orphans.end(packet, now);
           case ERROR -> {}
         }
       } catch (RuntimeException malformed) {

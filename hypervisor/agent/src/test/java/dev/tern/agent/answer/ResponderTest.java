@@ -18,7 +18,8 @@ class ResponderTest {
 
   private final ByteBuf out = Unpooled.buffer();
   private final Responder.Session session =
-      new Responder.Session(out, new Sharers(() -> 0, () -> true), () -> false, _ -> {}, () -> _ -> true);
+      new Responder.Session(
+          out, new Sharers(() -> 0, () -> true), () -> false, _ -> {}, () -> _ -> true);
   private long now;
 
   @Test

@@ -103,7 +103,7 @@ final class Interpreter {
   private void playAgent(int switchKey, int table, Packet packet) {
     if (table == Question.NEIGHBOURS) {
       packet.set(Question.MAC.field(), 2);
-    } else if (table == Association.READ_PORTS) {
+    } else if (table == Question.FLAGS) {
       packet.set(Association.UNREAD, 0);
     } else if (table == InterfaceMap.TO && packet.get(Register.LEAVING) == 1) {
       exit = new Exit(switchKey, UPLINK, packet.copy());

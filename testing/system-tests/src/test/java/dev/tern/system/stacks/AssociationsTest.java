@@ -71,6 +71,7 @@ class AssociationsTest extends AtAGateway {
     Talk there = Talk.between(SCTP, one, 9, other);
     Talk back = Talk.between(SCTP, other, 10, one);
     List.of(there, back).forEach(Talk::isOpen);
+    isShut(RawFlow.between(SCTP, one, 9, one, 53));
     other.port().allow(ALL_IN);
     back.isShut();
     there.isOpen();

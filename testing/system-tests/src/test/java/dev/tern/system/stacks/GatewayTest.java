@@ -117,16 +117,19 @@ class GatewayTest extends AtAGateway {
   }
 
   @Test
-  @KnownBug("portless-flow-outlives-its-address")
   void aGuestSendsEspFromItsNewAddress() {
     Vm vm = reachingOut("hv-0", ALL_OUT);
     End peer = new End(GATEWAY_MAC, "198.51.100.8", 1);
     assertThat(sendsEsp(vm, peer)).isTrue();
     vm.poseAs(vm.port().patch("'ip':'10.0.1.77'"));
     assertThat(vm.pings(FAR, 56)).isTrue();
-    outside.inject(Frames.esp(packet(Kind.UDP, Outside.as(peer.ip(), 1), Outside.router(1))));
-    boolean left = sendsEsp(vm, peer);
-    KnownBugs.demand(() -> assertThat(left).isTrue());
+    byte[] answer = Frames.esp(packet(Kind.UDP, Outside.as(peer.ip(), 1), Outside.router(1)));
+    vm.overheard();
+    outside.inject(answer);
+    assertThat(vm.overheard()).noneMatch(Frames::isIp);
+    assertThat(sendsEsp(vm, peer)).isTrue();
+    outside.inject(answer);
+    assertThat(vm.overheard()).anyMatch(Frames::isIp);
   }
 
   private static boolean sendsEsp(Vm vm, End to) {

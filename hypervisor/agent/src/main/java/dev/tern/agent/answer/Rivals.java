@@ -1,0 +1,268 @@
+package dev.tern.agent.answer;
+
+import dev.tern.agent.answer.OutsideAddresses.Address;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Messages;
+import dev.tern.openflow.PacketIn;
+import dev.tern.openflow.Reply;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.Association;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Question;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a gateway that is cut off from the controllers yield to its heir. Each gateway keeps
+ * telling its external networks which addresses it has, and at which group. A group gives an
+ * address to one gateway, so whoever hears of its own at a later group has lost it. Its router has
+ * then moved, and all of that router's addresses stay shut until a controller writes to this
+ * switch.
+ */
+final class Rivals {
+  static final long ROUND_MILLIS = 2000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Rivals.class);
+
+  /** A claim is an ARP frame, and after that the cluster, the group and the addresses. */
+  private static final int CLAIM_AT = 60;
+
+  /** So many fit the least MTU. */
+  private static final int ADDRESSES_IN_A_CLAIM = 128;
+
+  /** Tells its rules from the others of their table. */
+  private static final int PRIORITY = 0;
+
+  private static final int RULES_VERSION_BIT = 48;
+
+  /** What the switch's table stands for. */
+  private record Version(long cluster, long group) {
+    static Version of(Rule rule) {
+      Match match = rule.match();
+      long rules = match.value(MatchField.XREG2) >>> RULES_VERSION_BIT;
+      return new Version(match.value(MatchField.XREG1) - rules, match.value(MatchField.METADATA));
+    }
+  }
+
+  private record Place(long mark, int ip) {}
+
+  private record Held(Address address, long router, EncodedRule rule) {}
+
+  private record Clash(Place place, long cluster) {}
+
+  private final Outbox out;
+  private final ObjLongConsumer<List<EncodedRule>> served;
+  private Map<Place, Held> held = Map.of();
+
+  /** By router, the group at which this switch stood when it yielded. */
+  private final Map<Long, Long> yielded = new HashMap<>();
+
+  /** The latest groups that others have claimed, until this switch's own is read afresh. */
+  private final Map<Clash, Long> clashes = new HashMap<>();
+
+  private Set<EncodedRule> written = Set.of();
+
+  /** It is claimed only with addresses that were read after it, which are no older. */
+  private @Nullable Version unclaimed;
+
+  private boolean asking;
+  private long askedAt;
+
+  /** The listener gets those of the rules of {@link Question#OUTSIDE} that are not yielded. */
+  Rivals(Outbox out, ObjLongConsumer<List<EncodedRule>> served) {
+    this.out = out;
+    this.served = served;
+  }
+
+  boolean busy() {
+    return !held.isEmpty();
+  }
+
+  void tick(long now) {
+    if (busy() && Math.abs(now - askedAt) >= ROUND_MILLIS) {
+      askedAt = now;
+      askForVersion();
+    }
+  }
+
+  /** Takes the rules of {@link Question#FLAGS}. An earlier agent may have written some. */
+  void tableHas(List<EncodedRule> rules) {
+    written =
+        rules.stream().filter(rule -> rule.priority() == PRIORITY).collect(Collectors.toSet());
+    for (EncodedRule rule : written) {
+      long router = rule.decode().map(each -> each.match().value(Question.ROUTER)).orElse(0L);
+      if (router != 0) {
+        yielded.putIfAbsent(router, rule.cookie());
+      }
+    }
+    if (busy()) {
+      write();
+    }
+  }
+
+  /** Takes the rules of {@link Question#OUTSIDE}. */
+  void addressesAre(List<EncodedRule> rules, long now) {
+    Set<Place> before = held.keySet();
+    held = new HashMap<>();
+    for (EncodedRule encoded : rules) {
+      for (Rule rule : encoded.decode().stream().toList()) {
+        OutsideAddresses.given(rule)
+            .forEach(
+                address ->
+                    held.put(
+                        new Place(address.mark(), address.ip()),
+                        new Held(address, routerOf(rule), encoded)));
+      }
+    }
+    yielded
+        .keySet()
+        .retainAll(held.values().stream().map(Held::router).collect(Collectors.toSet()));
+    obey(now);
+    claim();
+    if (busy() && (!before.containsAll(held.keySet()) || !yielded.isEmpty())) {
+      askForVersion();
+    }
+  }
+
+  private static long routerOf(Rule rule) {
+    for (Action action : rule.actions()) {
+      if (action instanceof Action.SetField set && set.field() == Question.ROUTER) {
+        return set.value();
+      }
+    }
+    return 0;
+  }
+
+  void heard(PacketIn packet) {
+    ByteBuf claim = Unpooled.wrappedBuffer(packet.frame()).skipBytes(CLAIM_AT);
+    long cluster = claim.readLong();
+    long group = claim.readLong();
+    while (claim.isReadable(Integer.BYTES)) {
+      var place = new Place(packet.fields().value(InterfaceMap.MARK), claim.readInt());
+      Held own = held.get(place);
+      if (own != null && !yielded.containsKey(own.router)) {
+        clashes.merge(new Clash(place, cluster), group, Math::max);
+        askForVersion();
+      }
+    }
+  }
+
+  private void askForVersion() {
+    if (!asking) {
+      asking = true;
+      Messages.dumpFlows(out.bytes(), InterfaceMap.VERSION, InterfaceMap.VERSION);
+    }
+  }
+
+  /**
+   * Takes the answer to a request for the version.
+   *
+   * @param addressesCurrent whether the switch has told of no edit since the addresses were read
+   */
+  void versionIs(Reply.Flows answer, boolean addressesCurrent, long now) {
+    asking = false;
+    unclaimed =
+        answer.rules().stream()
+            .flatMap(rule -> rule.decode().stream())
+            .map(Version::of)
+            .findAny()
+            .orElse(null);
+    // Otherwise a controller is writing, and any rival will speak again.
+    if (addressesCurrent && unclaimed != null) {
+      settle(unclaimed, now);
+      claim();
+    }
+    clashes.clear();
+  }
+
+  private void settle(Version own, long now) {
+    boolean changed = yielded.values().removeIf(group -> group != own.group);
+    for (Map.Entry<Clash, Long> clash : clashes.entrySet()) {
+      Held lost = held.get(clash.getKey().place);
+      if (lost != null && clash.getKey().cluster == own.cluster && clash.getValue() > own.group) {
+        changed |= yielded.put(lost.router, own.group) == null;
+      }
+    }
+    if (changed) {
+      LOG.info("at group {}, it yields {} routers to other gateways", own.group, yielded.size());
+      obey(now);
+    }
+  }
+
+  private List<Held> kept() {
+    return held.values().stream().filter(each -> !yielded.containsKey(each.router)).toList();
+  }
+
+  private void obey(long now) {
+    write();
+    served.accept(kept().stream().map(Held::rule).toList(), now);
+  }
+
+  private void write() {
+    Set<EncodedRule> wanted = new HashSet<>();
+    Match claims =
+        Match.ANY
+            .with(MatchField.ETH_TYPE, Tallies.ARP)
+            .with(MatchField.ARP_OP, Question.ARP_CLAIM);
+    held.keySet().stream()
+        .map(Place::mark)
+        .distinct()
+        .forEach(mark -> wanted.add(flagging(claims.with(InterfaceMap.MARK, mark), 0)));
+    yielded.forEach(
+        (router, group) -> wanted.add(flagging(Match.ANY.with(Question.ROUTER, router), group)));
+    var keys = wanted.stream().map(EncodedRule::key).collect(Collectors.toSet());
+    written.stream().filter(rule -> !keys.contains(rule.key())).forEach(out::remove);
+    wanted.stream().filter(rule -> !written.contains(rule)).forEach(out::add);
+    written = wanted;
+  }
+
+  private static EncodedRule flagging(Match match, long cookie) {
+    return Rule.of(
+            Question.FLAGS,
+            PRIORITY,
+            match.with(Association.UNREAD, 0),
+            Action.set(Question.HUSHED, 1))
+        .withCookie(cookie)
+        .encode();
+  }
+
+  private void claim() {
+    Version version = unclaimed;
+    unclaimed = null;
+    if (version != null) {
+      kept().stream()
+          .map(Held::address)
+          .collect(Collectors.groupingBy(Address::mark))
+          .values()
+          .stream()
+          .flatMap(all -> all.stream().gather(Gatherers.windowFixed(ADDRESSES_IN_A_CLAIM)))
+          .forEach(some -> out.toInterface(some.getFirst().mark(), claimOf(some, version)));
+    }
+  }
+
+  private static byte[] claimOf(List<Address> addresses, Version version) {
+    long from = addresses.getFirst().asker();
+    ByteBuf frame =
+        Unpooled.buffer()
+            .writeBytes(Headers.arp(Headers.BROADCAST, Question.ARP_CLAIM, from, 0, 0, 0))
+            .writeLong(version.cluster)
+            .writeLong(version.group);
+    addresses.forEach(address -> frame.writeInt(address.ip()));
+    return ByteBufUtil.getBytes(frame);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.tern.agent.answer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.openflow.Action;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.PacketIn;
+import dev.tern.openflow.Reply;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Question;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The switch stands at group 10. Router 1 has the addresses 1 and 2, and router 2 has 3. */
+class RivalsTest {
+  private static final long CLUSTER = 7;
+  private static final long UPLINK = 0x55;
+  private static final List<EncodedRule> ALL = List.of(address(1, 1), address(1, 2), address(2, 3));
+
+  private List<EncodedRule> served = List.of();
+  private final Rivals rivals =
+      new Rivals(new Outbox(Unpooled.buffer()), (rules, _) -> served = rules);
+
+  @BeforeEach
+  void start() {
+    rivals.addressesAre(ALL, 0);
+    standAt(10, true);
+  }
+
+  @Test
+  void aLaterClaimShutsAWholeRouterUntilAControllerWrites() {
+    hear(UPLINK, CLUSTER, 11, 1);
+    standAt(10, true);
+    assertThat(served).containsExactly(address(2, 3));
+    standAt(10, true);
+    assertThat(served).containsExactly(address(2, 3));
+    standAt(12, true);
+    assertThat(served).hasSameElementsAs(ALL);
+  }
+
+  @ParameterizedTest(name = "on uplink {0}, cluster {1} at group {2} has address {3}")
+  @CsvSource({"0x55,7,9,1", "0x55,7,10,1", "0x55,8,11,1", "0x56,7,11,1", "0x55,7,11,4"})
+  void noOtherClaimShutsAnything(long uplink, long cluster, long group, int ip) {
+    hear(uplink, cluster, group, ip);
+    standAt(10, true);
+    assertThat(served).hasSameElementsAs(ALL);
+  }
+
+  /** The claimant is then the one that lags. */
+  @Test
+  void aClaimIsHeldAgainstTheGroupThatTheSwitchHasNow() {
+    hear(UPLINK, CLUSTER, 11, 1);
+    standAt(12, true);
+    assertThat(served).hasSameElementsAs(ALL);
+  }
+
+  /** The address may have left this switch by that group, and the router stayed. */
+  @Test
+  void aClaimIsNotHeldAgainstAddressesThatAreOutOfDate() {
+    hear(UPLINK, CLUSTER, 12, 1);
+    standAt(11, false);
+    assertThat(served).hasSameElementsAs(ALL);
+  }
+
+  private void hear(long uplink, long cluster, long group, int ip) {
+    var claim =
+        Unpooled.buffer()
+            .writeBytes(Headers.arp(Headers.BROADCAST, Question.ARP_CLAIM, 2, 0, 0, 0))
+            .writeLong(cluster)
+            .writeLong(group)
+            .writeInt(ip);
+    Match fields = Match.ANY.with(InterfaceMap.MARK, uplink);
+    rivals.heard(new PacketIn(0, ByteBufUtil.getBytes(claim), fields, new byte[0]));
+  }
+
+  private void standAt(long group, boolean addressesCurrent) {
+    Match version = Match.ANY.with(MatchField.METADATA, group).with(MatchField.XREG1, CLUSTER);
+    var rules = List.of(Rule.of(InterfaceMap.VERSION, 1, version).encode());
+    rivals.versionIs(new Reply.Flows(InterfaceMap.VERSION, rules, false), addressesCurrent, 0);
+  }
+
+  private static EncodedRule address(int router, int ip) {
+    return Rule.of(
+            Question.OUTSIDE,
+            ip,
+            Match.ANY.with(InterfaceMap.MARK, UPLINK).with(Question.ADDRESS, ip),
+            Action.set(Question.ROUTER, router),
+            Action.set(Question.MAC.field(), 0x0a74_0000_0000L | ip))
+        .encode();
+  }
+}
