@@ -32,7 +32,7 @@ if the kernel has the protocol, and for SCTP as soon as it is handed a packet wh
 **A wrong guess.** The tracker hands out a datagram's fragments in their order, so the agent at first kept only the last first fragment's verdict. One test in 18 then lost a datagram.
 The likely cause is that the datapath runs a packet that misses its cache before one that hits. Later fragments now wait for their first.
 
-The packet model found another: a packet from the agent has no input port, so a guest's SCTP to its own address came back to it. The rules now keep that port in a register.
+The packet model found another: a packet from the agent has no input port, so a guest's SCTP to its own address came back to it. Putting the port back by a rule lost the packet at its next visit to the tracker, so the agent names it as it hands the packet back.
 
 ## Cost
 

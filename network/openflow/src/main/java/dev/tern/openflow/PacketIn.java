@@ -54,9 +54,14 @@ public record PacketIn(int xid, byte[] frame, Match fields, byte[] note) impleme
 
   /** Has the switch run actions on a frame that comes from no port. */
   public static ByteBuf send(ByteBuf out, int xid, List<Action> actions, byte[] frame) {
+    return sendFrom(out, xid, CONTROLLER_PORT, actions, frame);
+  }
+
+  /** The same, as if it came from an interface. */
+  public static ByteBuf sendFrom(ByteBuf out, int xid, long port, List<Action> actions, byte[] frame) {
     int start = out.writerIndex();
     Messages.header(out, PACKET_OUT, 0, xid).writeInt(-1).writeInt(0);
-    RuleCodec.writeMatch(out, Match.ANY.with(MatchField.IN_PORT, CONTROLLER_PORT));
+    RuleCodec.writeMatch(out, Match.ANY.with(MatchField.IN_PORT, port));
     int first = out.writerIndex();
     ActionCodec.write(out, actions);
     out.setShort(start + 12, out.writerIndex() - first).writeBytes(frame);

@@ -86,17 +86,15 @@ final class Associations {
             JUDGE,
             Register.GROUP.set(0),
             IDENTITY.set(0),
-            Table.ADDRESSES.call(),
-            Register.RIGHT.copyFrom(MatchField.IN_PORT)));
+            Table.ADDRESSES.call()));
   }
 
   /**
-   * It is judged again, in the part that the agent has found. The tracker's entry is a guess. With
-   * its input port back, it cannot return to its sender.
+   * It is judged again, in the part that the agent has found. The tracker's entry is a guess.
    */
   private static Action[] pass(Action store) {
     return new Action[] {
-      Register.RIGHT.copyTo(MatchField.IN_PORT),
+      
       JUDGE,
       UNREAD.set(0),
       store,

@@ -54,10 +54,9 @@ final class Associations {
   }
 
   private void resume(PacketIn packet, Part.Pass pass) {
-    out.resume(
+    out.handBack(
         packet,
         Question.ASSOCIATION,
-        packet.frame(),
         Action.set(Association.CLAIM, pass.claim().code()),
         Action.set(Association.SERVING, pass.serving() ? 1 : 0));
   }

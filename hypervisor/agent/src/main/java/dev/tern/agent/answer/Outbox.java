@@ -3,10 +3,12 @@ package dev.tern.agent.answer;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.FlowCommand;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.PacketIn;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
+import dev.tern.universal.Seat;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 
@@ -38,11 +40,29 @@ record Outbox(ByteBuf bytes) {
   }
 
   /** Hands a frame to the rules, with the registers of the packet that it takes the place of. */
-  void resume(PacketIn asked, Question as, byte[] frame, Action... changes) {
+  void resume(PacketIn asked, Question as, byte[] frame) {
+    send(resuming(asked, as, List.of()), frame);
+  }
+
+  /**
+   * Hands the packet itself back, with some registers changed. It keeps its interface, so that it
+   * cannot return there. The tracker would lose one that seemed to come from the tunnel.
+   */
+  void handBack(PacketIn asked, Question as, Action... changes) {
+    List<Action> actions = resuming(asked, as, List.of(changes));
+    long port = asked.fields().value(MatchField.IN_PORT);
+    if (port < Seat.TUNNEL) {
+      PacketIn.sendFrom(bytes, XID, port, actions, asked.frame());
+    } else {
+      send(actions, asked.frame());
+    }
+  }
+
+  private static List<Action> resuming(PacketIn asked, Question as, List<Action> changes) {
     List<Action> actions = asked.registers();
-    actions.addAll(List.of(changes));
+    actions.addAll(changes);
     actions.add(Action.set(Question.CODE, as.code()));
     actions.add(Action.resubmit(Question.RESUME));
-    send(actions, frame);
+    return actions;
   }
 }
