@@ -1,6 +1,6 @@
-# A revoked flow to a host behind an appliance resumes when the appliance's switch forgets it
+# A revoked flow to a host behind an appliance resumed when the appliance's switch forgot it
 
-Status: open
+Status: fixed
 
 **Found by** the packet model.
 
@@ -10,6 +10,6 @@ arrived. The flow went on both ways. This takes an appliance that may send out, 
 **Cause.** A switch is sure of a connection once the label holds the identity of the other end. No port has an address behind an appliance, so the label stays 0, which also
 means a guess. The client's switch therefore believes the appliance's new one, which claims to open the flow.
 
-**Fix.** None yet. The label needs a value for "answered, by an address that no port has".
+**Fix.** The label has a value for "heard from an address that no port has". The switch is sure of such a connection, for as long as no port gets that address.
 
-**Test.** `ForwardingTest.aRevokedFlowToAHostBehindAnApplianceStaysShutWhenTheApplianceForgets`, which is expected to fail. The model ends a conversation before such a packet: see its `KnownFaults`.
+**Test.** `ForwardingTest.aRevokedFlowToAHostBehindAnApplianceStaysShutWhenTheApplianceForgets`, which failed without the fix.

@@ -1,6 +1,6 @@
-# A SYN against a half-open entry is judged as if it went the other way
+# A SYN against a half-open entry was judged as if it went the other way
 
-Status: open
+Status: fixed
 
 **Found by** the packet model.
 
@@ -9,9 +9,9 @@ Status: open
 - The client's switch dropped it, though the groups allowed it.
 - The server's switch let it in, though they did not. An ingress rule there named the server's own subnet, and the client was not in that.
 
-**Cause.** Inferred from the entries, and not traced. Such an entry has seen only one side. Open vSwitch's tracker seems to call a SYN from its other side new, and not a reply. The rules then read the entry's first packet
-as this one: they take the port's own address for the remote one, and the wrong port for the service.
+**Cause.** Such an entry has seen only one side. The user-space tracker calls a SYN from its other side new, and not a reply: see `CT_UPDATE_VALID_NEW` in `conn_update_state`, in `lib/conntrack.c`.
+The rules then read the entry's first packet as this one: they took the port's own address for the remote one, and the wrong port for the service.
 
-**Fix.** None yet. It needs an entry that the receiving guest's own packets made, between the very same ports, and it should end with that entry, 30 s after the last packet.
+**Fix.** For a new SYN, the rules compare its source with that of the entry's first packet, and so find its side themselves.
 
-**Test.** `ForwardingTest.aSynAgainstAHalfOpenEntryIsJudgedByItsOwnHeaders`, which is expected to fail in both ways. The model ends a conversation before such a packet: see its `KnownFaults`.
+**Test.** `ForwardingTest.aSynAgainstAHalfOpenEntryIsJudgedByItsOwnHeaders`, which failed in both ways without the fix.

@@ -56,7 +56,7 @@ class RulesVersionTest {
 
     SIZES("4b22f9e8a245ac38", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
-    QUESTIONS("55a4149831a0b77a", Table.ASK, Table.ASKED, Table.RESUME),
+    QUESTIONS("55798785570577f", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
         "829301d886e75ddc",
@@ -73,7 +73,7 @@ class RulesVersionTest {
         Table.SENDER),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("1da9ca8d0a83039d"),
+    CONNECTIONS("e7a504f06448d6b"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

@@ -58,7 +58,8 @@ public record PacketIn(int xid, byte[] frame, Match fields, byte[] note) impleme
   }
 
   /** The same, as if it came from an interface. */
-  public static ByteBuf sendFrom(ByteBuf out, int xid, long port, List<Action> actions, byte[] frame) {
+  public static ByteBuf sendFrom(
+      ByteBuf out, int xid, long port, List<Action> actions, byte[] frame) {
     int start = out.writerIndex();
     Messages.header(out, PACKET_OUT, 0, xid).writeInt(-1).writeInt(0);
     RuleCodec.writeMatch(out, Match.ANY.with(MatchField.IN_PORT, port));

@@ -89,18 +89,9 @@ final class Associations {
             Table.ADDRESSES.call()));
   }
 
-  /**
-   * It is judged again, in the part that the agent has found. The tracker's entry is a guess.
-   */
+  /** It is judged again, in the part that the agent has found. The tracker's entry is a guess. */
   private static Action[] pass(Action store) {
-    return new Action[] {
-      
-      JUDGE,
-      UNREAD.set(0),
-      store,
-      IDENTITY.set(0),
-      Table.VERDICT.call()
-    };
+    return new Action[] {JUDGE, UNREAD.set(0), store, IDENTITY.set(0), Table.VERDICT.call()};
   }
 
   /**

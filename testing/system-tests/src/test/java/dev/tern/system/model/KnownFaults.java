@@ -18,13 +18,7 @@ final class KnownFaults {
   record Case(Way way, boolean reply, Dialogue dialogue, Memory memory) {}
 
   private static final Map<String, Predicate<Case>> FAULTS =
-      Map.of(
-          "revoked-flow-resumes-behind-appliance",
-          KnownFaults::forgetfulApplianceAnswers,
-          "syn-against-an-entry-is-misjudged",
-          packet -> packet.way.sent.body().starts() && packet.memory.backToFront(),
-          "unfiltered-fragments-contest-a-flow",
-          KnownFaults::unfilteredFragmentsAnswerFirst);
+      Map.of("unfiltered-fragments-contest-a-flow", KnownFaults::unfilteredFragmentsAnswerFirst);
 
   private KnownFaults() {}
 
@@ -45,17 +39,5 @@ final class KnownFaults {
         && stations.getFirst().kind() == Station.Kind.UNFILTERED
         && stations.getLast().kind() == Station.Kind.FILTERED
         && !packet.memory.sure(0);
-  }
-
-  private static boolean forgetfulApplianceAnswers(Case packet) {
-    Way way = packet.way;
-    String source = way.sent.from().address();
-    return packet.reply
-        && !packet.memory.serverIsSure()
-        && way.sender.stream()
-            .flatMap(port -> port.pairs(way.family()).stream())
-            .anyMatch(pair -> !Range.single(pair) && Range.within(source, pair))
-        && !Groups.letOut(way, true, packet.dialogue.service(false))
-        && Groups.letOut(way, false, packet.dialogue.service(true));
   }
 }

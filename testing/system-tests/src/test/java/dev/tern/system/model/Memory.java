@@ -45,7 +45,6 @@ final class Memory {
 
   private final Set<Station> touched = new HashSet<>();
   private boolean touchedUnknown;
-  private boolean backToFront;
   private int upsets;
   private Instant refreshed = Instant.now();
   private List<Station> stations = List.of();
@@ -111,15 +110,9 @@ final class Memory {
   }
 
   /** Notes where a packet may have left a trace. One with no way may have done so anywhere. */
-  void touch(List<Way> ways, boolean reply) {
-    backToFront |= reply && !(every(this::holds) && ways.size() == 1 && mirrors(ways.getFirst()));
+  void touch(List<Way> ways) {
     ways.forEach(way -> touched.addAll(way.stations));
     touchedUnknown |= ways.isEmpty();
-  }
-
-  /** Whether a tracker may have seen a reply before anything else. */
-  boolean backToFront() {
-    return backToFront;
   }
 
   boolean mayKnow(Station station) {

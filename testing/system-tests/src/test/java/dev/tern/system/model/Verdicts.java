@@ -235,7 +235,7 @@ final class Verdicts {
   void after(List<Way> ways, boolean reply, Body body, List<Way> due, boolean mayHaveArrived) {
     boolean unknown =
         ways.stream().flatMap(way -> way.stations.stream()).noneMatch(memory::mayKnow);
-    memory.touch(ways, reply && !body.isError());
+    memory.touch(ways);
     if (body.isError()) {
       return;
     }

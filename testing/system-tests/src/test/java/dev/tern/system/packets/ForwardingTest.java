@@ -7,8 +7,6 @@ import dev.tern.client.TernClient;
 import dev.tern.launcher.OpenVSwitch;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.sim.Seeds;
 import dev.tern.pipeline.RandomTenants;
 import dev.tern.system.Fabric;
@@ -112,7 +110,6 @@ class ForwardingTest {
   }
 
   @Test
-  @KnownBug("revoked-flow-resumes-behind-appliance")
   void aRevokedFlowToAHostBehindAnApplianceStaysShutWhenTheApplianceForgets() {
     String both = EGRESS + "," + INGRESS;
     installUp(pair("red", both, both));
@@ -129,12 +126,11 @@ class ForwardingTest {
 
     fabric.forgetConnections(SERVER.switchName());
     assertDropped(SERVER, direct.reply().bytes());
-    KnownBugs.demand(() -> assertDropped(SERVER, behind.reply().bytes()));
+    assertDropped(SERVER, behind.reply().bytes());
   }
 
   @ParameterizedTest(name = "the groups allow it: {0}")
   @ValueSource(booleans = {true, false})
-  @KnownBug("syn-against-an-entry-is-misjudged")
   @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   void aSynAgainstAHalfOpenEntryIsJudgedByItsOwnHeaders(boolean allowed) {
     installUp(pair("red", EGRESS, INGRESS));
@@ -146,13 +142,13 @@ class ForwardingTest {
     if (allowed) {
       fabric.forgetConnections(CLIENT.switchName());
       assertArrives(SERVER, syn.reply().again().bytes(), CLIENT);
-      KnownBugs.demand(() -> assertArrives(CLIENT, syn.bytes(), SERVER));
+      assertArrives(CLIENT, syn.bytes(), SERVER);
     } else {
       String itself = "{'direction':'ingress','remote_cidr':'10.0.0.3/32'}";
       install(group("red", "server", EGRESS + "," + itself));
       fabric.forgetConnections(SERVER.switchName());
       assertDropped(SERVER, syn.reply().again().bytes());
-      KnownBugs.demand(() -> assertDropped(CLIENT, syn.bytes()));
+      assertDropped(CLIENT, syn.bytes());
     }
   }
 

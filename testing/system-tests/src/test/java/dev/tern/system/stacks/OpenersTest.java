@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
-import dev.tern.system.packets.Datagram.End;
-import dev.tern.system.stacks.RawFlow.Wire;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,22 +124,6 @@ class OpenersTest extends AtAGateway {
     server.port().allow(Rules.in("udp", 54), ALL_OUT);
     assertThat(talk.answers().fragmentsPassing()).isZero();
     talk.isShut();
-  }
-
-  @Test
-  void aFlowToAnAddressBehindAnApplianceStaysShutWhenTheApplianceForgets() {
-    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
-    Vm box = silent("box", "10.0.1.9", "hv-2", ALL_IN, ALL_OUT);
-    box.port().patch("'allowed_address_pairs':[{'ip':'172.16.0.0/12'}]");
-    var behind = new End(box.port().mac(), "172.16.1.9", 53);
-    var talk =
-        new Talk(
-            RawFlow.of(UDP, client.port().end(9), behind, Wire.of(client), Wire.of(box)),
-            RawFlow.of(UDP, behind, client.port().end(9), Wire.of(box), Wire.of(client)));
-    talk.isOpen();
-    box.port().allow(ALL_OUT);
-    forget("hv-2");
-    talk.reversed().isShut();
   }
 
   @Test

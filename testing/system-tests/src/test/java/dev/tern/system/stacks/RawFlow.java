@@ -46,7 +46,7 @@ record RawFlow(int protocol, Datagram datagram, Wire from, Wire to) {
     return of(protocol, Outside.as(STRANGER, source), target, Wire.of(outside), Wire.of(vm));
   }
 
-  static RawFlow of(int protocol, End source, End target, Wire from, Wire to) {
+  private static RawFlow of(int protocol, End source, End target, Wire from, Wire to) {
     return new RawFlow(protocol, new Datagram(Kind.UDP, source, target, Datagram.TTL), from, to);
   }
 
