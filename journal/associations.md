@@ -20,7 +20,7 @@ so no rule can tell their replies from anything else. One path already uses all 
 
 ## How it works
 
-Groups name no ports for these protocols. So the rules judge a packet in both parts, and hand it over with the two verdicts and the sender's claim. `Part` in the agent then does what `Roles`
+Groups name no ports for these protocols. So the rules judge a packet in both parts, and hand it over with the two verdicts and the sender's claim. `KnownPart` in the agent then does what `Roles`
 and `Guesses` do in rules, and makes the same claims. An end with the agent therefore works with one that has the kernel's tracker, and a migration needs nothing new. A gateway asks the
 same question, with the outside in the port's place.
 

@@ -12,4 +12,4 @@ It reads none for DCCP or UDP-Lite in any release.
 
 **Fix.** The agent remembers these associations by their ports: see [associations](../associations.md).
 
-**Test.** `AssociationsTest`, among the system tests and the agent's, and `SwitchCachesTest.anSctpServerOpensNoAssociationToItsClient`, which failed without the fix.
+**Test.** `AssociationsTest`, `AssociationTrackerTest`, and `SwitchCachesTest.anSctpServerOpensNoAssociationToItsClient`, which failed without the fix.

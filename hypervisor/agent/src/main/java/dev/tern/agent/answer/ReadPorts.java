@@ -17,7 +17,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
- * Spares a protocol the way through {@link Associations}, if this switch's tracker reads its ports.
+ * Spares a protocol the way through {@link AssociationTracker}, if this switch's tracker reads its
+ * ports.
  */
 final class ReadPorts {
   /**

@@ -78,7 +78,7 @@ public final class Responder implements Runnable {
     private final OutsideAddresses addresses;
     private final NextHops neighbours;
     private final Sharers sharers;
-    private final Associations associations;
+    private final AssociationTracker associations;
     private final ReadPorts readPorts;
     private final Rivals rivals;
     private final Orphans orphans;
@@ -96,7 +96,7 @@ public final class Responder implements Runnable {
       allowances = new Allowances(out);
       addresses = new OutsideAddresses(out, uplinks);
       neighbours = new NextHops(out, addresses, inUse);
-      associations = new Associations(out);
+      associations = new AssociationTracker(out);
       readPorts = new ReadPorts(out, onKernel);
       var witness = new Witness(out);
       rivals =

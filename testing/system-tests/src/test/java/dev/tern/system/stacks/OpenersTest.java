@@ -15,10 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @RealStacks
 class OpenersTest extends AtAGateway {
   private static final int UDP = 17;
-  private static final int GRE = 47;
+  private static final int ESP = 50;
 
   @ParameterizedTest(name = "protocol {0}; the opener sends again before the revocation: {1}")
-  @CsvSource({"17,true", "17,false", "47,false"})
+  @CsvSource({"17,true", "17,false", "50,false"})
   void aFlowFromOutsideThatIsFirstAnsweredAfterAMigrationEndsWithItsRule(
       int protocol, boolean again) {
     Vm vm = floating(ALL_IN, ALL_OUT);
@@ -101,7 +101,7 @@ class OpenersTest extends AtAGateway {
   }
 
   @ParameterizedTest(name = "protocol {0}")
-  @ValueSource(ints = {UDP, GRE})
+  @ValueSource(ints = {UDP, ESP})
   void aFlowThatEitherEndCouldHaveOpenedNeedsOnlyItsOpenersRules(int protocol) {
     Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
     Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN, ALL_OUT);

@@ -12,12 +12,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers each {@link Association} by its ports, and passes its packets by their {@link Part}.
+ * Remembers each {@link Association} by its ports, and passes its packets by their {@link
+ * KnownPart}.
  */
-final class Associations {
+final class AssociationTracker {
   /** In all zones together. Past it, the zone that has most gives up its idlest. */
   static final int MOST = 32_768;
 
@@ -29,7 +31,7 @@ final class Associations {
   /** Seen from the end that is asked about. */
   private record Key(long owner, int protocol, int address, long remote, int ports) {}
 
-  private record Memory(Part part, long peer, long usedAt) {}
+  private record Memory(KnownPart part, long peer, long usedAt) {}
 
   private final Outbox out;
   private final Fragments fragments = new Fragments();
@@ -39,7 +41,7 @@ final class Associations {
 
   private int count;
 
-  Associations(Outbox out) {
+  AssociationTracker(Outbox out) {
     this.out = out;
   }
 
@@ -48,12 +50,12 @@ final class Associations {
         packet,
         now,
         first -> {
-          Part.Pass pass = judge(first, now);
+          KnownPart.Pass pass = judge(first, now);
           return pass == null ? _ -> {} : each -> resume(each, pass);
         });
   }
 
-  private void resume(PacketIn packet, Part.Pass pass) {
+  private void resume(PacketIn packet, KnownPart.Pass pass) {
     out.handBack(
         packet,
         Question.ASSOCIATION,
@@ -62,7 +64,7 @@ final class Associations {
   }
 
   /** Null if the packet is refused. */
-  Part.@Nullable Pass judge(PacketIn packet, long now) {
+  KnownPart.@Nullable Pass judge(PacketIn packet, long now) {
     var zone = zones.computeIfAbsent(packet.get(Question.ASKER), _ -> new LinkedHashMap<>());
     ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
     boolean inbound = packet.get(Association.INBOUND) == 1;
@@ -76,30 +78,30 @@ final class Associations {
             inbound ? Integer.rotateLeft(ports, Short.SIZE) : ports);
     long peer = packet.get(Association.PEER);
     if (!inbound) {
-      peer = peer & ~MAC | Headers.mac(frame, 0);
+      peer = (peer & ~MAC) | Headers.mac(frame, 0);
     }
     Memory memory = zone.get(key);
     if (memory == null
         || now - memory.usedAt > IDLE_MILLIS
         || (memory.peer != 0 && memory.peer != peer)) {
-      memory = new Memory(Part.UNKNOWN, 0, now);
+      memory = new Memory(KnownPart.UNKNOWN, 0, now);
     }
 
     var may =
-        new Part.Rights(
+        new KnownPart.Rights(
             packet.get(Association.MAY_OPEN) == 1, packet.get(Association.MAY_SERVE) == 1);
-    Part.Pass pass =
+    KnownPart.Pass pass =
         inbound
             ? memory.part.receive(Claim.in(packet), may, Fragments.isWhole(frame))
             : memory.part.send(may);
-    Part known = pass == null ? memory.part : pass.known();
-    if (known != Part.UNKNOWN) {
+    KnownPart known = pass == null ? memory.part : pass.known();
+    if (known != KnownPart.UNKNOWN) {
       keep(zone, key, new Memory(known, inbound && pass != null ? peer : memory.peer, now));
     }
     return pass;
   }
 
-  private void keep(LinkedHashMap<Key, Memory> zone, Key key, Memory memory) {
+  private void keep(SequencedMap<Key, Memory> zone, Key key, Memory memory) {
     if (zone.putLast(key, memory) == null && ++count > MOST) {
       Collections.max(zones.values(), Comparator.comparingInt(Map::size)).pollFirstEntry();
       count--;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What one end knows of its part in an association. It gives and takes the claims that the rules do
  * for other flows, so the other end may be either kind.
  */
-enum Part {
+enum KnownPart {
   UNKNOWN,
   /** It has only sent, and may have forgotten the other end's first packet. */
   SENT,
@@ -31,7 +31,7 @@ enum Part {
    * @param known what the end knows afterwards
    * @param serving whether it passes because the other end is the opener
    */
-  record Pass(Part known, boolean serving, Claim claim) {}
+  record Pass(KnownPart known, boolean serving, Claim claim) {}
 
   /** Null if the packet is refused. */
   @Nullable Pass send(Rights may) {
@@ -43,7 +43,7 @@ enum Part {
         if (!may.open) {
           yield may.serve ? new Pass(this, true, Claim.UNPROVEN_REPLY) : null;
         }
-        Part guess = this != UNKNOWN ? this : may.serve ? SENT_TWO_WAY : SENT;
+        KnownPart guess = this != UNKNOWN ? this : may.serve ? SENT_TWO_WAY : SENT;
         yield new Pass(guess, false, may.serve ? Claim.EITHER : Claim.OPENER);
       }
     };
@@ -58,7 +58,7 @@ enum Part {
     if (this == UNKNOWN && claim == Claim.REPLY && !whole) {
       return may.both() ? new Pass(this, false, claim) : null;
     }
-    Part known = after(claim);
+    KnownPart known = after(claim);
     boolean allowed =
         switch (known) {
           case UNKNOWN -> false;
@@ -70,7 +70,7 @@ enum Part {
     return allowed ? new Pass(known, known == SERVER, proven) : null;
   }
 
-  private Part after(Claim claim) {
+  private KnownPart after(Claim claim) {
     if (this == OPENER || this == SERVER) {
       return this;
     }

@@ -2,8 +2,8 @@ package dev.tern.agent.answer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.agent.answer.Part.Pass;
-import dev.tern.agent.answer.Part.Rights;
+import dev.tern.agent.answer.KnownPart.Pass;
+import dev.tern.agent.answer.KnownPart.Rights;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.PacketIn;
 import dev.tern.universal.Association;
@@ -19,18 +19,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The port that is asked about may open associations, and may not be called. */
-class AssociationsTest {
+class AssociationTrackerTest {
   private static final long PEER = 0x5254_0000_0002L;
   private static final Rights ALL = new Rights(true, true);
 
-  private final Associations associations = new Associations(new Outbox(Unpooled.buffer()));
+  private final AssociationTracker associations =
+      new AssociationTracker(new Outbox(Unpooled.buffer()));
 
   @Test
   void anAssociationIsForgottenOnlyAfterASilence() {
     associations.judge(sent(1, 9), 0);
-    assertThat(associations.judge(answer(1, 9, PEER), Associations.IDLE_MILLIS)).isNotNull();
-    assertThat(associations.judge(answer(1, 9, PEER), 2 * Associations.IDLE_MILLIS)).isNotNull();
-    assertThat(associations.judge(answer(1, 9, PEER), 3 * Associations.IDLE_MILLIS + 1)).isNull();
+    assertThat(associations.judge(answer(1, 9, PEER), AssociationTracker.IDLE_MILLIS)).isNotNull();
+    assertThat(associations.judge(answer(1, 9, PEER), 2 * AssociationTracker.IDLE_MILLIS))
+        .isNotNull();
+    assertThat(associations.judge(answer(1, 9, PEER), 3 * AssociationTracker.IDLE_MILLIS + 1))
+        .isNull();
   }
 
   @Test
@@ -43,7 +46,8 @@ class AssociationsTest {
   @Test
   void aPortWithTooManyAssociationsLosesOnlyItsOwnIdlest() {
     associations.judge(sent(1, 9), 0);
-    IntStream.range(0, Associations.MOST).forEach(port -> associations.judge(sent(2, port), 0));
+    IntStream.range(0, AssociationTracker.MOST)
+        .forEach(port -> associations.judge(sent(2, port), 0));
     assertThat(associations.judge(answer(1, 9, PEER), 0)).isNotNull();
     assertThat(associations.judge(answer(2, 0, PEER), 0)).isNull();
     assertThat(associations.judge(answer(2, 1, PEER), 0)).isNotNull();
@@ -73,8 +77,8 @@ class AssociationsTest {
     for (int turns = 0; turns < 1 << 6; turns++) {
       for (int revokedAt = 0; revokedAt < 6; revokedAt++) {
         for (int loser = 0; loser < 2; loser++) {
-          Part[] ends = {Part.OPENER, Part.SERVER};
-          ends[clientForgets ? 0 : 1] = Part.UNKNOWN;
+          KnownPart[] ends = {KnownPart.OPENER, KnownPart.SERVER};
+          ends[clientForgets ? 0 : 1] = KnownPart.UNKNOWN;
           Rights[] rights = {ALL, ALL};
           for (int turn = 0; turn < 6; turn++) {
             if (turn == revokedAt) {
@@ -89,7 +93,7 @@ class AssociationsTest {
     }
   }
 
-  private static boolean passes(Part[] ends, Rights[] rights, int from) {
+  private static boolean passes(KnownPart[] ends, Rights[] rights, int from) {
     Pass sent = ends[from].send(rights[from]);
     if (sent == null) {
       return false;
