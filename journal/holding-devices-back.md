@@ -36,7 +36,7 @@ A held port counts as `up`. A hypervisor may keep its guest paused until then.
 ## A delivery that is bound to the device
 
 No hold helps before the agent has heard of the new device. A `tc` filter names a device by its index, which a namesake does not inherit.
-So `experiments/bound-delivery` gives each guest a second device on the bridge, whose filter passes frames on to the guest's own. The figures are medians of five alternating runs on a busy machine, with their range.
+So `experiments/bound-delivery` gives each guest a second device on the bridge, whose filter passes frames on to the guest's own. The switch ran in user space. The figures are medians of five alternating runs on a busy machine, with their range.
 
 | | Direct | Bound |
 | --- | --- | --- |

@@ -40,6 +40,9 @@ These have no test yet.
 - `UpheavalsTest` once failed on a busy machine for no known cause. Its failure on the kernel datapath [most likely](bugs/new-agent-forgets-next-hops.md) had one that is fixed.
 - Once, a restarted switch's table never equalled the copy that a test had taken before. The copy may have lacked the agent's rules. In 96 restarts, many in mid-fill, no switch stayed unfilled.
 - In one trial, IP protocol 58 passed no group that allows all. Most likely the user-space tracker takes it for ICMPv6 even in IPv4, and lets only an echo request open a flow: see `icmp6_valid_new` in `lib/conntrack-icmp.c`.
+- A virtio NIC with its default offloads gets no TCP on the user-space datapath. With `userspace-tso-enable`, a guest sent 5 MB through a tunnel on Open vSwitch 4.0.1, and could not be logged in to on 3.1.
+- A guest with systemd-networkd 252 that stalls for over 5 s [can stop renewing](bugs/networkd-stops-renewing.md) until its lease ends.
+- [The holds on devices](holding-devices-back.md), and [the wait after a restart that no agent saw](bugs/unwitnessed-restart-undoes-revocation.md), have run only on the user-space datapath.
 - A gateway is not replaced for a fault beyond its uplink's live link.
 
 ## Speed

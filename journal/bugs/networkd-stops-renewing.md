@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Leases asked for renewal after 15 s and for rebinding after 16. systemd-networkd 252 shifts each timer by up to a second. If both come due together, it sends nothing until the lease ends.
 
-**Fix.** Renewal after 10 s, and rebinding after 17. Of 30 guests none fell silent in 150 s, and all followed a move.
+**Fix.** Renewal after 10 s, and rebinding after 17. Of 30 guests none fell silent in 150 s, and all followed a move. Four guests each of systemd-networkd, dhclient and udhcpc kept their addresses for 680 s.
 
 **What is left.** A stall that covers both timers does the same. With dnsmasq as the server, 12 guests were paused for 15 s:
 
