@@ -55,9 +55,9 @@ public final class Absence {
             });
       }
       entry.add(new Command.Settle(MACHINE.position().group(), absent).encode());
-      long start = System.nanoTime();
+      long start = java.lang.management.ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       List<Result> results = MACHINE.apply(0, entry).results();
-      nanos += System.nanoTime() - start;
+      nanos += java.lang.management.ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
       for (Result result : results) {
         if (result instanceof Result.Refused(Problem problem)) {
           refused.merge(problem.status() + " " + problem.field(), 1, Integer::sum);
@@ -67,7 +67,7 @@ public final class Absence {
         System.gc();
         long heap = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
         System.out.printf(
-            "%,d changes: %.1f us each, heap %d MB, refused %s%n", done, nanos / 1e3 / (changes / 6), heap >> 20, refused);
+            "%,d changes: %.1f us of CPU each, heap %d MB, refused %s%n", done, nanos / 1e3 / (changes / 6), heap >> 20, refused);
         nanos = 0;
       }
     }
