@@ -33,6 +33,8 @@ What is left: the 16,000th port on one absent switch, or the 8 millionth network
 
 **After a new history, suspicion goes by datapath and range** (`HeldRanges`). Holding every network for every unconfirmed switch would need no help from the operator, but one dead hypervisor would stop all allocations.
 The log cannot tell that from a gateway which only the lost history had. So a suspect holds a range from the moment a network lists it.
+A gateway that nobody lists again is left to its agent, which [yields to a restored cluster's claim](bugs/cut-off-gateway-serves-moved-addresses.md). It opens again 10 s after the last such claim:
+in a rebuild from an export, an old gateway with the higher groups could otherwise shut the new one for good.
 A switch that is registered after a restore is a suspect until its first confirmation, however much later. Counting it within the change that registers it would refuse that change for ever, so that is done only while the history itself is unconfirmed.
 
 ## Figures
@@ -45,3 +47,10 @@ A switch that is registered after a restore is a suspect until its first confirm
 | level 7 | 0 | 22, 24, 26, 28 MB |
 
 The heap grows by four bytes for each seat that is used on an absent switch, up to 128 KB for each.
+
+CPU time for one change, in three runs of 1.5 million side by side on a busy machine:
+
+| | All switches keep up | A third are away |
+| --- | --- | --- |
+| 0.5.0 | 23.8, 23.4, 21.8 µs | 26.6, 25.8, 24.0 µs |
+| level 7 | 22.5, 23.1, 19.7 µs | 24.6, 24.1, 22.0 µs |

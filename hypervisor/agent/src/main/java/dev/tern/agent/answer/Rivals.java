@@ -50,6 +50,9 @@ final class Rivals {
 
   private static final int RULES_VERSION_BIT = 48;
 
+  /** A restored cluster's groups come from the clock, and no cluster counts so far without that. */
+  private static final long LEAST_RESTORED_GROUP = 10_000_000_000_000L;
+
   /** What the switch's table stands for. */
   private record Version(long cluster, long group) {
     static Version of(Rule rule) {
@@ -71,6 +74,12 @@ final class Rivals {
 
   /** By router, the group at which this switch stood when it yielded. */
   private final Map<Long, Long> yielded = new HashMap<>();
+
+  /**
+   * The routers that it yielded to a restored cluster, with the time of the last claim. Those open
+   * again once the claims end, since the claimant may be the older of the two, and be adopted next.
+   */
+  private final Map<Long, Long> toRestored = new HashMap<>();
 
   /** The latest groups that others have claimed, until this switch's own is read afresh. */
   private final Map<Clash, Long> clashes = new HashMap<>();
@@ -155,7 +164,7 @@ final class Rivals {
     while (claim.isReadable(Integer.BYTES)) {
       var place = new Place(packet.fields().value(InterfaceMap.MARK), claim.readInt());
       Held own = held.get(place);
-      if (own != null && !yielded.containsKey(own.router)) {
+      if (own != null && (!yielded.containsKey(own.router) || toRestored.containsKey(own.router))) {
         clashes.merge(new Clash(place, cluster), group, Math::max);
         askForVersion();
       }
@@ -194,10 +203,19 @@ final class Rivals {
     boolean changed = yielded.values().removeIf(group -> group != own.group);
     for (Map.Entry<Clash, Long> clash : clashes.entrySet()) {
       Held lost = held.get(clash.getKey().place);
-      if (lost != null && clash.getKey().cluster == own.cluster && clash.getValue() > own.group) {
+      boolean ours = clash.getKey().cluster == own.cluster;
+      if (lost != null
+          && clash.getValue() > own.group
+          && (ours || clash.getValue() >= LEAST_RESTORED_GROUP)) {
         changed |= yielded.put(lost.router, own.group) == null;
+        var _ = ours ? toRestored.remove(lost.router) : toRestored.put(lost.router, now);
       }
     }
+    for (Map.Entry<Long, Long> claimed : toRestored.entrySet()) {
+      changed |=
+          now - claimed.getValue() > 5 * ROUND_MILLIS && yielded.remove(claimed.getKey()) != null;
+    }
+    toRestored.keySet().retainAll(yielded.keySet());
     if (changed) {
       LOG.info("at group {}, it yields {} routers to other gateways", own.group, yielded.size());
       obey(now);

@@ -25,6 +25,7 @@ class RivalsTest {
   private static final long UPLINK = 0x55;
   private static final List<EncodedRule> ALL = List.of(address(1, 1), address(1, 2), address(2, 3));
 
+  private long now;
   private List<EncodedRule> served = List.of();
   private final Rivals rivals =
       new Rivals(new Outbox(Unpooled.buffer()), (rules, _) -> served = rules);
@@ -50,6 +51,20 @@ class RivalsTest {
   @CsvSource({"0x55,7,9,1", "0x55,7,10,1", "0x55,8,11,1", "0x56,7,11,1", "0x55,7,11,4"})
   void noOtherClaimShutsAnything(long uplink, long cluster, long group, int ip) {
     hear(uplink, cluster, group, ip);
+    standAt(10, true);
+    assertThat(served).hasSameElementsAs(ALL);
+  }
+
+  @Test
+  void aRestoredClustersClaimShutsTheRouterForAsLongAsItIsRepeated() {
+    for (; now < 30_000; now += Rivals.ROUND_MILLIS) {
+      hear(UPLINK, CLUSTER + 1, 1_800_000_000_000_000L, 1);
+      standAt(10, true);
+      assertThat(served).containsExactly(address(2, 3));
+    }
+    standAt(10, true);
+    assertThat(served).containsExactly(address(2, 3));
+    now += 30_000;
     standAt(10, true);
     assertThat(served).hasSameElementsAs(ALL);
   }
@@ -84,7 +99,7 @@ class RivalsTest {
   private void standAt(long group, boolean addressesCurrent) {
     Match version = Match.ANY.with(MatchField.METADATA, group).with(MatchField.XREG1, CLUSTER);
     var rules = List.of(Rule.of(InterfaceMap.VERSION, 1, version).encode());
-    rivals.versionIs(new Reply.Flows(InterfaceMap.VERSION, rules, false), addressesCurrent, 0);
+    rivals.versionIs(new Reply.Flows(InterfaceMap.VERSION, rules, false), addressesCurrent, now);
   }
 
   private static EncodedRule address(int router, int ip) {
