@@ -82,7 +82,7 @@ public class Use {
     for (int i = 0; i < values.length; i++) {
       Class<?> type = parameters[i].getType();
       boolean body = type.getPackageName().endsWith(".model") && !type.isEnum();
-      values[i] = JSON.getGson().fromJson(body ? call.get("body") : given.remove(parameters[i].getName().toLowerCase()), type);
+      values[i] = JSON.getGson().fromJson(body ? call.get("body") : given.remove(parameters[i].getName().replace("_", "").toLowerCase()), type);
     }
     require(given.isEmpty(), "the client takes no " + given);
     return values;
