@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.NoteFile;
 import dev.tern.node.Member.Service;
+import dev.tern.node.Pause;
+import dev.tern.node.receipt.WitnessLinks;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterEach;
@@ -209,6 +214,40 @@ class WitnessedTest {
     assertStopped("a");
     members.log("a").trustDisk().join();
     assertThat(members.read("a")).containsExactly("before", BREAK);
+  }
+
+  /** It may have resumed from an image, and the follower may have what it lacks. */
+  @Test
+  void aLeaderSendsNothingOnANewLinkUntilItHasHeardTheWitnesses() throws Exception {
+    found("a", "b", "c");
+    String leader = members.leader();
+    String follower = members.followers().getFirst();
+    members.stop(follower);
+    members.save(leader, "meanwhile");
+    long index = members.log(leader).status().lastIndex();
+
+    var freed = new CompletableFuture<Void>();
+    for (String name : members.running.keySet()) {
+      Field links = Scrutiny.class.getDeclaredField("witnesses");
+      links.setAccessible(true);
+      var witnesses = (WitnessLinks) links.get(members.part(name, "scrutiny", Scrutiny.class));
+      var held = new CompletableFuture<Void>();
+      witnesses.hear(
+          () -> {
+            held.complete(null);
+            freed.join();
+          });
+      held.join();
+    }
+    try {
+      members.start(follower);
+      members.await("the link", () -> members.log(follower).voters().size() == 3);
+      Pause.sleep(Duration.ofMillis(500));
+      assertThat(members.log(follower).status().lastIndex()).isLessThan(index);
+    } finally {
+      freed.complete(null);
+    }
+    assertThat(members.read(follower)).containsExactly("before", "meanwhile");
   }
 
   /** One refuses each dial, and the other takes it and says nothing. */
