@@ -39,7 +39,7 @@ A **hearing** dials every witness anew. It ends when each has answered or refuse
 2. **A refuted member does neither on any link.** It still votes, takes entries and passes its gate, like any that lags. It asks for pre-votes too, to learn the term.
 3. **A refuted leader steps down.** If the receipt is of an earlier term, it won unwitnessed, and its log now outranks the true one. It then raises the lasting [doubt](bugs/old-disks-say-installed.md), so that no log is replaced.
 4. **A sole voter answers nobody before its first hearing**, and does not elect itself again while refuted.
-5. While there is no leader, and most members have open gates and are refuted, each refuses requests. It says which absent member to start, and names `trust-disk` only if none is absent.
+5. While there is no leader, and most members have open gates and are refuted, each refuses requests. It says which member to bring back, and names `trust-disk` only once all are refuted.
    That starts an era beyond the clock, the member's own, and that of any receipt that refutes it. A restore or a founding draws another cluster id.
 
 The first draft held a hearing for each vote, and did not wait for a witness that was known to be away. That had three faults. A slow witness could make each hearing
@@ -58,6 +58,7 @@ One witness is enough, since it cannot make a receipt up. A replica with a wrong
 damaged one fails its hash. Its reports are still weighed as before, by two.
 
 A failover waits for nothing, since the survivors' link is old, however many witnesses fall silent with the leader. On a new link, a dead witness costs a refused dial, and a silent one 500 ms, or twice that if a hearing was under way.
+With the leader, a logical and a chassis controller paused at once, the next change was saved after 118 to 274 ms in six tries, against 114 to 363 ms in 0.5.0 (two cores of a busy machine).
 
 ## Checks
 
@@ -70,6 +71,7 @@ The claim is that an entry with a receipt from before a rollback is never replac
 | five machines, one entry, one election | unfinished after four minutes, and left out |
 | without receipts; with no new hearing at the link's other end; holding back only votes | each loses the entry |
 
+`tools/mutants` has five for the Java. That which lets entries pass before a hearing survived at first, since only a leader that resumes needs the rule; it has a test of its own now.
 `GateSimulationTest` runs the real `Alibi` among three and five members, with the same three safeguards left out in turn. `WitnessedTest` has real members, and `WitnessLinksTest` the links on a simulated clock.
 
 ## What is left

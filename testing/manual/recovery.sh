@@ -168,22 +168,18 @@ healthy_or_doubted() { doubted || { sleep 3 && healthy; }; }
 # Machines were rolled back with their memory, and the member that was down has the changes.
 go_on_from_absent() {
   local each others && mapfile -t others < <(nodes '.inputs[1:]')
-  issue_token
+  touch excused-delay
+  make_leader "$(input_at 1)"
   copy_disks "${others[@]}"
-  touch excused-loss
   sleep 1
   power_off "${others[@]}" "$(input_at 1)"
   for each in "${others[@]}"; do in_data "$each" 'cp -a notes/. /dev/shm'; done
   start_from_copies "${others[@]}"
   units start "$(input_at 1)"
-  within says "$(input_at 1)" 'has lost saved changes'
-  for each in $(nodes .inputs); do power_off "$each"; done
-  rm excused-loss
-  for each in "${others[@]}"; do in_data "$each" 'rm -r NAME'; done
-  all_units start .inputs
   mishap
   after_mishap
-  new_history 'the absent member had the changes'
+  within healthy
+  works 'the absent member had the changes'
 }
 
 # Steps 1 to 5. Takes a command that names other machines.

@@ -119,12 +119,13 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
         : null;
   }
 
+  /** One that is back, but not yet elected, must not be given up either. */
   private String lossOfMost(String evidence) {
-    List<String> absent = members().stream().filter(name -> !peers.hears(name)).toList();
-    return absent.isEmpty()
+    List<String> others = members().stream().filter(name -> peers.lackOf(name).isEmpty()).toList();
+    return others.isEmpty()
         ? "the log has lost saved changes: %s; see trust-disk".formatted(evidence)
-        : "start %s, without which the log has lost saved changes: %s"
-            .formatted(String.join(" or ", absent), evidence);
+        : "bring back %s, without which the log has lost saved changes: %s"
+            .formatted(String.join(" or ", others), evidence);
   }
 
   /** Where old copies of all disks would have passed the gate, one witness is enough. */

@@ -81,7 +81,7 @@ class WitnessedTest {
     members.start("b", "c");
     assertStopped("b", "c");
     assertThat(members.log("c").status().waitingFor())
-        .startsWith("start a,")
+        .startsWith("bring back a,")
         .doesNotContain("trust");
     assertThat(members.machine("c").terms).as("terms that it has applied").hasValue(0);
     members.stopWitness("logical");

@@ -225,12 +225,13 @@ public final class Peers {
    */
   public @Nullable String lackOfMost(List<String> members) {
     List<String> lacks =
-        members.stream()
-            .filter(this::hears)
-            .flatMap(member -> saidBy(member).limit(1).map(Roster::lack))
-            .filter(said -> !said.isEmpty())
-            .toList();
+        members.stream().map(this::lackOf).filter(said -> !said.isEmpty()).toList();
     return 2 * lacks.size() > members.size() ? lacks.getFirst() : null;
+  }
+
+  /** Empty if it is not heard. */
+  public String lackOf(String member) {
+    return hears(member) ? saidBy(member).findFirst().map(Roster::lack).orElse("") : "";
   }
 
   private Roster roster(List<String> voterNames) {
