@@ -39,12 +39,13 @@ A **hearing** dials every witness anew. It ends when each has answered or refuse
 2. **A refuted member does neither on any link.** It still votes, takes entries and passes its gate, like any that lags. It asks for pre-votes too, to learn the term.
 3. **A refuted leader steps down.** If the receipt is of an earlier term, it won unwitnessed, and its log now outranks the true one. It then raises the lasting [doubt](bugs/old-disks-say-installed.md), so that no log is replaced.
 4. **A sole voter answers nobody before its first hearing**, and does not elect itself again while refuted.
-5. While there is no leader, and most members have open gates and are refuted, each refuses requests. It says which member to bring back, and names `trust-disk` only once all are refuted.
+5. While there is no leader, and most members have their gate's proof and are refuted, each refuses requests. It says which member to bring back, and names `trust-disk` only once all are refuted.
    That starts an era beyond the clock, the member's own, and that of any receipt that refutes it. A restore or a founding draws another cluster id.
 
 The first draft held a hearing for each vote, and did not wait for a witness that was known to be away. That had three faults. A slow witness could make each hearing
 outlast its election, for ever. A machine that resumes as leader holds no election. And a member that was cut off from everything takes its witnesses for away just when it needs them.
-It also told every witness every 10 ms, which would be 16,000 messages a second among 160, and is now 400 and 4,800 at the ticks.
+Rule 5 first counted only open gates. Old copies of unequal length then said for good that they were catching up, which the manual's run found.
+The draft also told every witness every 10 ms, which would be 16,000 messages a second among 160, and is now 400 and 4,800 at the ticks.
 
 ## Why it is safe, and stops nothing
 

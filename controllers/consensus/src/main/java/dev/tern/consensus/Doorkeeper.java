@@ -109,10 +109,10 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     if (gate.mayFollow() && doubted()) {
       return "the log has lost saved changes: %s; see trust-disk"
           .formatted(peers.doubt().evidence());
+    } else if (gate.mayFollow() && lackOfMost != null) {
+      return lossOfMost(lackOfMost);
     } else if (gate.state() != Gate.State.OPEN) {
       return gate.waitingFor();
-    } else if (lackOfMost != null) {
-      return lossOfMost(lackOfMost);
     }
     return scrutiny.awaitsFirstHearing()
         ? self + " is asking the lower layers whether its disk is old"
@@ -180,8 +180,8 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
 
   void tick() {
     orStop(() -> folder.saveDoubt(peers.doubt()));
-    // A member that knows of its own loss says so, and its gate makes up for it.
-    peers.noteLack(gate.state() == Gate.State.OPEN ? scrutiny.lack() : "");
+    // Until it has proof, its gate has more to say.
+    peers.noteLack(gate.mayFollow() ? scrutiny.lack() : "");
     lackOfMost = node.getLeaderId() == null ? peers.lackOfMost(members()) : null;
     noteEra();
     gate.saved(folder.promises().log());

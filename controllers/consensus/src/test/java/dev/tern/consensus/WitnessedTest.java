@@ -23,6 +23,8 @@ import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real members that have gone back unawares, and one lower controller that knows better. */
 class WitnessedTest {
@@ -125,13 +127,22 @@ class WitnessedTest {
     assertThat(members.read("c")).containsExactly("before", "saved", BREAK);
   }
 
-  @Test
-  void oldCopiesOfAllDisksElectNobody() throws IOException {
+  /** Only one of the copies is long enough for its gate to open. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void oldCopiesOfAllDisksElectNobody(String trusted) throws IOException {
     found("a", "b", "c");
-    members.stop("a", "b", "c");
-    for (String name : List.of("a", "b", "c")) {
-      copy(name);
-    }
+    members.stop("b", "c");
+    members.start("b");
+    members.save("a", "longer");
+    members.read("b");
+    members.stop("b");
+    copy("b");
+    copy("c");
+    members.start("b");
+    members.save("a", "longest");
+    members.stop("a", "b");
+    copy("a");
     members.start("a", "b", "c");
     members.save("a", "saved");
     members.awaitReceipt("a");
@@ -142,6 +153,8 @@ class WitnessedTest {
     members.start("a", "b", "c");
     assertStopped("a", "b", "c");
     assertThat(members.machine("a").terms).as("terms that it has applied").hasValue(0);
+    members.log(trusted).trustDisk().join();
+    assertThat(members.read("c")).containsExactly("before", "longer", "longest", BREAK);
   }
 
   /** The second time, the witness has a receipt of a later era than any disk. */
