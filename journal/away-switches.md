@@ -31,3 +31,23 @@ A report goes once a later one tells as much, or every switch has passed it. A s
 While something lags, all of it goes to a file up to four times a second, and at most about 1 MB a second.
 
 **What is left.** A member that heard neither old replica, or that crashed with them within the file's delay, lists the absent switch as pending. That errs on the safe side. It learns from its peers only the group that all switches had confirmed.
+
+## What it costs while they are away
+
+A third of the simulated switches went away under 400 changes a second, each with `wait=reachable`. All ran on four cores of a busy machine, once each, so the times show a trend and no more.
+The group and stream histories were cut to 2 MB and 1 MB, to fill early. Heaps are after a full collection, and those pauses are in the load's worst times.
+
+| | 600 switches, killed for 120 s | 30 switches, paused for 270 s |
+| --- | --- | --- |
+| A save, median: before, and at the end | 4.6 and 3.0 ms | 7.4 and 2.1 ms |
+| Heap of an input controller: before, and at the end | 36 and 42 MB | 31 and 37 MB |
+| Heap of a chassis controller: before, and its range | 26 MB; 28 to 32 | 12 MB; 13 to 17 |
+| Cores of a chassis controller: before, and at the end | 0.22 and 0.26 | 0.18 and 0.17 |
+| The slowest answer of the measured time | 2.0 s | 1.4 s |
+| From the end of the fault until all were current | 3.4 s | 2.4 s |
+
+The chassis heap rises and falls. The input heap still rose, mostly in arrays of bytes and of longs. That fits the answers that are kept for ten minutes, and the numbers that rest for 200,000 changes, but no run was long enough to show it level.
+The lists of what each switch lacks grew by 0.2 MB, and end at 512 entries a switch. A new change no longer reads the entries that have ended; that gain was not measured by itself.
+Past those 512, the oldest are folded into one that names no tenant, and a change that old may then list the switch again.
+
+The checker found nothing wrong in the first run but two changes of the warm-up, before the fault, which took 10.2 and 10.9 s on cold processes. It was not run on the second.

@@ -18,6 +18,7 @@ let map;
 let chosen;
 let pointed;
 let level;
+let watched;
 let others = [];
 let pickedGroup = '';
 let timer;
@@ -120,7 +121,7 @@ function showLevel(known) {
 }
 
 function showMap() {
-  map = drawMap($('map'), fleet.names, lagging, chosen, level);
+  map = drawMap($('map'), fleet.names, lagging, chosen, level && watched);
 }
 
 function showSpread({survives, zones, shards}) {
@@ -145,6 +146,8 @@ function showSpread({survives, zones, shards}) {
 }
 
 function showSwitches(status) {
+  // The status takes a second to list the switches of controllers that have just frozen.
+  watched = status.installing || status.nodes.some(node => node.role === 'chassis' && node.state !== 'unreachable');
   showLevel(own(status).healthy || own(status).group >= status.committed);
   const gone = [...status.gone_switches, ...(status.former_datapaths ?? []).map(each => `a former datapath of ${each.name}`)];
   write($('gone'), gone.length === 0 ? '' : `Never emptied, and replaced at their address: ${gone.join(', ')}. See tern forget.`);
@@ -173,7 +176,7 @@ function showSwitches(status) {
 
 /** How a switch stands that the status does not list as lagging. */
 function unlisted(name) {
-  return !level ? 'not known' : fleet.names.includes(name) ? 'up to date' : 'no longer registered';
+  return !level || !watched ? 'not known' : fleet.names.includes(name) ? 'up to date' : 'no longer registered';
 }
 
 /** The last item of a list that is cut short, if it is. */
