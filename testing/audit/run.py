@@ -16,6 +16,7 @@ LAST_FAULT_SECONDS = 15
 # The load gives no change up until this long after the last fault began. Outages in a row outlast any shorter patience,
 # and the judge would blame the cluster for a change that nobody sends any more, and for those that build on it.
 LOAD_PATIENCE_SECONDS = 120
+LONGEST_DECK_SECONDS = 3600
 
 
 def list_switches(client, rng):
@@ -58,11 +59,13 @@ def run(cluster, options, program, say):
                logs={node["name"]: node["log"] for node in manifest["nodes"] if node["role"] == "switch"})
     crowd.found(first_group)
     output = cluster.folder / "load.txt"
+    ended = cluster.folder / "faults-ended"
+    longest = options.duration + (LONGEST_DECK_SECONDS if options.whole_deck else 0)
     with open(output, "w") as file:
         load = subprocess.Popen(
             cluster.command("load", "--scale", options.scale, "--seed", options.seed, "--warm-up", "1s",
-                            "--retry-for", f"{options.duration + LOAD_PATIENCE_SECONDS}s",
-                            "--duration", f"{options.duration + LAST_FAULT_SECONDS}s",
+                            "--retry-for", f"{longest + LOAD_PATIENCE_SECONDS}s",
+                            "--duration", f"{longest + LAST_FAULT_SECONDS}s", "--until", ended,
                             *(["--rate", options.rate] if options.rate else [])), stdout=file, stderr=file)
     try:
         await_true("the load", lambda: "measuring" in output.read_text() or load.poll() is not None, 300)
@@ -75,7 +78,7 @@ def run(cluster, options, program, say):
             faults.play("upgrade", lambda: faults.upgrade(program))
         deck, played = faults.deck(options.only), 0
         least = len(deck) if options.whole_deck else 0
-        while played < least or (time.monotonic() < end and load.poll() is None):
+        while (played < least or time.monotonic() < end) and load.poll() is None:
             deck = deck or faults.deck(options.only)
             name, fault = deck.pop()
             played += 1
@@ -83,11 +86,13 @@ def run(cluster, options, program, say):
             faults.play(name, fault)
             time.sleep(1)
         record.add("deck", unplayed=[name for name, _ in deck] if played < len(faults.deck(options.only)) else [])
-        if time.monotonic() < end:
+        if played < least or time.monotonic() < end:
             record.add("trouble", text="the load ended early: " + output.read_text()[-500:])
         say("settling")
         time.sleep(2)
         crowd.writers.stop()
+        if options.whole_deck:
+            ended.touch()
         load.wait()
         settle(client, crowd, rng, names)
     finally:

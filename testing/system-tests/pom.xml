@@ -69,7 +69,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- So that ControllerFaultTest, by far the longest, never starts last. -->
+          <!-- So that the tests of failing controllers, by far the longest, never start last. -->
           <runOrder>alphabetical</runOrder>
         </configuration>
       </plugin>

@@ -1,30 +1,20 @@
 package dev.tern.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tern.launcher.Fault;
-import dev.tern.launcher.Namespaces;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Pause;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Controllers fail under load. */
-class ControllerFaultTest {
-  /** Longer than the promised delay, so that waiting for the node's return cannot pass. */
-  private static final Duration OUTAGE = Duration.ofSeconds(12);
-
-  @TempDir Path dir;
-
+class ControllerFaultTest extends ControllerOutages {
   @Test
   void changesFlowWhileOneControllerPerLayerIsPausedAndThenTheirTwinsAreKilled()
       throws IOException {
@@ -33,20 +23,6 @@ class ControllerFaultTest {
           () -> {
             endure(run, Fault.PAUSE, run.cluster.select("leader", "logical-0", "chassis-0"));
             endure(run, Fault.KILL, run.cluster.select("leader", "logical-1", "chassis-1"));
-          });
-    }
-  }
-
-  /** The second round hits the twins of the first, so it also shows that those have rejoined. */
-  @OnRequest
-  @ParameterizedTest
-  @EnumSource(names = {"KILL", "WIPE", "PAUSE", "SLOW", "CUT", "CUT_OUT", "CUT_IN"})
-  void oneControllerPerLayerFailsAndRejoins(Fault fault) throws IOException {
-    try (var run = threePerLayer(fault)) {
-      run.survive(
-          () -> {
-            outage(run, fault, run.cluster.select("leader", "logical-0", "chassis-0"));
-            outage(run, fault, run.cluster.select("follower", "logical-1", "chassis-1"));
           });
     }
   }
@@ -136,24 +112,10 @@ class ControllerFaultTest {
     }
   }
 
-  private LoadedCluster threePerLayer(Fault fault) {
-    if (!fault.cuts()) {
-      return new LoadedCluster(dir, "--logical=3", "--chassis=3");
-    }
-    assumeTrue(Namespaces.permitted(), "cuts need root");
-    return new LoadedCluster(dir, "--logical=3", "--chassis=3", "--partitionable");
-  }
-
   private static void endure(LoadedCluster run, Fault fault, List<Node> nodes) {
     run.cluster.chaos().inflict(fault, nodes);
     run.awaitProgress();
     run.mend(nodes);
-    run.awaitProgress();
-  }
-
-  private static void outage(LoadedCluster run, Fault fault, List<Node> nodes) {
-    run.cluster.chaos().inflict(fault, nodes, OUTAGE);
-    run.cluster.local().awaitReady(nodes);
     run.awaitProgress();
   }
 }

@@ -9,11 +9,15 @@ import dev.tern.load.HonestTimes;
 import dev.tern.load.Load;
 import dev.tern.load.LoadOptions;
 import dev.tern.load.LoadSummary;
+import dev.tern.node.Pause;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,6 +39,12 @@ public final class LoadCommand implements Callable<Integer> {
           "Also do the heavy work of 'tern bench --scenario heavy', and time it. It works once on a cluster, of any release.")
   boolean heavy;
 
+  @Option(
+      names = "--until",
+      paramLabel = "FILE",
+      description = "End before the duration is over, once this file exists.")
+  @Nullable Path until;
+
   @Mixin RecordOption record = new RecordOption();
   @Mixin ClientOptions client = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
@@ -53,6 +63,9 @@ public final class LoadCommand implements Callable<Integer> {
                 return work == null ? null : work.play(output.err()::println);
               },
               Thread.ofPlatform().daemon()::start);
+      if (until != null) {
+        finishOnceThere(until, load);
+      }
       LoadSummary summary = load.run(() -> measuring.complete(true));
       measuring.complete(true);
       HonestTimes times = Bench.await(worked);
@@ -71,5 +84,17 @@ public final class LoadCommand implements Callable<Integer> {
       }
       return load.settle(Duration.ofSeconds(60)) ? 0 : ExitCode.NOT_INSTALLED;
     }
+  }
+
+  private static void finishOnceThere(Path file, Load load) {
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              while (!Files.exists(file)) {
+                Pause.sleep(Duration.ofMillis(100));
+              }
+              load.finishEarly();
+            });
   }
 }
