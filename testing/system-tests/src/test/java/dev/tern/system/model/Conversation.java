@@ -7,7 +7,6 @@ import dev.tern.system.model.Feature.Placement;
 import dev.tern.system.model.Intent.Machine;
 import dev.tern.system.model.Ledger.Entry;
 import dev.tern.system.model.Verdicts.Verdict;
-import dev.tern.system.model.World.Event;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,7 +20,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The two ends of one connection. They draw their packets from a seed of their own. */
 final class Conversation {
@@ -46,7 +44,7 @@ final class Conversation {
 
   private static final List<String> SCRIPTS =
       List.of("", "", "", "", "C", "S", "S", "CS", "SC", "SCS", "CSC");
-  private static final int OUTSIDE_MTU = 1500;
+
   private static final int SMALL = 12;
 
   /**
@@ -60,13 +58,14 @@ final class Conversation {
   final int opened;
   private final World world;
   private final Opening opening;
+
   private final Dialogue dialogue;
   private final Random random;
   private final Memory memory = new Memory();
   private final Verdicts verdicts;
   private final Set<String> features = new HashSet<>();
   private final Deque<Boolean> script = new ArrayDeque<>();
-  private final List<Event> history = new ArrayList<>();
+  private final Replay replay;
 
   /** The last packet that the client, and the server, got. */
   private final Map<Boolean, Packet> heard = new HashMap<>();
@@ -87,16 +86,22 @@ final class Conversation {
   private boolean over;
 
   Conversation(
-      World world, int number, Opening opening, String protocol, Dialogue dialogue, Random random) {
+      World world,
+      int number,
+      Opening opening,
+      Feature.Protocol protocol,
+      int clientPort,
+      Random random) {
     this.world = world;
     this.number = number;
     this.opening = opening;
-    this.dialogue = dialogue;
+    replay = new Replay(world, number, clientPort);
+    dialogue = protocol.begin(world, opening, clientPort, random);
     this.random = random;
     opened = world.round;
     client = opening.client();
     verdicts = new Verdicts(dialogue, memory, this::isClient);
-    features.addAll(List.of(protocol, opening.family().name()));
+    features.addAll(List.of(protocol.name(), opening.family().name()));
     observe();
     identities = identities();
   }
@@ -225,14 +230,7 @@ final class Conversation {
             .number(sentBy(sender, reply ? asked.get().answer(small) : opening.carrying(small)));
     Optional<String> asker =
         reply ? Optional.of(opening.from().address()) : asked.map(each -> each.to().address());
-    int mtu =
-        sender instanceof Party.Guest guest
-            ? world
-                .intent()
-                .labelled(guest.was().label())
-                .map(port -> world.intent().mtu(port.tenant(), port.network()))
-                .orElse(World.LEAST_MTU)
-            : sender instanceof Party.Outside ? OUTSIDE_MTU : World.LEAST_MTU;
+    int mtu = sender.mtu(world);
     List<Way> plainWays = Way.of(world, sender, plain, asker);
     if (!dialogue.distinct(plain, plainWays)) {
       over = true;
@@ -292,9 +290,15 @@ final class Conversation {
         due.add(way);
       }
     }
-    Entry entry = world.ledger().entry(sender, packet, arrivals, this::replay);
-    String line = sender + ": " + packet + " is " + entry.verdict() + "; " + verdicts;
-    history.add(new Event(world.round, line, List.of()));
+    Entry entry =
+        world
+            .ledger()
+            .entry(
+                sender,
+                packet,
+                arrivals,
+                () -> replay.text(opening.family(), List.of(client, server)));
+    replay.add(sender + ": " + packet + " is " + entry.verdict() + "; " + verdicts);
     note(ways, reply, !due.isEmpty(), arrivals.isEmpty() && !unseen);
     if (!established
         && !reply
@@ -380,58 +384,5 @@ final class Conversation {
         script.add(true);
       }
     }
-  }
-
-  /** All that has happened since it opened, and its ends as they are now. */
-  private String replay() {
-    var lines = new ArrayList<String>();
-    lines.add("To send only this conversation, add -Dtern.conversation=" + number);
-    List<String> tenants =
-        Stream.of(client, server)
-            .flatMap(
-                party ->
-                    party instanceof Party.Guest guest
-                        ? Stream.of(guest.was().tenant())
-                        : Stream.of())
-            .toList();
-    Stream<Event> upheavals =
-        world.story.stream()
-            .filter(each -> each.round() >= opened)
-            .filter(
-                each -> each.tenants().isEmpty() || !Collections.disjoint(each.tenants(), tenants));
-    Stream.concat(upheavals, history.stream())
-        .sorted(Comparator.comparingInt(Event::round))
-        .forEach(each -> lines.add("  round %d: %.400s".formatted(each.round(), each.text())));
-    for (Party party : List.of(client, server)) {
-      if (party instanceof Party.Guest guest) {
-        Machine port = guest.now(world);
-        Intent view = world.view(world.runsOn(port));
-        lines.add(
-            "%s is %s on %s of %s, %s"
-                .formatted(
-                    port,
-                    port.address(opening.family()),
-                    world.runsOn(port),
-                    port.places(),
-                    port.filtered()
-                        ? "with "
-                            + view.labelled(port.label()).stream()
-                                .flatMap(each -> Groups.rules(view, each))
-                                .map(World::brief)
-                                .toList()
-                        : "unfiltered"));
-      }
-    }
-    String own = ".*(port|id)=%d[,)].*".formatted(dialogue.service(true).port());
-    for (String name : world.switches()) {
-      world
-          .site()
-          .rack()
-          .appctl(name, "dpctl/dump-conntrack")
-          .lines()
-          .filter(line -> line.matches(own))
-          .forEach(line -> lines.add(name + " tracks " + line));
-    }
-    return String.join("\n", lines);
   }
 }

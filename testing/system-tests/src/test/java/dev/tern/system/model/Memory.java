@@ -43,6 +43,9 @@ final class Memory {
   /** Those that have tracked every packet since the first. */
   private final Set<Key> witnesses = new HashSet<>();
 
+  /** Those that have missed a part of a sequence. The kernel's tracker never catches up. */
+  private final Set<Key> astray = new HashSet<>();
+
   private final Set<Station> touched = new HashSet<>();
   private boolean touchedUnknown;
   private int upsets;
@@ -86,6 +89,7 @@ final class Memory {
     upsets += keys.stream().anyMatch(key -> key.switchName.equals(switchName)) ? 1 : 0;
     drop(key -> key.switchName.equals(switchName) && name.test(key.name));
     if (surely) {
+      astray.removeIf(key -> key.switchName.equals(switchName) && name.test(key.name));
       touched.removeIf(each -> each.switchName().equals(switchName) && name.test(each.name()));
     }
   }
@@ -204,7 +208,12 @@ final class Memory {
       if (!receives && body.opens() && !untracked) {
         spoken.add(key);
       }
+      if (untracked && sequenced) {
+        entries.remove(key);
+        astray.add(key);
+      }
       if (untracked
+          || astray.contains(key)
           || (receives && sequenced && stations.get(i).arriving() && !spoken.contains(key))) {
         witnesses.remove(key);
         continue;

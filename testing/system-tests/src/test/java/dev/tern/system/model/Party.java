@@ -10,6 +10,11 @@ public sealed interface Party {
   /** Where its frames enter the switches now. */
   List<Plug> plugs(World world);
 
+  /** The longest packet that it sends. */
+  default int mtu(World world) {
+    return World.LEAST_MTU;
+  }
+
   /** A virtual machine. It follows its port, and stays where it was when that is gone. */
   record Guest(Machine was) implements Party {
     public Machine now(World world) {
@@ -31,6 +36,15 @@ public sealed interface Party {
     }
 
     @Override
+    public int mtu(World world) {
+      Intent intent = world.intent();
+      return intent
+          .labelled(was.label())
+          .map(port -> intent.mtu(port.tenant(), port.network()))
+          .orElse(World.LEAST_MTU);
+    }
+
+    @Override
     public String toString() {
       return was.toString();
     }
@@ -49,6 +63,11 @@ public sealed interface Party {
     @Override
     public List<Plug> plugs(World world) {
       return world.plugging().uplinks();
+    }
+
+    @Override
+    public int mtu(World world) {
+      return 1500;
     }
 
     @Override

@@ -229,8 +229,7 @@ final class Play implements World.Listener {
                 .toList());
     var own = new Random(random.nextLong());
     int number = world.round * NUMBERS_IN_A_ROUND + place;
-    return new Conversation(
-        world, number, opening, protocol.name(), protocol.begin(world, opening, port, own), own);
+    return new Conversation(world, number, opening, protocol, port, own);
   }
 
   @Override

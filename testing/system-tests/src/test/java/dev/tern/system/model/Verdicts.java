@@ -39,6 +39,9 @@ final class Verdicts {
   /** The client's switch has learnt of it from a packet that could have been a reply too. */
   private boolean twoWay;
 
+  /** Some packet of the client's could have been. */
+  private boolean mayBeTwoWay;
+
   /**
    * Both ends have sent before they heard, as of this count of upsets. It then needs the rules for
    * both directions, so it still ends with its own.
@@ -73,6 +76,7 @@ final class Verdicts {
   /** Takes in what a packet that is about to be judged may do to the switches. */
   void before(List<Way> ways, boolean reply) {
     muddled |= !ways.stream().allMatch(Way::agreed);
+    mayBeTwoWay |= !reply && ways.stream().allMatch(way -> leaves(way, false, true));
     if (contested.isPresent()) {
       turned |= contested.getAsInt() != memory.upsets() || ways.stream().anyMatch(Way::inPieces);
     } else if (!reply && !memory.rolesKnown()) {
@@ -162,7 +166,11 @@ final class Verdicts {
             && leaves(way, reply, reply)
             && enters(way, reply, !reply);
     // It may contest the connection, which then needs the rules for both directions.
-    boolean contests = !memory.rolesKnown() && !reversed && (guessed || leaves(way, reply, true));
+    boolean contests =
+        (mayBeTwoWay || way.stations.size() > 2)
+            && !memory.rolesKnown()
+            && !reversed
+            && (guessed || leaves(way, reply, true));
     return Verdict.of(
         (straight && toClient) || reversed || mixed || crossed,
         !contests
@@ -242,6 +250,14 @@ final class Verdicts {
     if (due.isEmpty() && mayHaveArrived) {
       memory.mayHaveMissed();
     }
+    // An heir that has tracked nothing vouches for nothing, so even its answer may open a flow.
+    turned |=
+        reply
+            && inherited
+            && mayHaveArrived
+            && !memory.serverIsSure()
+            && !memory.sure(0)
+            && ways.stream().anyMatch(way -> enters(way, true, true));
     if (reply && body.opens()) {
       boolean trusted =
           !ways.isEmpty() && memory.rolesKnown() && ways.stream().anyMatch(memory::mirrors);

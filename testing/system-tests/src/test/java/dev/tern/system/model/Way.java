@@ -134,7 +134,9 @@ public final class Way {
 
   public List<Way> dropped(String why) {
     world.note(why);
-    return List.of();
+    // It has been measured already, wherever it would have gone.
+    promised = false;
+    return bounces() ? List.of(this) : List.of();
   }
 
   public Way fork() {

@@ -50,6 +50,8 @@ public final class Features {
         // Packets outside conversations
         new OddPackets(),
         new Arp(),
+        new RivalPorts(),
+        new Associations(),
         new CarelessGuests(),
         // Upheavals
         new Revocation(),
