@@ -12,6 +12,7 @@ the "error". Everything ends with the input. The tests' Rack class is the other 
 import contextlib
 import json
 import os
+import select
 import signal
 import socket
 import sys
@@ -22,6 +23,7 @@ import machine
 import migration
 import noise
 import threads
+import witness
 from host import Host, wait_for
 from hypervisor import CONNECTION_TABLE, OPENFLOW, Hypervisor, tunnel_ip
 from relay import relay
@@ -103,6 +105,22 @@ class Rack:
         if not wait_for(lambda: threads.all_asleep(watched), 120):
             raise RuntimeError("the switches never came to rest")
 
+    def _waiting(self, seconds):
+        """Waits until a socket can be read: for so long, or if that is negative, until later packets have passed."""
+        def wait(*ends):
+            if seconds >= 0:
+                select.select(ends, [], [], seconds)
+            else:
+                self._overtake(lambda: select.select(ends, [], [], 0)[0])
+        return wait
+
+    def _overtake(self, arrived):
+        for _ in range(witness.HOPS):
+            self.settle()
+            if arrived():
+                return
+            witness.cross([host for host in self._hypervisors.values() if host.daemons])
+
     # Taps, whose frames the test writes and reads
 
     def add_tap(self, hypervisor, device):
@@ -171,7 +189,7 @@ class Rack:
         self._machines.pop(name).close()
 
     def ping(self, name, address, size, seconds, ident=0):
-        return self._machines[name].ping(address, size, seconds, ident)
+        return self._machines[name].ping(address, size, self._waiting(seconds), ident)
 
     def inject(self, name, frames):
         for frame in frames:
@@ -190,7 +208,7 @@ class Rack:
         if protocol == "udp":
             near.connect((server_ip, port))
             far.connect((client_ip, client_port))
-        elif far := machine.handshake(near, far, server_ip, seconds):
+        elif far := machine.handshake(near, far, server_ip, self._waiting(seconds)):
             self._machines[server].keep(far)
         else:
             return None

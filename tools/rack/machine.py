@@ -69,15 +69,16 @@ class Machine(Host):
         end.bind(("", port))
         return end
 
-    def ping(self, address, size, seconds, ident):
-        """With an id of 0, Linux chooses one."""
+    def ping(self, address, size, wait, ident):
+        """With an id of 0, Linux chooses one. `wait` returns when a socket can be read, or gives up."""
         self.sysctl("ipv4/ping_group_range", "0 0")
         data = os.urandom(size)
         with self.socket(socket.AF_INET, socket.SOCK_DGRAM, socket.IPPROTO_ICMP) as end:
-            end.settimeout(seconds)
+            end.setblocking(False)
             end.bind(("", ident))
             with contextlib.suppress(OSError):
                 end.sendto(b"\x08".ljust(8, b"\0") + data, (address, 0))
+                wait(end)
                 return end.recv(1 << 16)[8:] == data
         return False
 
@@ -128,14 +129,16 @@ class Pinger:
                 "gap": max((b - a for a, b in zip(times, times[1:])))}
 
 
-def handshake(near, listener, address, seconds):
+def handshake(near, listener, address, wait):
     """Returns the server's end of a new TCP connection, or None."""
     with listener:
         listener.listen()
         try:
-            near.settimeout(seconds)
-            near.connect((address, listener.getsockname()[1]))
-            listener.settimeout(seconds)
+            near.setblocking(False)
+            listener.setblocking(False)
+            with contextlib.suppress(BlockingIOError):
+                near.connect((address, listener.getsockname()[1]))
+            wait(listener, near)
             return listener.accept()[0]
         except OSError:
             near.close()

@@ -517,7 +517,7 @@ class AgentMemoryTest {
   private static void awaitAnswer(Vm vm, String ip) {
     Site.await(
         vm + " is answered by " + ip,
-        () -> site.rack().call("ping", vm.device(), ip, 56, Site.SILENCE_SECONDS).asBoolean());
+        () -> site.rack().call("ping", vm.device(), ip, 56, Site.RETRY_SECONDS).asBoolean());
   }
 
   private static Vm sharer(String name, String ip, String switchName) {

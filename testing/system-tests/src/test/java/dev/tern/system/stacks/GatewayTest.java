@@ -8,7 +8,7 @@ import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static dev.tern.system.stacks.Rules.PINGS_IN;
 import static dev.tern.system.stacks.Rules.in;
 import static dev.tern.system.stacks.Site.PATIENCE_SECONDS;
-import static dev.tern.system.stacks.Site.SILENCE_SECONDS;
+import static dev.tern.system.stacks.Site.UNTIL_OVERTAKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
@@ -166,7 +166,7 @@ class GatewayTest extends AtAGateway {
     site.install(
         "{'op':'patch','kind':'router','tenant':'red','name':'r','external_network':null}");
     vm.overheard();
-    outside.pings(FLOATING, 56, SILENCE_SECONDS);
+    outside.pings(FLOATING, 56, UNTIL_OVERTAKEN);
     assertThat(vm.overheard()).noneMatch(Frames::isIp);
   }
 

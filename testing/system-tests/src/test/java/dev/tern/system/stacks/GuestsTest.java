@@ -127,7 +127,7 @@ class GuestsTest {
     Vm client = site.vm("red", "client", "10.0.2.2", "hv-0", ALL_OUT);
     Vm appliance = site.vm("red", "appliance", "10.0.1.9", "hv-1", ALL_IN);
     appliance.run("ip address add 192.168.5.5/32 dev eth0");
-    assertThat(client.pingsAtOnce("192.168.5.5")).isFalse();
+    assertThat(client.pingIntrudes("192.168.5.5")).isFalse();
     appliance.port().patch("'allowed_address_pairs':[{'ip':'0.0.0.0/0'}]");
     assertThat(client.pings("192.168.5.5", 56)).isTrue();
   }
@@ -328,7 +328,7 @@ class GuestsTest {
     String echo = "{'direction':'%s','protocol':1,'icmp_type':%d,'icmp_code':0}";
     Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", echo.formatted("egress", 8));
     Vm server = site.vm("red", "server", "10.0.1.3", "hv-1", echo.formatted("ingress", 13));
-    assertThat(client.pingsAtOnce(server.port().ip())).isFalse();
+    assertThat(client.pingIntrudes(server.port().ip())).isFalse();
     assertThat(client.pings("10.0.1.1", 56)).isTrue();
     assertThat(client.pings("10.0.1.1", 3000)).isTrue();
     server.port().allow(echo.formatted("ingress", 8));

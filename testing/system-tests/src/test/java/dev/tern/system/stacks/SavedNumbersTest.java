@@ -27,7 +27,7 @@ class SavedNumbersTest extends OldPorts {
     site.rack().call("hold_controllers", port("web-1").get("switch").asString(), true);
     try {
       site.client().call("PATCH", "/v1/tenants/shop/ports/app-2", "{\"enabled\":false}");
-      Site.await("it is cut off", () -> attempt("web-1", "app-2", Site.SILENCE_SECONDS).isNull());
+      Site.await("it is cut off", () -> attempt("web-1", "app-2", Site.UNTIL_OVERTAKEN).isNull());
       site.rack().call("hold_controllers", host, true);
       site.shell(host, "sleep 1"); // Meanwhile ovs-ctl restarts the database.
       site.rack().restart(host);
@@ -37,7 +37,7 @@ class SavedNumbersTest extends OldPorts {
           () -> site.shell(host, "ovs-ofctl dump-flows br-int table=249").contains("table=249"));
       site.forgetCachedVerdicts();
       site.rack().call("overheard", "app-2");
-      attempt("web-1", "app-2", Site.SILENCE_SECONDS);
+      attempt("web-1", "app-2", Site.UNTIL_OVERTAKEN);
       assertThat(site.rack().call("overheard", "app-2")).isEmpty();
     } finally {
       Rack.SWITCHES.forEach(name -> site.rack().call("hold_controllers", name, false));

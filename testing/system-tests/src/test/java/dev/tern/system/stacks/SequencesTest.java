@@ -134,7 +134,7 @@ class SequencesTest {
     gateway = gateway.equals("hv-1") ? "hv-2" : "hv-1";
     story.add("fail over to " + gateway);
     outside.open("['%s']".formatted(gateway));
-    Site.await("the address is announced", () -> outside.pings(FLOATING, 56, Site.SILENCE_SECONDS));
+    Site.await("the address is announced", () -> outside.pings(FLOATING, 56, Site.RETRY_SECONDS));
   }
 
   /** One end of each connection at most: if both forget, only its opener can revive it. */

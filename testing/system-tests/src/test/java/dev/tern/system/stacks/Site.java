@@ -27,8 +27,14 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
   /** How long a packet may take, before it counts as lost. */
   public static final double PATIENCE_SECONDS = Rack.KERNEL ? 15 : 10;
 
-  /** How long to try a connection that should be refused. */
-  static final double SILENCE_SECONDS = Rack.KERNEL ? 1 : 0.2;
+  /**
+   * In place of a time, for what should be refused: the rack waits until later packets have passed
+   * between all switches, once for each hop that it could need.
+   */
+  static final double UNTIL_OVERTAKEN = -1;
+
+  /** How long to wait before trying again what must pass in the end. It proves no refusal. */
+  static final double RETRY_SECONDS = Rack.KERNEL ? 1 : 0.2;
 
   private final List<Vm> vms = new ArrayList<>();
   private Path dir;

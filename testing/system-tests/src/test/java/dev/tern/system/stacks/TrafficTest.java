@@ -35,6 +35,7 @@ class TrafficTest {
     assertThat(client.connect("tcp", server, 22).ways()).allMatch(way -> way.carries(2_000_000));
     assertThat(client.connect("udp", server, 53).ways())
         .allMatch(way -> way.carries(LARGEST_UNFRAGMENTED));
+    assertThat(client.intrudes("tcp", server, 22)).as("an attempt shows what passes").isTrue();
     assertThat(client.intrudes("tcp", server, 53)).isFalse();
     assertThat(client.intrudes("udp", server, 22)).isFalse();
     assertThat(server.intrudes("tcp", client, 22)).isFalse();

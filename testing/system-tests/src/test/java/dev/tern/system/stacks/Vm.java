@@ -176,9 +176,14 @@ final class Vm {
     return rack.call("ping", device, ip, bytes, Site.PATIENCE_SECONDS).asBoolean();
   }
 
-  /** Waits only as long as for a ping that should be refused. */
+  /** For a caller that tries again. */
   boolean pingsAtOnce(String ip) {
-    return rack.call("ping", device, ip, 56, Site.SILENCE_SECONDS).asBoolean();
+    return rack.call("ping", device, ip, 56, Site.RETRY_SECONDS).asBoolean();
+  }
+
+  /** Whether a ping that should be refused is answered. */
+  boolean pingIntrudes(String ip) {
+    return rack.call("ping", device, ip, 56, Site.UNTIL_OVERTAKEN).asBoolean();
   }
 
   boolean pings(Vm other) {
@@ -206,7 +211,7 @@ final class Vm {
 
   /** Whether a connection that should be refused gets through. */
   boolean intrudes(String protocol, Vm server, int service) {
-    return open(protocol, 0, server, service, Site.SILENCE_SECONDS)
+    return open(protocol, 0, server, service, Site.UNTIL_OVERTAKEN)
         .filter(
             open ->
                 protocol.equals("tcp") || !Connection.leaking(List.of(open.forwards())).isEmpty())

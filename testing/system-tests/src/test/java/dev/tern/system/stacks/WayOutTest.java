@@ -52,7 +52,7 @@ class WayOutTest {
         .allMatch(way -> way.carries(300_000));
     assertThat(reds.ways()).allMatch(way -> way.carries(100));
     assertThat(outside.from(red, "udp", "203.0.113.10").ways()).allMatch(way -> way.carries(100));
-    assertThat(outside.enter(red, "203.0.113.10", 22, Site.SILENCE_SECONDS)).isEmpty();
+    assertThat(outside.enter(red, "203.0.113.10", 22, Site.UNTIL_OVERTAKEN)).isEmpty();
     assertThat(
             site.client()
                 .get("/v1/tenants/red/ports/vm/trace?to=" + FAR)
@@ -73,7 +73,7 @@ class WayOutTest {
     outside.floatTo("first");
     Connection open = outside.enter(first, "203.0.113.30", 22, Site.PATIENCE_SECONDS).orElseThrow();
     assertThat(open.ways()).allMatch(way -> way.carries(300_000));
-    assertThat(outside.enter(first, "203.0.113.30", 23, Site.SILENCE_SECONDS)).isEmpty();
+    assertThat(outside.enter(first, "203.0.113.30", 23, Site.UNTIL_OVERTAKEN)).isEmpty();
     assertThat(outside.from(first, "udp", "203.0.113.30").ways()).allMatch(way -> way.carries(100));
     assertThat(
             site.rack()
