@@ -33,13 +33,40 @@ Each of these was the model's fault, or the manual's silence.
 - **An error about the MTU goes to the sender.** It goes to the source address: to both switches of a migration, and to the owner of a shared address.
 - **An error counts only as its connection.** One from a router on the way also passes a rule that lets in everything from that router's address.
 - **An heir never gets replies.** While a switch lags behind a port's deletion, that port still sends from its address. The others take it for the heir, which gets the replies if its own egress rules allow the connection.
+- **An unfiltered port vouches like any other.** Its fragments are not tracked, and the kernel's tracker never catches up with a TCP connection that has had some.
 - **A flow with no ports is its own.** Sent to its sender's own outside address, it comes back as its own reply. The model does not draw that.
 
 ## What it does not draw
 
-An appliance is only one end of its connections, and passes nothing on. Two guests never use one source port or ping id through a router. There is one gateway at a time, and its failovers are the operator's.
+An appliance is only one end of its connections, and passes nothing on. SCTP, DCCP and UDP-Lite, and guests that use one port through a router, meet no upheaval within a flow. There is one gateway at a time, and its failovers are the operator's.
 DHCP and VRRP are not sent. A migration that a lagging switch has yet to hear of promises nothing to packets that start or end there.
 
 ## Bugs that it finds again
 
-`tools/packet-mutants` undoes their fixes. It has not been run yet.
+`tools/packet-mutants 1` undid each fix, on the user-space datapath and with the rules as they were when the model was merged. It played one seed of 84 rounds, which passed with no fix undone.
+Each finding's story was read. It found 13 of the 15 that were tried.
+
+| Bug | Round | The packet |
+| --- | --- | --- |
+| [crashed-client-cannot-reconnect-from-its-port](bugs/crashed-client-cannot-reconnect-from-its-port.md) | 2 | lost: a SYN between the ports of an open connection |
+| [errors-miss-servers-with-narrow-rules](bugs/errors-miss-servers-with-narrow-rules.md) | 0 | lost: a client's own error |
+| [forged-source-passes-closed-group](bugs/forged-source-passes-closed-group.md) | 20 | leaked: a SYN from outside with an inside source. Only the gateway's half of the fix was undone |
+| [fragments-lost-between-floating-ips](bugs/fragments-lost-between-floating-ips.md) | 0 | lost: ESP in fragments, on a hairpin |
+| [fragments-lost-for-guest-on-gateway](bugs/fragments-lost-for-guest-on-gateway.md) | 0 | lost: a reply in fragments |
+| [fragments-open-closed-ports](bugs/fragments-open-closed-ports.md) | 8 | leaked: an answer in fragments |
+| [large-packets-vanish-between-networks](bugs/large-packets-vanish-between-networks.md) | 0 | leaked: a witness's packet, too large for its network |
+| [migrating-port-sends-without-any-group](bugs/migrating-port-sends-without-any-group.md) | 65 | leaked: the SYN-ACK for a refused SYN |
+| [new-port-inherits-nat-connections](bugs/new-port-inherits-nat-connections.md) | 50 | leaked: a reply to the address's next holder |
+| [own-floating-ip-unreachable-on-gateway](bugs/own-floating-ip-unreachable-on-gateway.md) | 0 | lost: a hairpin that had to go back into the tunnel. The same line mends that, so this is not the bug's own symptom |
+| [servers-not-told-of-mtu](bugs/servers-not-told-of-mtu.md) | 1 | lost: the error for a server's large answer |
+| [vlan-tags-reach-the-uplink](bugs/vlan-tags-reach-the-uplink.md) | 0 | leaked: a tagged frame, to another guest |
+| [way-out-reaches-tunnels](bugs/way-out-reaches-tunnels.md) | 11 | leaked: UDP to port 6081 |
+| [flow-outlives-its-floating-ip](bugs/flow-outlives-its-floating-ip.md) | **missed** | Why was not looked into |
+| [fragment-bursts-pass-closed-groups](bugs/fragment-bursts-pass-closed-groups.md) | **missed** | The same. So nothing shows yet that the model's bursts bite |
+
+The command has twelve more, which were not played to the end. Most need several upheavals in one order, so they may take more seeds. `replies-through-appliance-dropped` cannot be found, since no appliance passes anything on.
+
+## Cost
+
+The default seed has 84 rounds and about 80,000 packets, and covers 609 pairs. It took 101 s on four cores of a busy machine, after the cluster had started, and over 200 s when those were shared.
+Under emulation a round on the kernel datapath takes about 30 s.
