@@ -21,6 +21,9 @@ and compared only addresses and ports. Neither knew fragments, ICMP errors, rese
 - [A revoked flow resumes behind an appliance](bugs/revoked-flow-resumes-behind-appliance.md).
 - [A SYN against a half-open entry is misjudged](bugs/syn-against-an-entry-is-misjudged.md).
 - [An unfiltered server's fragments contest a flow](bugs/unfiltered-fragments-contest-a-flow.md), in a fix that was minutes old.
+- [An opener's fragments teach a gateway nothing](bugs/openers-fragments-teach-no-gateway.md).
+
+One finding is unexplained. In round 63 of seed 501, on an overloaded machine, a reply in fragments to a shared address on the gateway came only in part (conversation 62030).
 
 ## Wrong guesses
 
@@ -44,7 +47,7 @@ DHCP and VRRP are not sent. A migration that a lagging switch has yet to hear of
 ## Bugs that it finds again
 
 `tools/packet-mutants 1` undid each fix, on the user-space datapath and with the rules as they were when the model was merged. It played one seed of 84 rounds, which passed with no fix undone.
-Each finding's story was read. It found 13 of the 15 that were tried.
+Each finding's story was read. It found 13 of the 16 that were tried.
 
 | Bug | Round | The packet |
 | --- | --- | --- |
@@ -63,8 +66,9 @@ Each finding's story was read. It found 13 of the 15 that were tried.
 | [way-out-reaches-tunnels](bugs/way-out-reaches-tunnels.md) | 11 | leaked: UDP to port 6081 |
 | [flow-outlives-its-floating-ip](bugs/flow-outlives-its-floating-ip.md) | **missed** | Why was not looked into |
 | [fragment-bursts-pass-closed-groups](bugs/fragment-bursts-pass-closed-groups.md) | **missed** | The same. So nothing shows yet that the model's bursts bite |
+| [unanswered-flow-outlives-its-rule](bugs/unanswered-flow-outlives-its-rule.md) | **missed** | The same |
 
-The command has twelve more, which were not played to the end. Most need several upheavals in one order, so they may take more seeds. `replies-through-appliance-dropped` cannot be found, since no appliance passes anything on.
+The command has eleven more, which were not played to the end. Most need several upheavals in one order, so they may take more seeds. `replies-through-appliance-dropped` cannot be found, since no appliance passes anything on.
 
 ## Cost
 

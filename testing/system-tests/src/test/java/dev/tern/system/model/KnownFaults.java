@@ -18,7 +18,11 @@ final class KnownFaults {
   record Case(Way way, boolean reply, Dialogue dialogue, Memory memory) {}
 
   private static final Map<String, Predicate<Case>> FAULTS =
-      Map.of("unfiltered-fragments-contest-a-flow", KnownFaults::unfilteredFragmentsAnswerFirst);
+      Map.of(
+          "unfiltered-fragments-contest-a-flow",
+          KnownFaults::unfilteredFragmentsAnswerFirst,
+          "openers-fragments-teach-no-gateway",
+          KnownFaults::fragmentsCorrectAGateway);
 
   private KnownFaults() {}
 
@@ -30,6 +34,16 @@ final class KnownFaults {
                 ways.stream()
                     .anyMatch(way -> FAULTS.get(name).test(new Case(way, reply, dialogue, memory))))
         .findAny();
+  }
+
+  private static boolean fragmentsCorrectAGateway(Case packet) {
+    List<Station> stations = packet.way.stations;
+    return !packet.reply
+        && packet.way.inPieces()
+        && stations.size() > 1
+        && stations.get(1).kind() == Station.Kind.ENTRANCE
+        && packet.memory.mayKnow(stations.get(1))
+        && !packet.memory.sure(1);
   }
 
   private static boolean unfilteredFragmentsAnswerFirst(Case packet) {

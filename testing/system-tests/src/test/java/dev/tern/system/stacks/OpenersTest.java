@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +125,20 @@ class OpenersTest extends AtAGateway {
     server.port().allow(Rules.in("udp", 54), ALL_OUT);
     assertThat(talk.answers().fragmentsPassing()).isZero();
     talk.isShut();
+  }
+
+  @Test
+  @KnownBug("openers-fragments-teach-no-gateway")
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  void aGatewayThatHasForgottenLearnsTheOpenerFromItsFragments() {
+    Vm vm = floating(ALL_OUT);
+    Talk talk = Talk.fromOutside(UDP, outside, vm).reversed();
+    talk.isOpen();
+    forget(outside.gateway());
+    assertThat(talk.answers().passes()).isTrue();
+    assertThat(talk.asks().fragmentsPassing()).isEqualTo(3);
+    forget("hv-0");
+    KnownBugs.demand(() -> assertThat(talk.answers().passes()).isTrue());
   }
 
   @Test
