@@ -29,11 +29,14 @@ final class Associations implements Feature {
   private static final int DCCP = 33;
   private static final int UDP_LITE = 136;
 
-  /** The kernel follows the handshakes of the other two, which these packets do not make. */
-  private static final List<Integer> PROTOCOLS =
-      Rack.KERNEL ? List.of(UDP_LITE) : List.of(SCTP, DCCP, UDP_LITE);
+  private static final List<Integer> PROTOCOLS = List.of(SCTP, DCCP, UDP_LITE);
 
-  private static final int EACH_ROUND = 3;
+  /**
+   * The kernel follows the handshakes of SCTP and DCCP, which these packets do not make. It also
+   * loses the UDP-Lite: see {@code journal/packet-model.md}.
+   */
+  private static final int EACH_ROUND = Rack.KERNEL ? 0 : 3;
+
   private static final int SERVICE = 3_000;
 
   /** All three start with their ports, and the rest is as in UDP-Lite. */
@@ -55,7 +58,9 @@ final class Associations implements Feature {
 
   @Override
   public List<String> cases() {
-    return List.of("association answered", "association refused in reverse");
+    return Rack.KERNEL
+        ? List.of()
+        : List.of("association answered", "association refused in reverse");
   }
 
   @Override
