@@ -22,8 +22,10 @@ and compared only addresses and ports. Neither knew fragments, ICMP errors, rese
 - [A SYN against a half-open entry is misjudged](bugs/syn-against-an-entry-is-misjudged.md).
 - [An unfiltered server's fragments contest a flow](bugs/unfiltered-fragments-contest-a-flow.md), in a fix that was minutes old.
 - [An opener's fragments teach a gateway nothing](bugs/openers-fragments-teach-no-gateway.md).
+- [Fragments for a shared address on the gateway come only in part](bugs/shared-fragments-come-in-part.md).
 
-One finding is unexplained. In round 63 of seed 501, on an overloaded machine, a reply in fragments to a shared address on the gateway came only in part (conversation 62030).
+**On the kernel datapath no run has been finished.** One played 11 rounds, and stopped at the model's wrong guess about unfiltered ports. A second was stopped after about five.
+It lost seven packets of UDP-Lite that were required, and found nothing else. Whether those packets or the rules are at fault is not known, and the model now sends none there.
 
 ## Wrong guesses
 
