@@ -3,6 +3,7 @@ package dev.tern.system.stacks;
 import dev.tern.system.packets.Datagram;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
@@ -10,7 +11,9 @@ import java.util.zip.CRC32C;
 final class Frames {
   private static final int IP_AT = 14;
   private static final int UDP_AT = IP_AT + 20;
+  private static final int SCTP = 132;
   private static final int SCTP_TAG = 7;
+  private static final AtomicInteger IDS = new AtomicInteger();
 
   private Frames() {}
 
@@ -45,9 +48,16 @@ final class Frames {
   /** A packet of any protocol that begins with a UDP datagram's ports, whole or in fragments. */
   static byte[][] as(int protocol, Datagram udp, int payload, int fragments) {
     byte[][] frames = fragments(udp, fragments, payload);
+    if (protocol == SCTP) {
+      ByteBuffer.wrap(frames[0]).position(UDP_AT + 4).putInt(SCTP_TAG).putInt(0).putInt(payload * fragments - 12);
+      sealSctp(frames);
+    }
+    // The later fragments of a refused datagram wait in the tracker for any first with their id.
+    short id = (short) IDS.incrementAndGet();
     for (byte[] frame : frames) {
       sealed(
           ByteBuffer.wrap(frame)
+              .putShort(IP_AT + 4, id)
               .put(IP_AT + 9, (byte) protocol)
               .putShort(IP_AT + 10, (short) 0)
               .array());
@@ -74,14 +84,21 @@ final class Frames {
     var frame = ByteBuffer.wrap(bytes);
     frame
         .putShort(IP_AT + 2, (short) 52)
-        .put(IP_AT + 9, (byte) 132)
+        .put(IP_AT + 9, (byte) SCTP)
         .putShort(IP_AT + 10, (short) 0);
     frame.position(UDP_AT + 4).putInt(peersTag).putInt(0).putInt(chunk << 24 | 20);
     frame.putInt(SCTP_TAG).putInt(0xffff).putInt(0x0001_0001).putInt(1);
-    var sum = new CRC32C();
-    sum.update(bytes, UDP_AT, 32);
-    frame.putInt(UDP_AT + 8, Integer.reverseBytes((int) sum.getValue()));
+    sealSctp(bytes);
     return sealed(bytes);
+  }
+
+  /** Writes the checksum, which a tracker that reads SCTP's ports demands. */
+  private static void sealSctp(byte[]... fragments) {
+    var sum = new CRC32C();
+    for (byte[] each : fragments) {
+      sum.update(each, UDP_AT, each.length - UDP_AT);
+    }
+    ByteBuffer.wrap(fragments[0]).putInt(UDP_AT + 8, Integer.reverseBytes((int) sum.getValue()));
   }
 
   private static byte[] sealed(byte[] bytes) {
