@@ -1,6 +1,6 @@
-# A GRE or ESP flow through a router's address stayed dead after its guest gets another address
+# On the kernel datapath, a GRE or ESP flow through a router's address stays dead after its guest gets another address
 
-Status: fixed
+Status: open
 
 **Found by** the tester of clients and connectors.
 
@@ -13,6 +13,8 @@ Status: fixed
 
 **Rejected.** A new zone for the router would cut all of its tenant's connections at each change of an address.
 
-**Fix.** A reply with no ports that finds its port gone goes to the agent, which has the switch end just that flow. The switch searches its whole tracker for that, so the agent ends four a second at most.
+**Fix, for the user-space datapath.** A reply with no ports that finds its port gone goes to the agent, which has the switch end just that flow. The switch searches its whole tracker for that, so the agent ends four a second at most.
 
-**Test.** `GatewayTest.aGuestSendsEspFromItsNewAddress`, which failed without the fix.
+**What is left.** The same request ends nothing in the kernel's tracker: `nl_ct_put_tuple_proto` in `lib/netlink-conntrack.c` refuses these protocols, still in 4.0.1. The agent would have to speak netlink itself.
+
+**Test.** `GatewayTest.aGuestSendsEspFromItsNewAddress`, which failed without the fix. `onTheKernelAGuestSendsEspFromItsNewAddress` is expected to fail.

@@ -7,7 +7,9 @@ import dev.tern.openflow.Rule;
 import dev.tern.universal.Question;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How often each port or outside address may ask. One that asks more is shut out by a rule for a
@@ -17,11 +19,13 @@ final class Allowances {
   /** An asker may be this far ahead of its rate. */
   private static final long BURST_MICROS = 2_000_000;
 
-  /** Anybody may send a port an association's packets, so those have an allowance of their own. */
-  private record Asker(long zone, boolean associations) {
+  /** Strangers can cause these, so each has an allowance of its own. */
+  private static final Set<Question> APART = Set.of(Question.ASSOCIATION, Question.ORPHAN);
+
+  private record Asker(long zone, @Nullable Question only) {
     Match match() {
       Match all = Match.ANY.with(Question.ASKER, zone);
-      return associations ? all.with(Question.CODE, Question.ASSOCIATION.code()) : all;
+      return only == null ? all : all.with(Question.CODE, only.code());
     }
   }
 
@@ -37,7 +41,7 @@ final class Allowances {
   }
 
   boolean admits(PacketIn packet, Question question, long now) {
-    var asker = new Asker(packet.get(Question.ASKER), question == Question.ASSOCIATION);
+    var asker = new Asker(packet.get(Question.ASKER), APART.contains(question) ? question : null);
     long micros = TimeUnit.MILLISECONDS.toMicros(now);
     long until = Math.max(micros, spentUntil.getOrDefault(asker, micros)) + microsOf(question);
     if (until - micros <= BURST_MICROS) {
@@ -57,7 +61,7 @@ final class Allowances {
 
   private static int microsOf(Question question) {
     return switch (question) {
-      case DHCP -> 50_000;
+      case DHCP, ORPHAN -> 50_000;
       case ANNOUNCED, HOLDS -> 10_000;
       case ASSOCIATION -> 200;
       default -> 1_000;

@@ -106,7 +106,7 @@ public final class Responder implements Runnable {
                 addresses.tableHas(rules, now);
                 neighbours.askForRouters();
               });
-      orphans = new Orphans(out);
+      orphans = new Orphans(out, onKernel);
       // Both are read before the addresses, which are announced at once.
       var map = new TableWatch(unsent, InterfaceMap.TO, addresses::mapHas);
       var flags =

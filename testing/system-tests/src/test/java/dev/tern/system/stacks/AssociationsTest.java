@@ -33,7 +33,7 @@ class AssociationsTest extends AtAGateway {
     List<Talk> talks =
         List.of(
             Talk.between(protocol, client, 9, server), Talk.between(protocol, client, 10, server));
-    talks.forEach(talk -> assertThat(talk.asks().passes()).isTrue());
+    talks.forEach(talk -> assertThat(talk.asks().arrives(1)).isTrue());
     talks.forEach(Talk::isOpen);
     talks.forEach(Talk::isOpenToFragments);
     isShut(RawFlow.between(protocol, server, 7, client, 22));
@@ -102,7 +102,7 @@ class AssociationsTest extends AtAGateway {
 
     vm.port().allow(ALL_IN);
     talk.isShut();
-    assertThat(intruder.passes()).as("where it may call").isEqualTo(floats);
+    assertThat(floats ? intruder.arrives(1) : intruder.passes()).as("where it may call").isEqualTo(floats);
   }
 
   @ParameterizedTest(name = "protocol {0}")

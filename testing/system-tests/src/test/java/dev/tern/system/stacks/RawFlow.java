@@ -3,7 +3,10 @@ package dev.tern.system.stacks;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
+import dev.tern.launcher.Waiting;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -61,9 +64,21 @@ record RawFlow(int protocol, Datagram datagram, Wire from, Wire to) {
     return arrivals(parts[2], parts[1], parts[0]);
   }
 
+  /** Sends one packet, in so many fragments, and waits for them. */
+  boolean arrives(int fragments) {
+    byte[][] parts = Frames.as(protocol, datagram, FRAGMENT_BYTES, fragments);
+    var heard = new AtomicLong(arrivals(List.of(parts).reversed().toArray(byte[][]::new)));
+    Duration patience = Duration.ofSeconds((long) Site.PATIENCE_SECONDS);
+    return heard.get() == fragments || Waiting.until(patience, () -> heard.addAndGet(heard()) == fragments);
+  }
+
   private long arrivals(byte[]... frames) {
     var _ = to.out.get();
     Stream.of(frames).forEach(from.in);
+    return heard();
+  }
+
+  private long heard() {
     return to.out.get().stream().filter(frame -> Frames.hasProtocol(frame, protocol)).count();
   }
 }

@@ -24,11 +24,11 @@ record Talk(RawFlow asks, RawFlow answers) {
   }
 
   void isOpen() {
-    assertThat(List.of(asks, answers)).allMatch(RawFlow::passes);
+    assertThat(List.of(asks, answers)).allMatch(way -> way.arrives(1));
   }
 
   void isOpenToFragments() {
-    assertThat(List.of(asks, answers)).allMatch(way -> way.fragmentsPassing() == 3);
+    assertThat(List.of(asks, answers)).allMatch(way -> way.arrives(3));
   }
 
   /** Tries twice, as each direction may teach a switch what lets the other through. */
