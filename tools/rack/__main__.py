@@ -102,6 +102,9 @@ class Rack:
     def settle(self):
         """Waits until no packet is on its way. The thread that is handed one wakes at once."""
         watched = self._interrupts + [each for host in self._hypervisors.values() for each in host.forwarders()]
+        # An agent that waits for anything but its switch may have packets queued, or have no switch.
+        agents = [each for host in self._hypervisors.values() for each in host.answerers()]
+        wait_for(lambda: threads.all_asleep(watched, agents), 0.5)
         if not wait_for(lambda: threads.all_asleep(watched), 120):
             raise RuntimeError("the switches never came to rest")
 

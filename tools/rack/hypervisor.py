@@ -117,12 +117,12 @@ class Hypervisor(Host):
     def forwarders(self):
         """The /proc folders of the threads that handle packets."""
         process = f"/proc/{self.daemons['ovs-vswitchd'].pid}"
-        return (threads.named("handler", process + "/task") if self.kernel else [process]) + self._answerers()
+        return (threads.named("handler", process + "/task") if self.kernel else [process]) + self.answerers()
 
-    def _answerers(self):
-        """The agent's thread that is handed packets, and the one that can hold it up."""
+    def answerers(self):
+        """The agent's thread that is handed packets."""
         with contextlib.suppress(OSError, ValueError), open(self._path("tern-agent-br-int.pid")) as file:
-            return threads.named(("answers", "VM Thread"), f"/proc/{int(file.read())}/task")
+            return threads.named("answers", f"/proc/{int(file.read())}/task")
         return []
 
     def log(self):

@@ -9,7 +9,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Ends a translated flow with no ports whose guest no longer has its address. Each packet from the
- * outside would keep it alive, and no other flow of the router can reach that host meanwhile. Open vSwitch cannot end such a flow in the kernel's tracker.
+ * outside would keep it alive, and no other flow of the router can reach that host meanwhile. Open
+ * vSwitch cannot end such a flow in the kernel's tracker.
  */
 final class Orphans {
   /** The switch searches its whole tracker for each. The next packet asks again. */

@@ -102,7 +102,9 @@ class AssociationsTest extends AtAGateway {
 
     vm.port().allow(ALL_IN);
     talk.isShut();
-    assertThat(floats ? intruder.arrives(1) : intruder.passes()).as("where it may call").isEqualTo(floats);
+    assertThat(floats ? intruder.arrives(1) : intruder.passes())
+        .as("where it may call")
+        .isEqualTo(floats);
   }
 
   @ParameterizedTest(name = "protocol {0}")

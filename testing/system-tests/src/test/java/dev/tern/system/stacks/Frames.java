@@ -49,7 +49,11 @@ final class Frames {
   static byte[][] as(int protocol, Datagram udp, int payload, int fragments) {
     byte[][] frames = fragments(udp, fragments, payload);
     if (protocol == SCTP) {
-      ByteBuffer.wrap(frames[0]).position(UDP_AT + 4).putInt(SCTP_TAG).putInt(0).putInt(payload * fragments - 12);
+      ByteBuffer.wrap(frames[0])
+          .position(UDP_AT + 4)
+          .putInt(SCTP_TAG)
+          .putInt(0)
+          .putInt(payload * fragments - 12);
       sealSctp(frames);
     }
     // The later fragments of a refused datagram wait in the tracker for any first with their id.

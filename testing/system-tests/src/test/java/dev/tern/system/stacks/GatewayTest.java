@@ -11,23 +11,23 @@ import static dev.tern.system.stacks.Site.PATIENCE_SECONDS;
 import static dev.tern.system.stacks.Site.UNTIL_OVERTAKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.launcher.Waiting;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.packets.Oddity;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
-import dev.tern.launcher.Waiting;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** What crosses a gateway, and what must not, as ports come and go and lose rules. */
 @RealStacks

@@ -1,9 +1,9 @@
 package dev.tern.system.stacks;
 
+import dev.tern.launcher.Waiting;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
-import dev.tern.launcher.Waiting;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -69,7 +69,8 @@ record RawFlow(int protocol, Datagram datagram, Wire from, Wire to) {
     byte[][] parts = Frames.as(protocol, datagram, FRAGMENT_BYTES, fragments);
     var heard = new AtomicLong(arrivals(List.of(parts).reversed().toArray(byte[][]::new)));
     Duration patience = Duration.ofSeconds((long) Site.PATIENCE_SECONDS);
-    return heard.get() == fragments || Waiting.until(patience, () -> heard.addAndGet(heard()) == fragments);
+    return heard.get() == fragments
+        || Waiting.until(patience, () -> heard.addAndGet(heard()) == fragments);
   }
 
   private long arrivals(byte[]... frames) {
