@@ -33,4 +33,18 @@ and a receiver that can be stopped, and was not built.
 
 - That the chassis nodes would have dialed by the first request. In the first real run both replicas loaded group 432, and then again group 380.
   A replica now waits 100 ms before it asks, and in the next run both loaded once.
+- That one futile load for a receiver beyond reach was harmless. `RebuildTest` showed it stopping a replica that already served others. The replica
+  now remembers how far back its sources said they reach.
 
+## Figures
+
+In simulation, a chassis node reloaded in 12 of 12 stories without this, and in none of 250 with it. Without `Rewind` alone, it did in 1 of 12.
+
+`tern bench --scenario pair` on four cores of an overloaded machine, one run each: no reload in either, and the checker passed.
+
+| Switches | Load average | Slowest change | 429s | |
+| --- | --- | --- | --- | --- |
+| 200 | 94 | 5.6 s | 2,267 | before the wait of 100 ms. The processes took 3.0 s to listen, and 1.1 s more to load twice |
+| 120 | 75 | 2.9 s | 0 | 0.6 s from listening to loaded |
+
+Most of the time is the start of a JVM, which [healing](healing.md) on a running node would not pay. The cost of the checkpoints in calm was not measured.

@@ -48,3 +48,17 @@ A tenant's gateway is still the one that scores highest. When that is down, it i
 not all declared down in the same review, so without this a tenant could move to another that is about to be.
 A change of a gateway's zone places the tenants again if any gateway is down, since a router and a later floating IP must agree.
 
+## Figures
+
+`tern bench --scenario zone --scale 0.03 --small --logical 6 --chassis 9 --duration 20s --hold 8s`: 120 switches and 60 changes a second. The leader's zone is
+lost with its switches. Each row is one run on four cores of a 32-core machine that was **heavily overloaded**, so the times are upper bounds.
+No run had a 429 or a reload, and the checker passed all.
+
+| `--fault` | Load average | Slowest change to the other switches | The zone's switches current after its return |
+| --- | --- | --- | --- |
+| `cut` | 84 | 0.20 s | 1.0 s |
+| `kill` | 201 | 0.92 s | 1.3 s |
+| `pause` | 201 | 1.18 s | 0.5 s |
+| `pause`, with `--wait-reachable` | 212 | 0.92 s | 0.7 s |
+
+A first run at full size was given up: at a load average of 188 it saved a tenth of its changes even before the fault.
