@@ -10,10 +10,11 @@ The agent adds a rule that drops what is for the device, and one that shows it t
 | Hold | For | Drops | Ends with |
 | --- | --- | --- | --- |
 | silent | a tap from which nothing has come since it was opened | packets for a port that is migrating here | any frame, such as QEMU's RARP |
-| strange | a device that came after its label, and lacks libvirt's MAC for it | all | a frame from the port's own MAC |
+| strange | a device that came after its label, and lacks libvirt's MAC for it | all | a frame from the port's own MAC, or from an address pair's |
 
 The rules already flag a port that is migrating here, so this works with those of 0.5.0 too. They only gained one rule, which shows the agent frames that are neither IP nor ARP.
-A guest that only listens would stay strange for ever, so the agent probes for the port's IP by ARP. That gives a stranger the IP, but not the MAC.
+A guest that only listens would stay strange for ever, so the agent probes for the port's single IPs by ARP. That gives a stranger the IPs, but no MAC.
+At first only the port's own addresses counted, so a guest that uses only a pair's, as on a bond's second port, stayed dark for ever. VRRP's MACs still do not count, since all tenants have the same.
 
 A held port counts as `up`. A hypervisor may keep its guest paused until then.
 

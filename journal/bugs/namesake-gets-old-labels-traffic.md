@@ -9,7 +9,7 @@ Status: open
 **Cause.** Where the hypervisor gives taps random MACs, such a device looks just like the same guest's after a soft reboot, which nobody labels again.
 Release 0.3.0 refused both, and lost those guests. With no agent and no controller, nobody is there to tell at all.
 
-**Fix.** In part. A device that came after its label [gets nothing until it sends from the port's own MAC](../holding-devices-back.md), so an honest stranger hears only an ARP probe for the former's IP.
+**Fix.** In part. A device that came after its label [gets nothing until it sends from one of the port's MACs](../holding-devices-back.md), so an honest stranger hears only ARP probes for the former's IPs.
 A row that has had libvirt's tap takes no device with another MAC at all. Both outlast the agent, though not a boot.
 
 Two cases are left. A stranger that forges the former guest's MAC does just what that guest does after a soft reboot. And with no agent and no controller, nobody holds the device back.

@@ -29,8 +29,8 @@ public final class InterfaceMap {
   public static final int HEAR = 246;
 
   /**
-   * The controllers'. Of its rules for a mark, the one with the highest priority matches the port's
-   * own MAC, and its own IP as the {@link Question#ADDRESS}.
+   * The controllers'. Each of its rules for a mark matches a MAC that the port may send from, and
+   * the IPs for that as the {@link Question#ADDRESS}.
    */
   public static final int ADMIT = 1;
 

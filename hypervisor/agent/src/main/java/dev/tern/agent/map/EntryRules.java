@@ -39,7 +39,8 @@ final class EntryRules {
   void probe(SwitchView view) {
     if (!expected.isEmpty() && System.nanoTime() - probedAt > PROBES_APART.toNanos()) {
       probedAt = System.nanoTime();
-      expected.forEach((number, guest) -> view.send(number, guest.probe()));
+      expected.forEach(
+          (number, guest) -> guest.probes().forEach(probe -> view.send(number, probe)));
     }
   }
 

@@ -29,7 +29,7 @@ enum Hold {
 
   /**
    * A device that came after its label. It may be the same guest's after a reboot, or the next
-   * guest's that is not yet labelled. So it gets nothing until it sends from the port's own MAC.
+   * guest's that is not yet labelled. So it gets nothing until it sends from a MAC of the port's.
    */
   STRANGE;
 
@@ -66,7 +66,9 @@ enum Hold {
     if (this == SILENT) {
       rules.add(Rule.of(InterfaceMap.HEAR, 0, from, tell).encode());
     } else if (guest != null) {
-      rules.add(Rule.of(InterfaceMap.HEAR, 0, from.with(ETH_SRC, guest.mac()), tell).encode());
+      for (long mac : guest.macs()) {
+        rules.add(Rule.of(InterfaceMap.HEAR, 0, from.with(ETH_SRC, mac), tell).encode());
+      }
     }
     return rules;
   }

@@ -377,6 +377,18 @@ class PluggingTest {
     Site.await("it gets its packets", () -> getsTheDatabasesPackets(vm));
   }
 
+  /** Every tenant's virtual routers have the same MACs, so those show nothing. */
+  @ParameterizedTest
+  @CsvSource({"52:54:00:00:00:78, true", "00:00:5e:00:01:01, false"})
+  void aGuestThatHasOnlyAPairsAddressesIsServedAfterASoftReboot(String mac, boolean served) {
+    Port bond = open("other", "bond", "10.0.1.9");
+    bond.patch("'mac':'" + mac + "'");
+    database.patch("'allowed_address_pairs':[{'ip':'10.0.1.9','mac':'" + mac + "'}]");
+    Vm vm = namesakeUnderTheOldLabel(bond, false);
+    Duration wait = Duration.ofSeconds(served ? 30 : 3);
+    assertThat(Waiting.until(wait, () -> getsTheDatabasesPackets(vm))).isEqualTo(served);
+  }
+
   /** Nothing tells it from the same guest's device after a soft reboot. */
   @Test
   @KnownBug("namesake-gets-old-labels-traffic")
