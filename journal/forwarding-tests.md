@@ -52,7 +52,7 @@ each showed one such case. Every other verdict on an ordinary packet is exact.
 
 ## Features in pairs
 
-`UpheavalsTest` puts two tenants with the same addresses through seeded migrations, failovers, restarts, address changes and revocations, with a hundred
+[The packet model](packet-model.md) has since replaced this test. `UpheavalsTest` put two tenants with the same addresses through seeded migrations, failovers, restarts, address changes and revocations, with a hundred
 connections open. Its model knows source NAT, floating IPs, live migration and shared addresses from the manual alone. The test plays the external network
 as a hub, so a former gateway gets every packet too, and it leaves old taps plugged in. A reply is promised while one end of each leg of its way
 remembers the opener. Where none does, it is only permitted.

@@ -1,6 +1,6 @@
 # Known faults and gaps
 
-The open bugs are the README's [known issues](../README.md#known-issues). Each has a file in [bugs/](bugs/README.md#open), and a test that is expected to fail.
+The open bugs are the README's [known issues](../README.md#known-issues). Each has a file in [bugs/](bugs/README.md#open), and most have a test that is expected to fail.
 This page adds what has no such test: limits that follow from the design, misses of speed, and what was never tried.
 
 ## Limits
@@ -15,7 +15,7 @@ This page adds what has no such test: limits that follow from the design, misses
 | The cluster file's token ends only with its hash in that file | It must work with no log |
 | A forgotten switch that returns with its old rules can reach another tenant's network. A port that 0.2.0 bound serves whichever interface has its number | Both are the operator's word |
 | Beside a switch that is not adopted yet, a restored cluster can repeat a tunnel key, if the old one made over 4 million networks after the backup | It cannot know what a lost cluster gave out |
-| After a restore or a recovery, an outside address can still lead to the tenant that [lost it](bugs/lost-gateway-keeps-an-address.md), if an operator names it for another, or if its gateway joined the network in the lost history and is not listed again. Until the cluster has feature level 7, only the gateways in the backup count. It ends when the old gateway's agent hears the new one | The log cannot tell such a gateway from a dead hypervisor, and a member of 0.5.0 would not hold more back |
+| After a restore or a recovery, an outside address can still lead to the tenant that [lost it](bugs/lost-gateway-keeps-an-address.md), if an operator names it for another, or if its gateway joined the network in the lost history and is [not listed again](bugs/unlisted-gateway-without-agent-keeps-serving.md). Until the cluster has feature level 7, only the gateways in the backup count. It ends when the old gateway's agent hears the new one | The log cannot tell such a gateway from a dead hypervisor, and a member of 0.5.0 would not hold more back |
 | A switch that stays away takes about 16,000 new ports, and the cluster 8 million new networks and routers meanwhile. Later ones can get a 503 `unsettled`, and so can earlier ones if it has been away since before level 7 | The switch may hold [another tenant's rules](absent-switches.md) |
 | Until a switch has the new rules, packets to and from it have the faults of the release that wrote them | Finish the upgrade |
 | Tunnels are neither encrypted nor authenticated | That would be a new feature |
@@ -37,7 +37,7 @@ These have no test yet.
 - On starved cores, `stories.py upgrade` [can lose a few packets](story-losses.md) when a device of the host changes, also with no upgrade and with `--disable-system-route`. The likely place is Open vSwitch's output to a tap of its own in another namespace.
 - `AbsentShardTest` exhausts no heap.
 - Beside [impatient clients](bound.md#impatient-clients) on the same cores, a patient one waited up to 17.5 s. With [cores of their own](bound.md#impatient-clients-on-cores-of-their-own) it waited 1.15 s.
-- `UpheavalsTest` once failed on a busy machine for no known cause. Its failure on the kernel datapath [most likely](bugs/new-agent-forgets-next-hops.md) had one that is fixed.
+- `UpheavalsTest`, which [the packet model](packet-model.md) has replaced, once failed on a busy machine for no known cause. Its failure on the kernel datapath [most likely](bugs/new-agent-forgets-next-hops.md) had one that is fixed.
 - Once, a restarted switch's table never equalled the copy that a test had taken before. The copy may have lacked the agent's rules. In 96 restarts, many in mid-fill, no switch stayed unfilled.
 - In one trial, IP protocol 58 passed no group that allows all. Most likely the user-space tracker takes it for ICMPv6 even in IPv4, and lets only an echo request open a flow: see `icmp6_valid_new` in `lib/conntrack-icmp.c`.
 - A virtio NIC with its default offloads gets no TCP on the user-space datapath. With `userspace-tso-enable`, a guest sent 5 MB through a tunnel on Open vSwitch 4.0.1, and could not be logged in to on 3.1.

@@ -54,7 +54,7 @@ MAC prefix, and gives all gateways one MAC, which also lets ARP caches survive a
 
 ## How it was checked
 
-`ForwardingTest` compares each frame that leaves three real switches, byte for byte, with a model of the
+Until [the packet model](packet-model.md) took that over, `ForwardingTest` compared each frame that left three real switches, byte for byte, with a model of the
 API's meaning. With `-Dtern.seeds=10 -Dtern.trace.one.in=1`, 172,590 verdicts and 105,521 traces all agreed.
 Those are the seeds that had exposed the fault in `trace` that is described below.
 

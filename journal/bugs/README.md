@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that was found in 0.4.0, or in a fix since: who found it, how it showed, its cause, the fix and its test.
-Each open one has a test that is [expected to fail](../../docs/testing.md#expected-failures). [open-faults](../open-faults.md) also lists limits and gaps.
+Each open one has a test that is [expected to fail](../../docs/testing.md#expected-failures), unless its file says otherwise. [open-faults](../open-faults.md) also lists limits and gaps.
 
 ## Open
 
@@ -22,6 +22,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
+- [resumed-leader-appends-to-its-own-log](resumed-leader-appends-to-its-own-log.md): A leader that resumes from its memory can append entries that conflict with the true log
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
@@ -33,6 +34,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unfiltered-fragments-contest-a-flow](unfiltered-fragments-contest-a-flow.md): An unfiltered server's first answer in fragments makes its client need an ingress rule
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
+- [unlisted-gateway-without-agent-keeps-serving](unlisted-gateway-without-agent-keeps-serving.md): After a restore, a lost gateway that nobody lists again serves its old tenant while its agent is down
 
 ## Fixed
 

@@ -12,6 +12,6 @@ Status: fixed
 A tester of that fix used the whole reserve up by replacing rules, and could then take none away. So a change that also adds a rule must be short from 24 MiB on.
 Alone, a stricter test of what takes away would not do: a tenant can give a rule back without a key, and take it away again. Keeping a shorter answer would give a retry another answer than the first.
 
-**Test** `IdempotencyTest.writesThatTakeSomethingAwayHaveABoundToo`, which fails without the fix, and `replacingRulesLeavesRoomForTakingOneAway`.
+**Test** `IdempotencyTest.atLevel6WritesThatTakeSomethingAwayHaveABoundToo`, which fails without the fix, and `replacingRulesLeavesRoomForTakingOneAway`.
 
 **Cost** A tenant that has filled twice its room must send a longer revocation without a key, such as that of a rule of a large group, for up to ten minutes. The commands always send one. [Level 7 ends that](long-revocation-waits-for-room.md).

@@ -13,4 +13,4 @@ Guests are asked only about a claim that is heard.
 **Fix.** None was built, for lack of time. A standby whose claim falls silent could have all the guests asked. But it cannot tell this from an owner that has left, after which all ports must get the packets.
 A guest that merely answers would then become the owner, and one that later took the address in silence would be dark. The destination would have to learn the claim from the standby, and only for the same port.
 
-**Test.** `AgentMemoryTest.anAddressFollowsItsTenantsLastPortFromASwitchWhoseAgentIsAway` is expected to fail. The upgrade's case has no test.
+**Test.** `AgentMemoryTest.anAddressFollowsItsTenantsLastPortFromASwitchWhoseAgentIsAway` is expected to fail. The upgrade's case has no test, and no longer arises: a cluster upgrades only from 0.5.0.
