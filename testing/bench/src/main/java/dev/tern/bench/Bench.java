@@ -79,7 +79,7 @@ public record Bench(
     }
     progress.accept("Checking every bundle on every switch");
     List<Chaos.Event> events = new Chaos(cluster, progress).events();
-    if (disturbance.scenario() == Scenario.ZONE) {
+    if (disturbance.scenario() == Scenario.ZONE || (load.waitForReachable && events.size() > 1)) {
       Chaos.Event lost = events.getFirst();
       check.absence = new Absence(Set.copyOf(lost.nodes()), lost.timeUs(), events.get(1).timeUs());
     }

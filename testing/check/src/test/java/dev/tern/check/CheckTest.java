@@ -214,6 +214,8 @@ class CheckTest {
     answer(a -> withAnswer(a, 500, "switches\":[]", "switches\":[\"hv-0\",\"hv-1\",\"hv-2\"]"));
     Bundle last = (Bundle) log.removeLast();
     log.add(new Bundle(last.timeUs() + 60_000_000, last.from(), last.to(), last.del(), last.add()));
+    assertThat(broken()).as("only the answer calls it away").containsExactly(Promise.BOUNDED_DELAY);
+    run.options.absence = new Absence(Set.of("hv-0"), last.timeUs(), last.timeUs() + 50_000_000);
     assertThat(broken()).as("a switch that is away may take its time").isEmpty();
   }
 
