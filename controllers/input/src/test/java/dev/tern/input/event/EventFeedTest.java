@@ -293,6 +293,25 @@ class EventFeedTest {
   }
 
   @Test
+  void withThatSetFullEachChangeStillGetsItsOwnEventAndNoneMoreThanTwo() {
+    listIsShort = true;
+    int count = TenantSet.MOST_BITS / 2 + 3000;
+    IntStream.rangeClosed(1, count).filter(n -> n % 20 != 0).forEach(held::add);
+    while (created < count) {
+      addGroup(100);
+    }
+    List<String> told = drain();
+    for (int part : List.of(2, 1, 0)) {
+      held.removeIf(n -> n % 3 == part);
+      told.addAll(drain(100));
+    }
+    var times = told.stream().collect(groupingBy(event -> event, counting()));
+    assertThat(IntStream.rangeClosed(1, count).mapToObj(n -> times.get("" + n)).distinct())
+        .containsOnly(1L, 2L);
+    assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
+  }
+
+  @Test
   void aGroupThatIsLargerThanARunsShareOfALookStopsNoRun() {
     listIsShort = true;
     String[] tenants =

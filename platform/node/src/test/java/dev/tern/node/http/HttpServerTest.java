@@ -429,7 +429,8 @@ class HttpServerTest {
     first.accept(Response.text(200, "first"));
     assertThat(answers(socket)).contains("/last=0");
     assertThat(latest.unreadNanos() - parkedAfterNanos)
-        .isLessThan(System.nanoTime() - freedNanos + Duration.ofMillis(50).toNanos());
+        .isLessThan(System.nanoTime() - freedNanos + Duration.ofMillis(50).toNanos())
+        .isLessThan(Duration.ofMillis(500).toNanos());
   }
 
   @Test

@@ -37,6 +37,7 @@ final class Conversation {
           "reply that only the server remembers",
           "reply that nobody remembers",
           "to a port with no interface",
+          "move back, connected",
           "mid-migration");
 
   /** Who speaks in a round: the client or the server. */
@@ -72,6 +73,9 @@ final class Conversation {
 
   /** The labels of deleted ports that a switch may still believe in. */
   private final Set<String> formerClients = new HashSet<>();
+
+  /** The switches on which its client has run, in order. */
+  private final List<String> journey = new ArrayList<>();
 
   private Party client;
   private Party server = new Party.Outside();
@@ -135,6 +139,18 @@ final class Conversation {
     memory.leaveBehind(world);
     if (established && !identities().equals(identities)) {
       verdicts.inherit();
+    }
+    if (client instanceof Party.Guest guest) {
+      runsOn(guest.now(world).switchName());
+    }
+  }
+
+  private void runsOn(String switchName) {
+    if (journey.isEmpty() || !journey.getLast().equals(switchName)) {
+      if (established && journey.contains(switchName)) {
+        world.note("move back, connected");
+      }
+      journey.add(switchName);
     }
   }
 

@@ -37,11 +37,12 @@ final class Play implements World.Listener {
   private static final int ROUNDS_OF_A_CONVERSATION = 9;
   private static final int ROUNDS =
       ONLY.map(number -> number / NUMBERS_IN_A_ROUND + ROUNDS_OF_A_CONVERSATION)
-          .orElse(Integer.getInteger("tern.rounds", 80));
+          .orElse(Integer.getInteger("tern.rounds", 100));
 
   /** A run that has not yet drawn all that it must goes on, for up to so many rounds. */
   private static final int MOST_ROUNDS = ROUNDS + 300;
 
+  private static final int FEWEST_VERDICTS = 10_000;
   private static final int STRIKES_AT_ONE_GUEST = 5;
   private static final int OPENINGS_OF_EACH_PATH = 12;
   private static final int TRIES_FOR_A_WELCOME = 6;
@@ -95,6 +96,10 @@ final class Play implements World.Listener {
     }
     if (ONLY.isEmpty() && !missing().isEmpty()) {
       throw world.failure("these were never drawn: " + missing());
+    }
+    int judged = world.ledger().verdicts.values().stream().mapToInt(Integer::intValue).sum();
+    if (ONLY.isEmpty() && judged < FEWEST_VERDICTS) {
+      throw world.failure("only " + judged + " packets were judged");
     }
     return "seed %d: %d rounds, %d pairs of features, packets %s, cases %s"
         .formatted(seed, world.round, coverage.pairs, world.ledger().verdicts, world.cases);

@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
 public final class Traces {
   static final List<String> CASES = List.of("traced", "traced a reply");
 
-  private static final int ONE_IN = Integer.getInteger("tern.trace.one.in", 10);
+  private static final int ONE_IN = Integer.getInteger("tern.trace.one.in", 8);
 
   private Traces() {}
 

@@ -197,7 +197,8 @@ class WayOutTest {
           } finally {
             site.shell(dark, "ip link set out up");
           }
-          Site.await("another takes over", () -> replaced.getAsBoolean() && vm.pingsAtOnce(FAR));
+          assertThat(Waiting.until(Duration.ofSeconds(10), replaced)).as("replaced").isTrue();
+          Site.await("another takes over", () -> vm.pingsAtOnce(FAR));
           assertThat(missed.getAsBoolean()).isTrue();
         });
     Site.await(
