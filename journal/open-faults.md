@@ -36,6 +36,7 @@ These have no test yet.
 - Under overload, a 429 from a controller that is cut off [arrives when the cut ends](bound.md#late-refusals).
 - On starved cores, `stories.py upgrade` [can lose a few packets](story-losses.md) when a device of the host changes, also with no upgrade and with `--disable-system-route`. The likely place is Open vSwitch's output to a tap of its own in another namespace.
 - `AbsentShardTest` exhausts no heap.
+- On the kernel datapath, [the packet model](packet-model.md#what-it-found) lost seven allowed packets of UDP-Lite, for no known cause. It now sends no UDP-Lite, SCTP or DCCP there.
 - Beside [impatient clients](bound.md#impatient-clients) on the same cores, a patient one waited up to 17.5 s. With [cores of their own](bound.md#impatient-clients-on-cores-of-their-own) it waited 1.15 s.
 - `UpheavalsTest`, which [the packet model](packet-model.md) has replaced, once failed on a busy machine for no known cause. Its failure on the kernel datapath [most likely](bugs/new-agent-forgets-next-hops.md) had one that is fixed.
 - Once, a restarted switch's table never equalled the copy that a test had taken before. The copy may have lacked the agent's rules. In 96 restarts, many in mid-fill, no switch stayed unfilled.
@@ -65,5 +66,7 @@ None of this was worked on for 0.5.0. [bound](bound.md) has its runs at and abov
 - `tools/kernel-test` has never run in one piece. Class by class, all but three passed on 0.5.0's last rules (`c182e154`), at commits from that one to `d50d84be`, while the controllers and the agent still changed.
   That includes SCTP and keepalived. The tests that run only on request in `ForwardingTest` and `LiveMigrationTest` were left out.
 - Of those three, `AgentMemoryTest` failed 2 of its 27 tests there. The agent was mended, and only those two ran again, and passed. `SavedRulesTest` passed, but has since got one more check. `LabellingTest` passed, from a copy of its class.
+- The packet model has never finished a run on the kernel datapath, and [missed three of 16 old bugs](packet-model.md#bugs-that-it-finds-again).
+- No procedure of `testing/manual` goes on from an absent member that has the changes [and is not elected](../docs/recovery.md#the-log-has-gone-back).
 - 0.5.0 has run on one machine only.
 - The audit does not try `up`. JRaft itself is never simulated, and neither the gate's simulation nor its model has unsynced names in a folder.

@@ -74,5 +74,6 @@ The command has eleven more, which were not played to the end. Most need several
 
 ## Cost
 
-The default seed has 84 rounds and about 80,000 packets, and covers 609 pairs. It took 101 s on four cores of a busy machine, after the cluster had started, and over 200 s when those were shared.
+The default seed has 102 rounds and about 100,000 packets, and covers 609 pairs. It took 141 and 167 s on two cores of a busy machine.
+With 84 rounds it took 101 s on four, after the cluster had started, and over 200 s when those were shared.
 Under emulation a round on the kernel datapath takes about 30 s.
