@@ -123,7 +123,8 @@ class GatewayTest extends AtAGateway {
   @Test
   @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   void aGuestSendsEspFromItsNewAddress() {
-    Site.await("it leaves", espFromANewAddress());
+    Duration patience = Duration.ofSeconds((long) PATIENCE_SECONDS);
+    assertThat(Waiting.until(patience, espFromANewAddress())).isTrue();
   }
 
   @Test
@@ -147,7 +148,13 @@ class GatewayTest extends AtAGateway {
     assertThat(vm.overheard()).noneMatch(Frames::isIp);
     return () -> {
       outside.inject(answer);
-      return sendsEsp(vm, peer);
+      if (!sendsEsp(vm, peer)) {
+        return false;
+      }
+      vm.overheard();
+      outside.inject(answer);
+      assertThat(vm.overheard()).as("the peer's answer").anyMatch(Frames::isIp);
+      return true;
     };
   }
 
