@@ -51,6 +51,17 @@ public record Answer(int status, byte[] body) {
     return problem().path("type").asString("").equals("urn:tern:problem:" + type);
   }
 
+  /**
+   * Whether the controller could not read a parameter or a field, and so never looked at the key.
+   * During an upgrade, one of a newer release may have saved the same request.
+   */
+  boolean isUnread() {
+    JsonNode problem = problem();
+    return status == 400
+        && (problem.path("type").asString("").equals("about:blank")
+            || problem.path("cause").asString("").startsWith("is not a field here"));
+  }
+
   private JsonNode object() {
     try {
       JsonNode tree = Json.MAPPER.readTree(body);

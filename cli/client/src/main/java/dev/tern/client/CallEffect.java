@@ -32,7 +32,7 @@ enum CallEffect {
           : status / 100 == 3 || status / 100 == 4 ? Verdict.UNKEPT : Verdict.IN_DOUBT;
     } else if (status == 429 || status == 503) {
       return this == ONCE ? Verdict.TRY_AGAIN : Verdict.IN_DOUBT;
-    } else if (status == 401 || answer.hasType("internal")) {
+    } else if (status == 401 || answer.hasType("internal") || answer.isUnread()) {
       return Verdict.UNKEPT;
     }
     return status >= 500 ? Verdict.IN_DOUBT : Verdict.FINAL;

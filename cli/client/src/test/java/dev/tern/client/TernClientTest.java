@@ -100,6 +100,38 @@ class TernClientTest {
     assertThat(client(AMPLE, dead(), revoked).send("POST", "/", "{}", "k").status()).isEqualTo(401);
   }
 
+  /** These are the words of 0.5.0, for a way to wait and a field that came later. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        {"type": "about:blank", "title": "Bad Request", "status": 400,
+         "detail": "wait: expected \\"installed\\" or \\"up\\", but got \\"reachable\\""}""",
+        """
+        {"type": "urn:tern:problem:invalid", "title": "Invalid", "status": 400,
+         "detail": "ops[0] (tenant a): clear: is not a field here; use one of quota",
+         "cause": "is not a field here; use one of quota"}"""
+      })
+  void norDoesAnOlderControllerThatCannotReadTheRequest(String problem) throws IOException {
+    var refused = new CompletableFuture<Void>();
+    URI older =
+        serve(
+            exchange -> {
+              answer(exchange, 400, problem);
+              refused.complete(null);
+            });
+    URI waiting =
+        serve(
+            exchange -> {
+              refused.join();
+              Pause.sleep(BRIEF);
+              answer(exchange, 200, "{}");
+            });
+    assertThat(client(AMPLE, waiting, older).send("POST", "/", "{}", "k").status()).isEqualTo(200);
+    assertUnknown(true, () -> client(AMPLE, answering(504, "{}"), older).change(List.of()));
+    assertThat(client(AMPLE, dead(), older).send("POST", "/", "{}", "k").status()).isEqualTo(400);
+  }
+
   @Test
   void saysNothingWasAppliedOnlyWhenThatIsCertain() throws IOException {
     assertThatThrownBy(() -> client(BRIEF, dead()).change(List.of()))
