@@ -4,6 +4,7 @@ import dev.tern.cli.common.KindName;
 import dev.tern.config.field.Form;
 import dev.tern.config.field.Limits;
 import dev.tern.config.parse.OperationParser;
+import dev.tern.config.schema.Avoided;
 import dev.tern.config.schema.Schema;
 import dev.tern.model.Kind;
 import dev.tern.node.Suggestions;
@@ -211,6 +212,7 @@ public record YamlValue(String file, int line, Node node, int depth) {
           .set("add_rules", properties.get("rules"))
           .set("remove_rules", properties.get("rules"));
     }
+    properties.set(Avoided.MEMBER, Avoided.typeFor(kind).describe().apply(Form.ITEM));
     properties.putObject("if_revision").put("type", "integer");
     properties.putObject("revision").put("type", "integer");
     properties.putObject("cascade").put("type", "boolean");

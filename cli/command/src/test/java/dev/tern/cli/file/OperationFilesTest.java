@@ -62,6 +62,17 @@ class OperationFilesTest {
   }
 
   @Test
+  void whatAnOperationAvoidsHasTheTypeOfItsKind() throws IOException {
+    String file =
+        """
+        - {kind: port, tenant: t, name: p, avoid: [3]}
+        - {kind: router, tenant: t, name: r, avoid: [203.0.113.9]}
+        """;
+    assertThat(read(file.getBytes(UTF_8)).ops().toString())
+        .contains("\"avoid\":[3]", "\"avoid\":[\"203.0.113.9\"]");
+  }
+
+  @Test
   void typesAValueByItsField() throws IOException {
     assertThat(
             read("""
