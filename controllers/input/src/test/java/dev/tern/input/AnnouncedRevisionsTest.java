@@ -118,12 +118,13 @@ class AnnouncedRevisionsTest {
 
   private static List<JsonNode> audit(CheckedApi api, String query) {
     List<JsonNode> items = new ArrayList<>();
-    for (String after = "0-0"; !after.isEmpty(); ) {
+    String after = "";
+    do {
       JsonNode page = api.get("/v1/audit?after=" + after + query).ok();
       assertThat(page.get("gaps")).isEmpty();
       page.get("items").forEach(items::add);
       after = page.path("next").asString("");
-    }
+    } while (!after.isEmpty());
     return items;
   }
 

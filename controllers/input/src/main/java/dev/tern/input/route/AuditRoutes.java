@@ -34,6 +34,7 @@ import tools.jackson.core.JsonGenerator;
 
 /** Lets operators search the answering controller's {@link AuditTrail}. */
 public record AuditRoutes(Configuration configuration, AuditTrail trail, Workers workers) {
+  private static final Place FIRST = new Place(0, 0);
   private static final int LONGEST_PAGE = 1000;
 
   public void addTo(Routes routes) {
@@ -50,7 +51,7 @@ public record AuditRoutes(Configuration configuration, AuditTrail trail, Workers
             call.parameter("caller", Literals::composed, ""),
             call.parameter("since", text -> millis("since", text), 0L),
             call.parameter("until", text -> millis("until", text), Long.MAX_VALUE),
-            call.parameter("after", AuditRoutes::place, new Place(0, 0)),
+            call.parameter("after", AuditRoutes::place, FIRST),
             (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE)));
     return configuration
         .caughtUp(call)
@@ -145,6 +146,9 @@ public record AuditRoutes(Configuration configuration, AuditTrail trail, Workers
   }
 
   private static Place place(String text) {
+    if (text.isEmpty()) {
+      return FIRST;
+    }
     if (!text.matches("[0-9]{1,18}-[0-9]{1,9}")) {
       throw Call.invalid("after", "the \"next\" of an earlier answer", text);
     }
