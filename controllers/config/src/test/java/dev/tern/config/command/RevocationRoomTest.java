@@ -3,6 +3,8 @@ package dev.tern.config.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.Driver;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -153,6 +155,16 @@ class RevocationRoomTest {
         .containsEntry("group", first.group());
     assertThat(Driver.refused(send(Caller.Token.of("busy19"), "put network busy19/n")))
         .startsWith("429");
+  }
+
+  @Test
+  @KnownBug("repeated-revocation-needs-room")
+  void aRevocationCanBeRepeatedToWaitForIt() {
+    driver.accept("patch port acme/vm {description: '" + "d".repeat(250) + "'}");
+    strangersFillTheRoom();
+    Driver.accepted(send(acme, "patch port acme/vm {enabled: false}"));
+    Result again = send(acme, "patch port acme/vm {enabled: false}");
+    KnownBugs.demand(() -> assertThat(again).isInstanceOf(Result.Accepted.class));
   }
 
   @Test
