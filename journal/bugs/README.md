@@ -74,6 +74,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [crossed-announcements-leave-no-owner](crossed-announcements-leave-no-owner.md): Two announcements at once left a shared address with no owner
 - [cut-driver-hides-dead-agent](cut-driver-hides-dead-agent.md): An input controller that did not hear a switch's driver showed none of that switch's trouble
 - [cut-off-gateway-serves-moved-addresses](cut-off-gateway-serves-moved-addresses.md): A gateway that was cut off from the controllers went on serving addresses that had moved
+- [cut-off-replica-counts-as-spare](cut-off-replica-counts-as-spare.md): The status counted on controllers whose links were cut
 - [cut-off-shard-gets-all-refused](cut-off-shard-gets-all-refused.md): A chassis shard that had lost only the logical layer got every tenant refused
 - [dead-gateway-never-replaced](dead-gateway-never-replaced.md): A dead gateway was never replaced if its tenants were large
 - [dead-hypervisor-stops-outside-addresses](dead-hypervisor-stops-outside-addresses.md): After an upgrade from 0.4.0, one dead hypervisor stopped every allocation of an outside address

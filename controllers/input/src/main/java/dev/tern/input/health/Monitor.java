@@ -21,6 +21,7 @@ import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.ForeignSwitches;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Loop;
+import dev.tern.node.Member;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -44,6 +45,8 @@ public final class Monitor {
    * @param trustedHistory see {@link Installs#trustedHistory}
    * @param due the last group that it had a second ago. It is null unless the node has served for
    *     that long, since the groups with which it catches up may be of any age
+   * @param inTouch the names of {@link ReplicatedLog#voters}; none if it is the only voter, or they
+   *     are no majority
    */
   public record Own(
       boolean ready,
@@ -58,7 +61,8 @@ public final class Monitor {
       boolean deaf,
       boolean hearsPorts,
       long trustedHistory,
-      @Nullable Long due) {}
+      @Nullable Long due,
+      List<String> inTouch) {}
 
   /** An unbroken time of being ready and awake, and the group at its start. */
   private record Spell(long fromNanos, long group, long toNanos) {
@@ -211,7 +215,8 @@ public final class Monitor {
         deaf,
         hearsPorts.getAsBoolean(),
         trustedHistory.getAsLong(),
-        due());
+        due(),
+        log.voters().stream().map(Member::name).toList());
   }
 
   private void extendSpell() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +23,26 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
   /** The member of an input controller's {@code /status} that names its zone. */
   static final String ZONE = "zone";
 
-  /** One controller. */
-  record Place(String name, String host, String zone, boolean serving) {}
+  /**
+   * One controller.
+   *
+   * @param inTouch the voters that it hears, or none if it does not say
+   */
+  record Place(String name, String host, String zone, boolean serving, List<String> inTouch) {
+    boolean hears(Place other) {
+      return inTouch.isEmpty() || inTouch.contains(other.name);
+    }
+  }
 
   /** The nodes that run one shard, its first replica first. */
   record Runners(String role, int shard, List<Runner> replicas) {}
 
-  /** One of them. */
+  /**
+   * One of them.
+   *
+   * @param serving whether it could run the shard alone: it is ready, and reaches as many switches
+   *     as its twin
+   */
   record Runner(String node, boolean serving) {}
 
   /**
@@ -60,7 +74,12 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
             .orElse(node)
             .zoneOrHost();
     String zone = report == null ? filed : report.path(ZONE).stringValue(filed);
-    return new Place(node.name(), node.host(), zone, serves(report));
+    List<String> inTouch =
+        Stream.ofNullable(report)
+            .flatMap(it -> it.path("in_touch").valueStream())
+            .map(JsonNode::asString)
+            .toList();
+    return new Place(node.name(), node.host(), zone, serves(report), inTouch);
   }
 
   private static boolean serves(@Nullable JsonNode report) {
@@ -93,7 +112,25 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
         runners.add(first ? 0 : runners.size(), new Runner(node.name(), serves(report)));
       }
     }
+    shards.forEach(shard -> discountCutOff(shard, reports));
     all.addAll(shards);
+  }
+
+  /** Only its twin can tell that a replica is cut off from switches, and that they are not dead. */
+  private static void discountCutOff(Runners shard, Map<String, JsonNode> reports) {
+    ToIntFunction<Runner> reached =
+        runner -> runner.serving ? connected(reports.get(runner.node), shard.shard) : 0;
+    int most = shard.replicas.stream().mapToInt(reached).max().orElse(0);
+    shard.replicas.replaceAll(
+        it -> reached.applyAsInt(it) < most ? new Runner(it.node, false) : it);
+  }
+
+  private static int connected(@Nullable JsonNode report, int shard) {
+    return Stream.ofNullable(report)
+        .flatMap(it -> it.path("shards").valueStream())
+        .filter(it -> it.path("shard").asInt() == shard)
+        .mapToInt(it -> it.path("connected").asInt(0))
+        .sum();
   }
 
   @Nullable String zoneOf(String name) {
@@ -104,13 +141,17 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
         .orElse(null);
   }
 
-  /** Whether most voters serve, and are among those that are left. */
+  /**
+   * Whether most voters serve, are among those that are left, and are in touch with one of them.
+   */
   boolean saves(Predicate<String> left) {
-    long serving =
+    List<Place> serving =
         places.stream()
             .filter(place -> place.serving && voters.contains(place.name) && left.test(place.name))
-            .count();
-    return 2 * serving > voters.size();
+            .toList();
+    return serving.stream()
+        .mapToLong(one -> serving.stream().filter(it -> it.hears(one) && one.hears(it)).count())
+        .anyMatch(backers -> 2 * backers > voters.size());
   }
 
   /** Whether every shard has a replica that serves, and is among those that are left. */

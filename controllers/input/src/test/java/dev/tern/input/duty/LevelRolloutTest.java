@@ -130,7 +130,8 @@ class LevelRolloutTest {
   }
 
   private static Monitor.Own own(String state, int level) {
-    return new Monitor.Own(true, 1, 0, state, "a", 1, null, level, null, false, true, 0, null);
+    return new Monitor.Own(
+        true, 1, 0, state, "a", 1, null, level, null, false, true, 0, null, List.of());
   }
 
   private static Member member(String name, int port) {

@@ -84,6 +84,37 @@ class SurvivalTest {
     assertThat(List.of(broken.controller(), broken.host(), broken.zone())).containsOnly(false);
   }
 
+  @Test
+  void aChassisReplicaThatMissesSwitchesDoesNotStandInForItsTwin() {
+    ClusterFile cluster = cluster("abc", "ab", "ab");
+    String reaching =
+        "{'ready': %b, 'shards': [{'shard': 0, 'connected': %d}, {'shard': 1, 'connected': 2}]}";
+    report("chassis-0", reaching.formatted(true, 1));
+    report("chassis-1", reaching.formatted(true, 3));
+    assertThat(Survival.of(spread(cluster)).summary())
+        .isEqualTo("It would not survive the loss of chassis-1.");
+
+    // Switches that neither reaches are no fault of the controllers.
+    report("chassis-1", reaching.formatted(true, 1));
+    assertThat(Survival.of(spread(cluster)).fatal()).isEmpty();
+
+    // Nor is it outdone by a twin that cannot serve.
+    report("chassis-1", reaching.formatted(false, 3));
+    assertThat(Survival.of(spread(cluster)).summary())
+        .isEqualTo("It would not survive the loss of chassis-0.");
+  }
+
+  @Test
+  void inputControllersThatDoNotHearEachOtherAreNoMajority() {
+    ClusterFile cluster = cluster("abc", "abc", "abc");
+    report("input-0", "{'ready': true, 'in_touch': ['input-0', 'input-2']}");
+    report("input-1", "{'ready': true, 'in_touch': ['input-1', 'input-2']}");
+    report("input-2", "{'ready': true, 'in_touch': ['input-2', 'input-0', 'input-1']}");
+    Survival survival = Survival.of(spread(cluster));
+    assertThat(survival.summary()).isEqualTo("It would not survive the loss of input-2.");
+    assertThat(survival.fatal()).contains(new Fatal(Kind.ZONE, "c", "saving"));
+  }
+
   /** Release 0.5.0 puts each logical shard on two neighbours, whatever their zones. */
   @Test
   void whatNodesSayTheyRunCountsBeforeTheFile() {
