@@ -7,6 +7,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
+- [commands-list-nothing-for-an-abridged-answer](commands-list-nothing-for-an-abridged-answer.md): `apply` and `drain` list no resources if the answer has none
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
@@ -20,6 +21,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
+- [repeated-revocation-needs-room](repeated-revocation-needs-room.md): With no room for answers, a repeated revocation gets a 429
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resumed-leader-appends-to-its-own-log](resumed-leader-appends-to-its-own-log.md): A leader that resumes from its memory can append entries that conflict with the true log
@@ -29,6 +31,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of tenants held up, a second event can wait for another tenant's switch
 - [shared-fragments-come-in-part](shared-fragments-come-in-part.md): Fragments for a shared address on the gateway can come only in part
 - [slow-switches-unseen-in-mid-upgrade](slow-switches-unseen-in-mid-upgrade.md): In the middle of an upgrade, admission does not see that the switches are slow
+- [stopped-cluster-is-reported-as-a-crash](stopped-cluster-is-reported-as-a-crash.md): `upgrade` and `resize` report a stopped local cluster as a crash
 - [stranded-claim-is-not-followed](stranded-claim-is-not-followed.md): A shared address forgets its owner if no agent can repeat the claim
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
 - [unfiltered-fragments-contest-a-flow](unfiltered-fragments-contest-a-flow.md): An unfiltered server's first answer in fragments makes its client need an ingress rule
@@ -229,6 +232,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-table-hides-tenant-that-left](old-table-hides-tenant-that-left.md): A tenant's leaving counted as installed while its switch was known to have an old table back
 - [old-tier-hides-overload](old-tier-hides-overload.md): In the middle of an upgrade, nothing was refused under overload
 - [older-backup-carries-adoption](older-backup-carries-adoption.md): A backup of 0.4.0 or earlier carried its adoptions into the restored cluster
+- [older-members-400-hides-a-saved-change](older-members-400-hides-a-saved-change.md): In the middle of an upgrade, a command reported a saved change as refused
 - [older-tier-disowns-switch-after-restore](older-tier-disowns-switch-after-restore.md): After a restore in the middle of an upgrade, a new switch got no changes
 - [one-frame-crashes-the-agent](one-frame-crashes-the-agent.md): One frame from any guest ended its hypervisor's agent
 - [one-request-holds-up-every-member](one-request-holds-up-every-member.md): One change within all limits froze every input controller, and again on replay
