@@ -12,6 +12,7 @@ No packet passes that today's rules forbid: the server may open that very flow. 
 - Both ends forget, by migration, restart or failover, with no packet in between. A migration counts from its first step. For TCP the guess goes by the ports, and is wrong if the client's is below 32768.
 - The flow was never answered, and the server's end forgets. The rule is revoked before the server first speaks, or the server speaks only in fragments. The opener's end knows only that it
   has sent, and not that anything was let in.
+- The flow was first answered after the server's end had forgotten it, so it is contested. Then the client's end forgets too, however many packets have passed since.
 - The server's end forgets, and it sends fragments to an unfiltered port, whose switch does not track those.
 
 **Cause.** The switches hold exactly what they would if the server had opened a new flow, which its groups allow. Only the guests know better, and Open vSwitch

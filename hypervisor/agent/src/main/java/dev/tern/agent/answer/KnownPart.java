@@ -63,7 +63,7 @@ enum KnownPart {
         switch (known) {
           case UNKNOWN -> false;
           case SERVER -> may.serve && claim != Claim.UNPROVEN_REPLY;
-          case CONTESTED -> may.both() && claim == Claim.EITHER;
+          case CONTESTED -> may.both() && (claim == Claim.EITHER || claim == Claim.REPLY);
           case OPENER, SENT, SENT_TWO_WAY -> may.open && claim != Claim.OPENER;
         };
     Claim proven = claim == Claim.UNPROVEN_REPLY ? Claim.REPLY : claim;
@@ -71,12 +71,13 @@ enum KnownPart {
   }
 
   private KnownPart after(Claim claim) {
-    if (this == OPENER || this == SERVER) {
+    // The other end of a contest did not know, so whatever it claims later it has from this end.
+    if (this == OPENER || this == SERVER || this == CONTESTED) {
       return this;
     }
     return switch (claim) {
       case REPLY -> OPENER;
-      case OPENER -> this == CONTESTED ? this : SERVER;
+      case OPENER -> SERVER;
       case EITHER -> this == UNKNOWN ? SERVER : this == SENT_TWO_WAY ? CONTESTED : this;
       case UNPROVEN_REPLY -> this;
     };

@@ -124,6 +124,21 @@ class AssociationsTest extends AtAGateway {
     talk.isShut();
   }
 
+  /** The new gateway takes the guest for the opener, which the guest's end must not believe. */
+  @Test
+  void anAssociationThatWasFirstAnsweredAfterAMigrationEndsWithItsRuleAfterAFailoverToo() {
+    Vm vm = floating(ALL_IN, ALL_OUT);
+    Talk talk = Talk.fromOutside(SCTP, outside, vm);
+    assertThat(talk.asks().passes()).isTrue();
+    vm.migrate("hv-1");
+    talk.reversed().isOpen();
+    outside.open("['hv-2']");
+    Site.await("the new gateway passes an answer", talk.answers()::passes);
+    talk.isOpen();
+    vm.port().allow(ALL_OUT);
+    talk.isShut();
+  }
+
   @Test
   void anAssociationBetweenTwoFloatingIpsOfOneGatewayOpensNoOther() {
     Vm client = silent("client", "10.0.1.3", "hv-1", ALL_OUT);

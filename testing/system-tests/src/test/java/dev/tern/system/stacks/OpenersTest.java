@@ -62,6 +62,24 @@ class OpenersTest extends AtAGateway {
     talk.isShut();
   }
 
+  @Test
+  @KnownBug("gateway-takes-a-neighbours-reply-for-a-call")
+  void aFlowBetweenFloatingIpsThatIsFirstAnsweredAfterAFailoverGoesOn() {
+    Vm client = floating(ALL_IN, ALL_OUT);
+    Vm server = silent("server", "10.0.2.2", "hv-2", ALL_IN, ALL_OUT);
+    String ip = "203.0.113.31";
+    site.install(
+        "{'op':'put','kind':'floating_ip','tenant':'red','name':'g','external_network':'public','ip':'%s','port':'server'}"
+            .formatted(ip));
+    RawFlow asks = RawFlow.routed(UDP, client, 9, server, ip, 53);
+    RawFlow answers = RawFlow.routed(UDP, server, 53, client, Outside.FLOATING, 9);
+    assertThat(asks.passes()).isTrue();
+    forget("hv-1");
+    assertThat(answers.passes()).isTrue();
+    assertThat(asks.passes()).isTrue();
+    KnownBugs.demand(() -> assertThat(answers.passes()).isTrue());
+  }
+
   /** As two peers do that each sit behind a filter. */
   @Test
   void aGuestOpensAFlowToAHostWhosePacketsItHasRefused() {
