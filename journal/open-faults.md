@@ -43,7 +43,6 @@ These have no test yet.
 - In one trial, IP protocol 58 passed no group that allows all. Most likely the user-space tracker takes it for ICMPv6 even in IPv4, and lets only an echo request open a flow: see `icmp6_valid_new` in `lib/conntrack-icmp.c`.
 - A virtio NIC with its default offloads gets no TCP on the user-space datapath. With `userspace-tso-enable`, a guest sent 5 MB through a tunnel on Open vSwitch 4.0.1, and could not be logged in to on 3.1.
 - A guest with systemd-networkd 252 that stalls for over 5 s [can stop renewing](bugs/networkd-stops-renewing.md) until its lease ends.
-- [The holds on devices](holding-devices-back.md), and [the wait after a restart that no agent saw](bugs/unwitnessed-restart-undoes-revocation.md), have run only on the user-space datapath.
 - A gateway is not replaced for a fault beyond its uplink's live link.
 
 ## Speed
@@ -66,6 +65,8 @@ None of this was worked on for 0.5.0. [bound](bound.md) has its runs at and abov
 - `tools/kernel-test` has never run in one piece. Class by class, all but three passed on 0.5.0's last rules (`c182e154`), at commits from that one to `d50d84be`, while the controllers and the agent still changed.
   That includes SCTP and keepalived. The tests that run only on request in `ForwardingTest` and `LiveMigrationTest` were left out.
 - Of those three, `AgentMemoryTest` failed 2 of its 27 tests there. The agent was mended, and only those two ran again, and passed. `SavedRulesTest` passed, but has since got one more check. `LabellingTest` passed, from a copy of its class.
+- Of 0.6.0's rules and agent, a sample has passed on the kernel datapath: 19 cases of `OpenersTest`, `LiveMigrationTest`, `PluggingTest` and `SavedRulesTest` at `2c4b9ea3`, and 5 of the last two and `CutOffGatewayTest` at `d68cd653`.
+  They include the holds on devices, the wait after a restart that no agent saw, and a gateway that yields. `AssociationsTest` does not run there, and the upgrade from 0.5.0 has run only in user space.
 - The packet model has never finished a run on the kernel datapath, and [missed three of 16 old bugs](packet-model.md#bugs-that-it-finds-again).
 - No procedure of `testing/manual` goes on from an absent member that has the changes [and is not elected](../docs/recovery.md#the-log-has-gone-back).
 - 0.5.0 has run on one machine only.

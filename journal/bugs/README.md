@@ -12,6 +12,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
+- [gateway-takes-a-neighbours-reply-for-a-call](gateway-takes-a-neighbours-reply-for-a-call.md): A flow between two floating IPs that is first answered after a failover gets only that answer
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
@@ -20,6 +21,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): On the kernel datapath, a GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
+- [refused-packets-spend-the-allowance](refused-packets-spend-the-allowance.md): On the user-space datapath, SCTP that a port refuses can stop its allowed associations
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
 - [repeated-revocation-needs-room](repeated-revocation-needs-room.md): With no room for answers, a repeated revocation gets a 429
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
@@ -73,6 +75,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [chunked-uploads-share-one-room](chunked-uploads-share-one-room.md): One tenant's chunked uploads got everyone's chunked changes refused
 - [clock-behind-repeats-history](clock-behind-repeats-history.md): With the clock five minutes behind, a second recovery repeated the lost history's numbers
 - [command-succeeds-in-vain](command-succeeds-in-vain.md): `tern adopt NAME --from`, and an `apply` that went on, exited with 0 in vain
+- [contested-association-believes-a-new-gateway](contested-association-believes-a-new-gateway.md): A revoked SCTP association went on after a migration and a later failover
 - [crashed-client-cannot-reconnect-from-its-port](crashed-client-cannot-reconnect-from-its-port.md): A crashed client could not connect again from the same port
 - [crossed-announcements-leave-no-owner](crossed-announcements-leave-no-owner.md): Two announcements at once left a shared address with no owner
 - [cut-driver-hides-dead-agent](cut-driver-hides-dead-agent.md): An input controller that did not hear a switch's driver showed none of that switch's trouble
