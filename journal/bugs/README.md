@@ -21,6 +21,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): On the kernel datapath, a GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
+- [reached-on-a-cut-off-replicas-word](reached-on-a-cut-off-replicas-word.md): An input controller that hears only a cut-off chassis replica says reached too early
 - [refused-packets-spend-the-allowance](refused-packets-spend-the-allowance.md): On the user-space datapath, SCTP that a port refuses can stop its allowed associations
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
 - [repeated-revocation-needs-room](repeated-revocation-needs-room.md): With no room for answers, a repeated revocation gets a 429
