@@ -59,7 +59,7 @@ class RulesVersionTest {
     QUESTIONS("55798785570577f", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "829301d886e75ddc",
+        "d1a909b4cbd6a4c6",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -70,7 +70,8 @@ class RulesVersionTest {
         Table.DEPART,
         Table.INWARD,
         Table.SOURCE,
-        Table.SENDER),
+        Table.SENDER,
+        Table.ORPHAN),
 
     /** Every table that no other feature names. */
     CONNECTIONS("e7a504f06448d6b"),

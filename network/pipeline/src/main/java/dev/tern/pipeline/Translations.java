@@ -41,11 +41,6 @@ final class Translations {
 
   private static final Match IN = IP.and(LEAVING.is(0));
   private static final Match OUT = IP.and(LEAVING.is(1));
-  private static final Match PORTLESS =
-      Connections.VALID
-          .withCtState(0, CtState.RELATED)
-          .with(MatchField.CT_TP_SRC, 0)
-          .with(MatchField.CT_TP_DST, 0);
   private static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
 
   /** Anybody on the way may send these about a connection, so they leave its entry as it is. */
@@ -96,8 +91,15 @@ final class Translations {
                 Table.SOURCE.rule(1, IP.withCtState(CtState.RELATED, 0), admit),
                 Table.SENDER.rule(1, Match.ANY.with(Connections.LABEL, 0), Table.ROUTE.call()),
                 Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call()),
+                // A dump leaves out a match on a connection's ports that names no protocol.
                 Table.SENDER.rule(
-                    PORTLESS.and(Register.DIFFERENT.is(1)), Asking.ask(Question.ORPHAN))));
+                    Connections.VALID.withCtState(0, CtState.RELATED).and(Register.DIFFERENT.is(1)),
+                    Register.RIGHT.set(0),
+                    Register.RIGHT.copyFrom(MatchField.CT_TP_SRC),
+                    Action.move(
+                        MatchField.CT_TP_DST.all(), Register.RIGHT.bits(Short.SIZE, Short.SIZE)),
+                    Table.ORPHAN.call()),
+                Table.ORPHAN.rule(Register.RIGHT.is(0), Asking.ask(Question.ORPHAN))));
     for (int type : ICMP_ERRORS) {
       Match error = OUT.with(MatchField.IP_PROTO, Packets.ICMP).with(MatchField.ICMP_TYPE, type);
       // The kernel translates one that goes the opener's way only if it is committed.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.config.store.RuleEstimate;
 import dev.tern.model.Extent;
 import dev.tern.model.Resource;
+import dev.tern.openflow.MatchField;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,5 +58,17 @@ class RuleBoundsTest {
 
     assertThat(estimate.perSwitch()).isEqualTo(52);
     assertThat(estimate.inAll()).isEqualTo(96);
+  }
+
+  /** Open vSwitch leaves such a match out of a dump, so the table would never read as right. */
+  @Test
+  void noRuleMatchesAConnectionsPortsWithoutItsProtocol() {
+    assertThat(Pipeline.BASE.stream().map(rule -> rule.on(0).decode().orElseThrow().match()))
+        .filteredOn(
+            match ->
+                match.term(MatchField.CT_TP_SRC) != null
+                    || match.term(MatchField.CT_TP_DST) != null)
+        .isNotEmpty()
+        .allMatch(match -> match.value(MatchField.CT_NW_PROTO) != 0);
   }
 }
