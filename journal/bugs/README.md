@@ -12,6 +12,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
+- [fragments-leave-no-entry-at-a-gateway](fragments-leave-no-entry-at-a-gateway.md): A flow that opens in fragments can leave no entry at its floating IP, and lose its answer
 - [gateway-takes-a-neighbours-reply-for-a-call](gateway-takes-a-neighbours-reply-for-a-call.md): A flow between two floating IPs that is first answered after a failover gets only that answer
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
@@ -44,6 +45,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 
 ## Fixed
 
+- [a-rule-never-reads-back](a-rule-never-reads-back.md): A base rule read back as another, so every real switch's table was repaired at each audit
 - [absent-shard-fills-heap](absent-shard-fills-heap.md): With both chassis controllers of a shard down, released numbers filled the input controllers' heaps
 - [absent-shard-holds-everyones-waits](absent-shard-holds-everyones-waits.md): While one chassis shard had no controller, every tenant's wait ran to its timeout
 - [adopt-fails-on-older-backup](adopt-fails-on-older-backup.md): After the restore of an older release's backup, `tern adopt --all` failed with a 404
