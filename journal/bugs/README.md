@@ -12,7 +12,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
-- [fragments-leave-no-entry-at-a-gateway](fragments-leave-no-entry-at-a-gateway.md): A flow that opens in fragments can leave no entry at its floating IP, and lose its answer
 - [gateway-takes-a-neighbours-reply-for-a-call](gateway-takes-a-neighbours-reply-for-a-call.md): A flow between two floating IPs that is first answered after a failover gets only that answer
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
@@ -168,6 +167,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [internal-device-reads-as-up](internal-device-reads-as-up.md): An internal device that was set down read as up
 - [kept-answers-outgrow-a-small-heap](kept-answers-outgrow-a-small-heap.md): The room for kept answers did not shrink with the heap
 - [kernel-drops-errors-to-the-outside](kernel-drops-errors-to-the-outside.md): On the kernel datapath, ICMP errors about a connection to the outside never left
+- [late-fragments-end-an-heirs-flows](late-fragments-end-an-heirs-flows.md): Late fragments for a former port ended its heir's flows through the router's address
 - [labels-have-no-bound](labels-have-no-bound.md): One tenant's labels could fill the heap, and all tenants' could outgrow a snapshot's block
 - [lagging-sender-loses-shared-address-in-migration](lagging-sender-loses-shared-address-in-migration.md): A migration's end lost packets to a shared address
 - [lane-flood-refuses-other-large-tenants](lane-flood-refuses-other-large-tenants.md): An operator's burst for one busy tenant can get another tenant refused

@@ -59,7 +59,7 @@ class RulesVersionTest {
     QUESTIONS("55798785570577f", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "d1a909b4cbd6a4c6",
+        "208d4507455edeb",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,

@@ -92,8 +92,12 @@ final class Translations {
                 Table.SENDER.rule(1, Match.ANY.with(Connections.LABEL, 0), Table.ROUTE.call()),
                 Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call()),
                 // A dump leaves out a match on a connection's ports that names no protocol.
+                // A later fragment reads as having none.
                 Table.SENDER.rule(
-                    Connections.VALID.withCtState(0, CtState.RELATED).and(Register.DIFFERENT.is(1)),
+                    Connections.VALID
+                        .withCtState(0, CtState.RELATED)
+                        .with(Fragment.NOT_LATER)
+                        .and(Register.DIFFERENT.is(1)),
                     Register.RIGHT.set(0),
                     Register.RIGHT.copyFrom(MatchField.CT_TP_SRC),
                     Action.move(

@@ -22,9 +22,7 @@ final class KnownFaults {
           "unfiltered-fragments-contest-a-flow",
           KnownFaults::unfilteredFragmentsAnswerFirst,
           "openers-fragments-teach-no-gateway",
-          KnownFaults::fragmentsCorrectAGateway,
-          "fragments-leave-no-entry-at-a-gateway",
-          KnownFaults::anHeirOpensInFragmentsTowardsAnotherGuest);
+          KnownFaults::fragmentsCorrectAGateway);
 
   private KnownFaults() {}
 
@@ -55,15 +53,5 @@ final class KnownFaults {
         && stations.getFirst().kind() == Station.Kind.UNFILTERED
         && stations.getLast().kind() == Station.Kind.FILTERED
         && !packet.memory.sure(0);
-  }
-
-  private static boolean anHeirOpensInFragmentsTowardsAnotherGuest(Case packet) {
-    List<Station> stations = packet.way.stations;
-    return !packet.reply
-        && packet.way.inPieces()
-        && stations.size() > 2
-        && !packet.memory.holds(0)
-        && packet.memory.mayKnow(stations.get(1))
-        && !packet.memory.sure(1);
   }
 }

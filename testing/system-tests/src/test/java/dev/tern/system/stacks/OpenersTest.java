@@ -80,6 +80,28 @@ class OpenersTest extends AtAGateway {
     KnownBugs.demand(() -> assertThat(answers.passes()).isTrue());
   }
 
+  @Test
+  void lateFragmentsForAFormerPortEndNoFlowOfItsHeir() {
+    Vm former = silent("vm", "10.0.1.2", "hv-2", ALL_OUT);
+    Vm server = silent("server", "10.0.2.2", "hv-1", ALL_IN);
+    String ip = "203.0.113.31";
+    site.install(
+        "{'op':'put','kind':'floating_ip','tenant':'red','name':'g','external_network':'public','ip':'%s','port':'server'}"
+            .formatted(ip));
+    assertThat(RawFlow.routed(UDP, former, 45000, server, ip, 53).passes()).isTrue();
+    former.port().delete();
+    Vm heir = silent("heir", "10.0.1.2", "hv-1", ALL_OUT);
+    assertThat(RawFlow.routed(UDP, heir, 45001, server, ip, 53).passes()).isTrue();
+
+    assertThat(RawFlow.routed(UDP, server, 53, heir, Outside.ROUTER, 45000).fragmentsPassing())
+        .isZero();
+
+    RawFlow answers = RawFlow.routed(UDP, server, 53, heir, Outside.ROUTER, 45001);
+    for (int i = 0; i < 3; i++) {
+      assertThat(answers.passes()).isTrue();
+    }
+  }
+
   /** As two peers do that each sit behind a filter. */
   @Test
   void aGuestOpensAFlowToAHostWhosePacketsItHasRefused() {
