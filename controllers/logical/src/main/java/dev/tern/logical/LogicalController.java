@@ -1,23 +1,32 @@
 package dev.tern.logical;
 
 import dev.tern.node.ClusterFile;
-import dev.tern.node.Endpoint;
 import dev.tern.node.Host;
 import dev.tern.node.Loop;
+import dev.tern.node.Member;
+import dev.tern.node.Member.Service;
 import dev.tern.node.Replica;
+import dev.tern.node.map.Layer;
+import dev.tern.node.map.MapPost;
+import dev.tern.node.map.ShardMap;
+import dev.tern.node.map.Standing;
 import dev.tern.stream.StreamPort;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A logical controller: the shard replicas that the cluster file gives this node, and a few loops
- * on which they build large parts. Its first replica has a loop and a port of its own, and its
- * second replicas, of which uneven zones may give it several, share another. It keeps nothing on
- * disk. Any thread may ask for its status.
+ * A logical controller: the shard replicas that the map gives this node, and a few loops on which
+ * they build large parts. Its first replicas share a loop and a port, and its second replicas
+ * another. It keeps nothing on disk. Any thread may ask for its status.
  */
 public final class LogicalController {
   /**
@@ -45,35 +54,93 @@ public final class LogicalController {
    */
   static final int PROMPT_RULES = 2048;
 
+  private static final Logger LOG = LoggerFactory.getLogger(LogicalController.class);
   private static final int BUILDERS = 4;
 
-  private final String name;
-  private final List<LogicalReplica> replicas;
+  private static final long TELLING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private LogicalController(String name, List<LogicalReplica> replicas) {
+  private final String name;
+  private final ClusterFile cluster;
+  private final int promptRules;
+  private final List<Loop> builders;
+  private final StreamPort firsts;
+  private final StreamPort seconds;
+  private volatile Map<Replica, LogicalReplica> replicas = Map.of();
+  private volatile long mapNumber = Standing.COLD.map();
+
+  private LogicalController(Host host, ClusterFile cluster, String name, int promptRules) {
     this.name = name;
-    this.replicas = replicas;
+    this.cluster = cluster;
+    this.promptRules = promptRules;
+    Member self = cluster.member(name);
+    builders =
+        IntStream.range(0, BUILDERS).mapToObj(i -> host.newLoop("logical-bulk-" + i)).toList();
+    firsts =
+        new StreamPort(
+            host.newLoop("logical-firsts"), cluster.endpoint(self, Service.FIRST_REPLICA));
+    seconds =
+        new StreamPort(
+            host.newLoop("logical-seconds"), cluster.endpoint(self, Service.SECOND_REPLICA));
   }
 
+  /** Starts a node that keeps to the map of its cluster file. */
   public static LogicalController start(Host host, ClusterFile cluster, String name) {
     return start(host, cluster, name, PROMPT_RULES);
   }
 
-  /** For simulations, whose changes are small. Every node of a layer must get the same number. */
   public static LogicalController start(
       Host host, ClusterFile cluster, String name, int promptRules) {
-    List<Loop> builders =
-        IntStream.range(0, BUILDERS).mapToObj(i -> host.newLoop("logical-bulk-" + i)).toList();
-    List<LogicalReplica> replicas = new ArrayList<>();
-    var ports = new HashMap<Endpoint, StreamPort>();
-    for (Replica replica : cluster.replicasOn(cluster.logical(), name)) {
-      String loop = "logical-shard-" + replica.shard().index();
-      StreamPort port =
-          ports.computeIfAbsent(replica.endpoint(), at -> new StreamPort(host.newLoop(loop), at));
-      replicas.add(new LogicalReplica(port, builders, cluster, replica.shard(), promptRules));
+    return start(host, cluster, name, new MapPost(ShardMap.of(cluster)), promptRules);
+  }
+
+  public static LogicalController start(Host host, ClusterFile cluster, String name, MapPost maps) {
+    return start(host, cluster, name, maps, PROMPT_RULES);
+  }
+
+  /** For simulations, whose changes are small. Every node of a layer must get the same number. */
+  public static LogicalController start(
+      Host host, ClusterFile cluster, String name, MapPost maps, int promptRules) {
+    var node = new LogicalController(host, cluster, name, promptRules);
+    Loop loop = node.seconds.loop();
+    maps.follow(loop, node::follow);
+    loop.execute(() -> loop.every(TELLING_NANOS, () -> maps.tell(node.standing())));
+    return node;
+  }
+
+  private void follow(ShardMap map) {
+    List<Replica> wanted =
+        map.wanted(Layer.LOGICAL, name).stream()
+            .map(shard -> map.replica(Layer.LOGICAL, shard, name, cluster))
+            .toList();
+    replicas.forEach(
+        (replica, running) -> {
+          if (!wanted.contains(replica)) {
+            LOG.info("map {} takes shard {} from this node", map.number(), replica.shard());
+            running.stop();
+          }
+        });
+    var next = new LinkedHashMap<Replica, LogicalReplica>();
+    for (Replica replica : wanted) {
+      LogicalReplica running = replicas.get(replica);
+      if (running == null) {
+        StreamPort port = replica.first() ? firsts : seconds;
+        running = new LogicalReplica(port, builders, cluster, replica.shard(), promptRules);
+        running.start();
+      }
+      next.put(replica, running);
     }
-    replicas.forEach(LogicalReplica::start);
-    return new LogicalController(name, replicas);
+    replicas = next;
+    mapNumber = map.number();
+  }
+
+  private Standing standing() {
+    return new Standing(
+        mapNumber,
+        status().shards().stream()
+            .filter(shard -> shard.loaded() && shard.inputsConnected() > 0)
+            .map(ShardStatus::shard)
+            .collect(Collectors.toSet()),
+        Set.of());
   }
 
   public boolean ready() {
@@ -81,16 +148,18 @@ public final class LogicalController {
   }
 
   public Status status() {
-    List<ShardStatus> shards = replicas.stream().map(LogicalReplica::status).toList();
+    boolean mapped = mapNumber != Standing.COLD.map();
+    List<ShardStatus> shards = replicas.values().stream().map(LogicalReplica::status).toList();
     String detail =
-        replicas.stream()
+        replicas.values().stream()
             .flatMap(replica -> Stream.ofNullable(replica.uselessBecause()))
             .findFirst()
             .map(why -> "it refuses each chassis controller that asks, as " + why)
             .orElse(null);
     return new Status(
         name,
-        detail == null
+        mapped
+            && detail == null
             && shards.stream().allMatch(shard -> shard.loaded() && shard.inputsConnected() > 0),
         shards.stream().mapToLong(ShardStatus::group).min().orElse(0),
         detail,

@@ -29,6 +29,10 @@ final class Standby {
     sampledNanos = neededUntilNanos = nowNanos;
   }
 
+  boolean judges(SenderLink one, SenderLink other) {
+    return first.equals(one) && second.equals(other);
+  }
+
   /** Call when either sender has said something or has gone, and now and then. */
   void review(long nowNanos) {
     if (nowNanos - sampledNanos >= LATE_NANOS) {

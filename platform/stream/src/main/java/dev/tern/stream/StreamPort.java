@@ -9,35 +9,54 @@ import dev.tern.node.ProtocolException;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A port at which senders of one loop are dialed. A link goes to the sender that serves its first
- * request. If none does, the first sender takes it, and refuses it.
+ * request. If none does, and none comes soon, the first sender takes it, and refuses it.
  */
 public final class StreamPort {
-  private final Loop loop;
-  private final Endpoint local;
-  private final List<StreamSender> senders = new ArrayList<>();
+  /** A receiver may get the map that names a new sender before that sender's node does. */
+  private static final long EARLY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private final Loop loop;
+  private final List<StreamSender> senders = new ArrayList<>();
+  private final List<Caller> callers = new ArrayList<>();
+
+  /** Opens the port. */
   public StreamPort(Loop loop, Endpoint local) {
+    this(loop, local, UnaryOperator.identity());
+  }
+
+  /** Opens a port that has other uses too. The door passes on the links of receivers. */
+  public StreamPort(Loop loop, Endpoint local, UnaryOperator<LinkHandler> door) {
     this.loop = loop;
-    this.local = local;
+    loop.execute(() -> Links.serve(loop, local, () -> door.apply(new Caller())));
   }
 
   public Loop loop() {
     return loop;
   }
 
-  /** The first call opens the port. Call on the loop. */
   void add(StreamSender sender) {
-    if (senders.isEmpty()) {
-      Links.serve(loop, local, Caller::new);
-    }
     senders.add(sender);
+    List.copyOf(callers).forEach(Caller::findSender);
+  }
+
+  void remove(StreamSender sender) {
+    senders.remove(sender);
+    for (Caller caller : List.copyOf(callers)) {
+      if (sender.equals(caller.sender)) {
+        caller.link.close("the shard has left this node");
+      }
+    }
   }
 
   private final class Caller implements LinkHandler {
+    private Message.@Nullable Request waiting;
+    private @Nullable StreamSender sender;
     private @Nullable Subscriber subscriber;
 
     @SuppressWarnings("NullAway.Init") // Set by opened, before any frame.
@@ -46,23 +65,46 @@ public final class StreamPort {
     @Override
     public void opened(Link opened) {
       link = opened;
+      callers.add(this);
     }
 
     @Override
     public void frame(ByteBuf frame) {
       Message message = Message.read(frame);
-      if (subscriber == null) {
-        if (!(message instanceof Message.Request request)) {
-          throw new ProtocolException("a link began with no request");
+      if (subscriber != null) {
+        subscriber.received(message);
+      } else if (message instanceof Message.Request request) {
+        waiting = request;
+        findSender();
+        if (waiting != null) {
+          loop.schedule(EARLY_NANOS, this::giveUp);
         }
-        subscriber =
-            senders.stream()
-                .filter(sender -> sender.serves(request.receiver()))
-                .findFirst()
-                .orElse(senders.getFirst())
-                .join(link);
+      } else {
+        throw new ProtocolException("a link began with no request");
       }
-      subscriber.received(message);
+    }
+
+    void findSender() {
+      for (StreamSender each : senders) {
+        if (waiting != null && each.serves(waiting.receiver())) {
+          join(each, waiting);
+        }
+      }
+    }
+
+    private void giveUp() {
+      if (waiting != null && senders.isEmpty()) {
+        link.close("no shard runs at this port");
+      } else if (waiting != null) {
+        join(senders.getFirst(), waiting);
+      }
+    }
+
+    private void join(StreamSender found, Message.Request request) {
+      waiting = null;
+      sender = found;
+      subscriber = found.join(link);
+      subscriber.received(request);
     }
 
     @Override
@@ -74,6 +116,8 @@ public final class StreamPort {
 
     @Override
     public void closed(String reason) {
+      waiting = null;
+      callers.remove(this);
       if (subscriber != null) {
         subscriber.closed();
       }

@@ -2,6 +2,7 @@ package dev.tern.stream;
 
 import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
+import dev.tern.node.Scope;
 import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
 import dev.tern.stream.Assembler.WholeGroup;
@@ -35,7 +36,7 @@ public final class StreamReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(StreamReceiver.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private final Loop loop;
+  private final Scope loop;
   private final Shard self;
   private final GroupConsumer consumer;
   private final List<Subscription> streams;
@@ -58,7 +59,7 @@ public final class StreamReceiver {
       List<List<Endpoint>> sendersByStream,
       GroupConsumer consumer,
       Tuning tuning) {
-    this.loop = loop;
+    this.loop = new Scope(loop);
     this.self = self;
     this.consumer = consumer;
     int count = sendersByStream.size();
@@ -68,7 +69,7 @@ public final class StreamReceiver {
                 .mapToObj(
                     stream ->
                         new Subscription(
-                            loop,
+                            this.loop,
                             new Message.Receiver(
                                 self,
                                 consumer.consumedVersion(),
@@ -95,6 +96,23 @@ public final class StreamReceiver {
           bulkLanes.forEach(Subscription::start);
           loop.every(TICK_NANOS, this::tick);
         });
+  }
+
+  /** Listens to these senders from now on. Any thread may call this, after {@link #start}. */
+  public void sendersAre(List<List<Endpoint>> sendersByStream) {
+    loop.execute(
+        () -> {
+          for (List<Subscription> lanes : List.of(streams, bulkLanes)) {
+            for (int stream = 0; stream < lanes.size(); stream++) {
+              lanes.get(stream).relist(sendersByStream.get(stream));
+            }
+          }
+        });
+  }
+
+  /** Hangs up for good. Call on the loop, but not from within the consumer. */
+  public void stop() {
+    loop.end();
   }
 
   /** Any thread may call this. */

@@ -3,6 +3,7 @@ package dev.tern.stream;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.Loop;
+import dev.tern.node.Scope;
 import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
 import dev.tern.stream.Message.Activity;
@@ -42,12 +43,12 @@ public final class StreamSender {
   private volatile @Nullable String uselessBecause;
 
   public StreamSender(Loop loop, Endpoint local, SnapshotSource snapshots, Tuning tuning) {
-    this(new StreamPort(loop, local), snapshots, tuning);
+    this(new StreamPort(loop, local), new Scope(loop), snapshots, tuning);
   }
 
-  /** Makes one of several senders at a port. */
-  public StreamSender(StreamPort port, SnapshotSource snapshots, Tuning tuning) {
-    this.loop = port.loop();
+  /** Makes one of several senders at a port, which serves until its share of that loop ends. */
+  public StreamSender(StreamPort port, Scope loop, SnapshotSource snapshots, Tuning tuning) {
+    this.loop = loop;
     this.tuning = tuning;
     this.snapshots = snapshots;
     allFlushedNanos = loop.nanoTime() - RELAXED_NANOS;
@@ -55,6 +56,7 @@ public final class StreamSender {
     loop.execute(
         () -> {
           port.add(this);
+          loop.atEnd(() -> port.remove(this));
           loop.every(BULK_MARKER_NANOS, this::tick);
         });
   }

@@ -51,7 +51,7 @@ final class Subscription {
   private final Runnable onProgress;
   private final Consumer<Activity> onActivity;
   private final long maxQueuedBytes;
-  private final List<Endpoint> listed;
+  private List<Endpoint> listed;
   private final GroupConsumer consumer;
   private final List<SenderLink> senders = new ArrayList<>();
   private @Nullable IncomingSnapshot fetch;
@@ -69,6 +69,7 @@ final class Subscription {
   private int snapshotTicks = PATIENCE_TICKS;
   private boolean full;
   private @Nullable Standby standby;
+  private boolean sparesStandby;
   private boolean relaxed;
 
   /** Which shard of their layer the senders say that they are. */
@@ -114,6 +115,9 @@ final class Subscription {
       if (!wanted.remove(sender.endpoint)) {
         senders.remove(sender);
         sender.drop();
+        if (sender.equals(furthest)) {
+          furthest = null;
+        }
       }
     }
     wanted.forEach(endpoint -> addSender(endpoint).dial(loop));
@@ -125,10 +129,26 @@ final class Subscription {
     return senders.stream().anyMatch(it -> it.endpoint.equals(filed) && it.lastHeldBy(named));
   }
 
+  /** The stream's senders have changed. Links to those that stay are kept. */
+  void relist(List<Endpoint> endpoints) {
+    if (!endpoints.equals(listed)) {
+      listed = endpoints;
+      followSenders();
+      senders.sort(Comparator.comparingInt(sender -> listed.indexOf(sender.endpoint)));
+      if (sparesStandby) {
+        spareStandby();
+      }
+    }
+  }
+
   /** From now on a second sender is relaxed while the first keeps up. */
   void spareStandby() {
-    if (senders.size() == 2) {
-      standby = new Standby(senders.getFirst(), senders.getLast(), loop.nanoTime());
+    sparesStandby = true;
+    if (senders.size() < 2) {
+      standby = null;
+    } else if (standby == null || !standby.judges(senders.get(0), senders.get(1))) {
+      senders.forEach(sender -> sender.relax(false));
+      standby = new Standby(senders.get(0), senders.get(1), loop.nanoTime());
     }
   }
 

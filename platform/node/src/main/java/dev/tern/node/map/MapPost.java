@@ -1,0 +1,48 @@
+package dev.tern.node.map;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Where a logical or chassis controller gets its maps, and leaves its {@link Standing}. All maps of
+ * one post have the same counts of shards. Thread-safe.
+ */
+public final class MapPost {
+  private final List<Consumer<ShardMap>> followers = new ArrayList<>();
+  private ShardMap map;
+  private volatile Standing standing = Standing.COLD;
+
+  public MapPost(ShardMap first) {
+    map = first;
+  }
+
+  public synchronized ShardMap map() {
+    return map;
+  }
+
+  /** Gives the follower the present map and each later one, on its loop. */
+  public synchronized void follow(Executor loop, Consumer<ShardMap> follower) {
+    followers.add(next -> loop.execute(() -> follower.accept(next)));
+    followers.getLast().accept(map);
+  }
+
+  public synchronized void deliver(ShardMap next) {
+    if (!next.hasShardsOf(map)) {
+      throw new IllegalArgumentException("a controller's counts of shards cannot change");
+    }
+    if (!next.equals(map)) {
+      map = next;
+      followers.forEach(follower -> follower.accept(next));
+    }
+  }
+
+  public void tell(Standing now) {
+    standing = now;
+  }
+
+  public Standing standing() {
+    return standing;
+  }
+}
