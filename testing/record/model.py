@@ -9,6 +9,8 @@ HIDDEN = (
     "switch",
     "ofport",
     "iface_id",
+    "instance_id",
+    "project_id",
     "migrating_to",
     "migrated_from",
     "earlier_sources",
@@ -29,7 +31,8 @@ KEPT = dict(
     floating_ip=["ip"],
     external_network=["down_switches"],
     tenant=["quota"],
-    port=["ip", "mac", "ofport", "locked", "switch", "migrating_to", "migrated_from", "earlier_sources", "iface_id"],
+    port=["ip", "mac", "ofport", "locked", "switch", "migrating_to", "migrated_from", "earlier_sources", "iface_id"]
+    + ["instance_id", "project_id"],
 )
 REFS = dict(
     subnet=dict(network="network", router="router"),
@@ -280,7 +283,7 @@ def apply(state, ops, revision, deleted, shown=lambda key: {}):
                 else []
             )
             it = with_sources(it, [s for s in may if s in sources(it) and s != it.get("migrating_to")])
-        for k in ("labels", "quota", "description", "locked", "dns_servers", "host_routes", "allowed_address_pairs"):
+        for k in ("labels", "quota", "description", "locked", "dns_servers", "host_routes", "metadata", "allowed_address_pairs"):
             if not it.get(k, True):
                 del it[k]
         it.pop("revision", None)

@@ -54,6 +54,9 @@ class Traffic(Client):
                 ),
                 dns_servers=lambda: ["9.9.9.%d" % i for i in range(1, rng.randrange(1, 4))],
                 host_routes=lambda: [route(i) for i in range(rng.randrange(2))],
+                metadata=lambda: r() < 0.7,
+                dns_domain=lambda: "d%d.test" % rng.randrange(3),
+                service_ip=lambda: "192.0.2.%d" % rng.randrange(250, 253),
             ),
             security_group=dict(rules=lambda: rules(5 if r() < 0.97 else 150)),
             port=dict(
@@ -63,6 +66,7 @@ class Traffic(Client):
                 security_groups=lambda: sorted({pick("security_group") for _ in range(rng.randrange(3))}),
                 filtered=lambda: r() < 0.7,
                 enabled=lambda: r() < 0.8,
+                hostname=lambda: "host-%d" % rng.randrange(20),
                 allowed_address_pairs=lambda: [
                     dict(ip=host(subnet).rsplit(".", 1)[0] + ".%d" % i) for i in rng.sample([61, 62], rng.randrange(3))
                 ],
@@ -83,6 +87,7 @@ class Traffic(Client):
                 return rng.choice(self.switches[: max(2, len(self.switches) >> int(tenant[1:]) % 3)])
 
             makers.update(switch=switch, iface_id=lambda: "if-%s-%d" % (tenant, rng.randrange(200)))
+            makers.update(instance_id=lambda: "vm-%d" % rng.randrange(200), project_id=lambda: "project-" + tenant)
             if not put and r() < 0.5:
                 if was.get("migrating_to"):
                     return dict(switch=was["migrating_to"]) if r() < 0.8 else dict(migrating_to=None)
@@ -123,6 +128,7 @@ class Traffic(Client):
         if verb == "put" and was and rng.random() < 0.2:  # Write back what was read.
             hidden = (
                 ("switch", "ofport", "iface_id", "migrating_to", "migrated_from", "earlier_sources", "gateway_switch")
+                + ("instance_id", "project_id")
                 if role == "tenant"
                 else ()
             )

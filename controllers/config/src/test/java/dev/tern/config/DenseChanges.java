@@ -140,6 +140,9 @@ public final class DenseChanges {
         maybe(60, () -> op.put("router", nameOrNull(Kind.ROUTER)));
         maybe(5, () -> op.put("gateway_ip", inside()));
         maybe(10, () -> op.put("dhcp", chance(50)).putArray("dns_servers").add(inside()));
+        maybe(
+            10, () -> op.put("metadata", chance(50)).put("dns_domain", pick("a.test", "B.test.")));
+        maybe(5, () -> op.put("service_ip", pick("192.0.2.254", inside())));
       }
       case SECURITY_GROUP -> {
         maybe(needed, () -> rules(op.putArray("rules"), 6));
@@ -164,6 +167,7 @@ public final class DenseChanges {
     maybe(5, () -> op.put("mac", "fa:16:3e:00:00:0" + random.nextInt(2)));
     maybe(5, () -> op.put("ofport", 1 + random.nextInt(3)));
     maybe(5, () -> op.put("iface_id", "id" + random.nextInt(3)));
+    maybe(10, () -> op.put(pick("hostname", "instance_id", "project_id"), pick("web", "Db")));
     maybe(25, () -> names(op, "security_groups", Kind.SECURITY_GROUP));
     maybe(15, () -> op.put(pick("enabled", "filtered", "locked"), chance(50)));
     maybe(

@@ -68,7 +68,7 @@ public final class ExtremeTenant {
     int few = Math.min(n, 30);
     int salt = random.nextInt(1, 100);
     Request request =
-        switch (random.nextInt(22)) {
+        switch (random.nextInt(24)) {
           case 0 ->
               repeat("create ports", n, i -> port(name(20_000 + 100 * salt + i), i + salt, false));
           case 1 -> repeat("delete ports", Math.min(n, ports), i -> "delete " + portName(i));
@@ -118,6 +118,16 @@ public final class ExtremeTenant {
                               pair ->
                                   "{ip: '10.0.%d.%d', mac: '52:54:00:00:00:%02x'}"
                                       .formatted(200 + pair + i / 250 * 10, 1 + i % 250, salt)));
+          case 21 ->
+              repeat(
+                  "change services",
+                  few,
+                  i ->
+                      "patch subnet t/s0 {metadata: %s, dns_domain: 'd%d.test'}"
+                          .formatted(salt % 2 == 0, salt + i));
+          case 22 ->
+              patchPorts(
+                  "name guests", n, i -> "instance_id: 'i', hostname: 'h" + (salt + i) + "'");
           default -> replace("tenant t {cascade: true}", create().ops.toArray(String[]::new));
         };
     if (random.nextInt(5) > 0) {

@@ -175,7 +175,11 @@ public final class RandomChanges {
       }
       case 9, 10 -> {
         ArrayNode pairs =
-            op(ops, "patch", Kind.PORT, tenant, port).putArray("allowed_address_pairs");
+            op(ops, "patch", Kind.PORT, tenant, port)
+                .put(
+                    pick(List.of("hostname", "instance_id", "project_id")),
+                    chance(70) ? "vm-" + random.nextInt(3) : null)
+                .putArray("allowed_address_pairs");
         for (int count = random.nextInt(4); count > 0; count--) {
           ObjectNode pair =
               pairs
@@ -192,6 +196,9 @@ public final class RandomChanges {
       case 12 ->
           op(ops, "patch", Kind.SUBNET, tenant, existing(Kind.SUBNET, tenant))
               .put("dhcp", chance(70))
+              .put("metadata", chance(50))
+              .put("dns_domain", chance(50) ? pick(List.of("a.test", "b.test")) : null)
+              .put("service_ip", chance(50) ? "192.0.2.254" : null)
               .putArray("dns_servers")
               .add(host(range()));
       default -> {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param migratingTo a second binding, on the switch that the VM is moving to
  * @param sources the bindings that migrations have left, the latest first. Their switches pass on
  *     what lagging switches still send there
+ * @param instance what its guest is told of itself
  */
 public record Port(
     int tenant,
@@ -33,7 +34,8 @@ public record Port(
     @Nullable String ifaceId,
     List<AddressPair> pairs,
     @Nullable Binding migratingTo,
-    List<Binding> sources)
+    List<Binding> sources,
+    Instance instance)
     implements Resource {
   private static final int IFACE_ID_TAG = 2;
   private static final int SEAT_TAG = 3;
@@ -41,6 +43,7 @@ public record Port(
   private static final int MIGRATING_TAG = 5;
   private static final int MIGRATED_TAG = 6;
   private static final int EARLIER_TAG = 7;
+  private static final int INSTANCE_TAG = 12;
 
   public Port(
       int tenant,
@@ -70,7 +73,8 @@ public record Port(
         ifaceId,
         List.of(),
         null,
-        List.of());
+        List.of(),
+        Instance.NONE);
   }
 
   /**
@@ -142,7 +146,8 @@ public record Port(
         id,
         pairs,
         migratingTo,
-        sources);
+        sources,
+        instance);
   }
 
   public Port with(List<AddressPair> allowed, @Nullable Binding to, List<Binding> from) {
@@ -161,7 +166,28 @@ public record Port(
         ifaceId,
         allowed,
         to,
-        from);
+        from,
+        instance);
+  }
+
+  private Port with(Instance guest) {
+    return new Port(
+        tenant,
+        key,
+        name,
+        revision,
+        subnet,
+        ip,
+        mac,
+        binding,
+        securityGroups,
+        filtered,
+        enabled,
+        ifaceId,
+        pairs,
+        migratingTo,
+        sources,
+        guest);
   }
 
   public @Nullable Binding migratedFrom() {
@@ -200,7 +226,8 @@ public record Port(
         ifaceId,
         pairs,
         migratingTo,
-        sources);
+        sources,
+        instance);
   }
 
   @Override
@@ -235,6 +262,9 @@ public record Port(
     }
     if (sources.size() > 1) {
       Wire.writeList(out.writeByte(EARLIER_TAG), earlierSources(), (to, at) -> at.writeTo(to));
+    }
+    if (!instance.equals(Instance.NONE)) {
+      instance.writeTo(out.writeByte(INSTANCE_TAG));
     }
   }
 
@@ -273,6 +303,7 @@ public record Port(
               pairs,
               migratingTo,
               Stream.concat(sources.stream(), Wire.readList(in, Binding::read).stream()).toList());
+      case INSTANCE_TAG -> with(Instance.read(in));
       default -> null;
     };
   }

@@ -21,13 +21,40 @@ public record Subnet(
     Cidr cidr,
     int gatewayIp,
     int router,
-    @Nullable Dhcp dhcp)
+    @Nullable Dhcp dhcp,
+    Services services)
     implements Resource {
   private static final int DHCP_TAG = 1;
+  private static final int SERVICES_TAG = 2;
 
   /** Whether guests are answered, and what they are told besides their address and gateway. */
   public record Dhcp(boolean on, List<Integer> dnsServers, List<Router.Route> hostRoutes) {
     public static final Dhcp DEFAULT = new Dhcp(true, List.of(), List.of());
+  }
+
+  /**
+   * What a guest's own hypervisor answers.
+   *
+   * @param domain in which ports have their names; empty if none are served
+   * @param ip where guests ask, outside the subnet's range; 0 for the {@link #USUAL_IP}
+   */
+  public record Services(boolean metadata, String domain, int ip) {
+    public static final Services NONE = new Services(false, "", 0);
+
+    /** The link-local address at which stock images look for metadata. */
+    public static final int USUAL_IP = 0xa9fe_a9fe;
+
+    public boolean names() {
+      return !domain.isEmpty();
+    }
+
+    public boolean any() {
+      return metadata || names();
+    }
+
+    public int ipOrDefault() {
+      return ip == 0 ? USUAL_IP : ip;
+    }
   }
 
   public Subnet(
@@ -39,7 +66,7 @@ public record Subnet(
       Cidr cidr,
       int gatewayIp,
       int router) {
-    this(tenant, key, name, revision, network, cidr, gatewayIp, router, null);
+    this(tenant, key, name, revision, network, cidr, gatewayIp, router, null, Services.NONE);
   }
 
   public Dhcp dhcpOrDefault() {
@@ -63,6 +90,11 @@ public record Subnet(
           out.writeByte(DHCP_TAG).writeBoolean(dhcp.on), dhcp.dnsServers, ByteBuf::writeInt);
       Router.Route.writeAll(out, dhcp.hostRoutes);
     }
+    if (!services.equals(Services.NONE)) {
+      Wire.writeString(
+          out.writeByte(SERVICES_TAG).writeBoolean(services.metadata), services.domain);
+      out.writeInt(services.ip);
+    }
   }
 
   static Subnet read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -72,14 +104,22 @@ public record Subnet(
 
   @Override
   public @Nullable Subnet withAddition(int tag, ByteBuf in) {
-    if (tag != DHCP_TAG) {
-      return null;
-    }
-    var read =
-        new Dhcp(
-            in.readBoolean(),
-            List.copyOf(Wire.readList(in, ByteBuf::readInt)),
-            Router.Route.readAll(in));
-    return new Subnet(tenant, key, name, revision, network, cidr, gatewayIp, router, read);
+    return switch (tag) {
+      case DHCP_TAG ->
+          with(
+              new Dhcp(
+                  in.readBoolean(),
+                  List.copyOf(Wire.readList(in, ByteBuf::readInt)),
+                  Router.Route.readAll(in)),
+              services);
+      case SERVICES_TAG ->
+          with(dhcp, new Services(in.readBoolean(), Wire.readString(in), in.readInt()));
+      default -> null;
+    };
+  }
+
+  private Subnet with(@Nullable Dhcp leases, Services served) {
+    return new Subnet(
+        tenant, key, name, revision, network, cidr, gatewayIp, router, leases, served);
   }
 }

@@ -1,6 +1,5 @@
 package dev.tern.config.change;
 
-import static dev.tern.config.store.RuleEstimate.localRules;
 import static dev.tern.config.store.RuleEstimate.sharedRules;
 
 import dev.tern.config.command.FewRules;
@@ -105,6 +104,9 @@ final class RewriteEstimate {
   private Int2LongMap bySwitch = Int2LongMaps.EMPTY_MAP;
   private long work;
 
+  /** Whether a drafted subnet served metadata or names before. */
+  private boolean served;
+
   /** The part of the work that the switches turn out to be spared. */
   private long spared;
 
@@ -119,7 +121,11 @@ final class RewriteEstimate {
       if (draft.before instanceof Subnet subnet) {
         estimate.networksBefore.put(subnet.key(), subnet.network());
         if (draft.after instanceof Subnet now && changesOnlyLeases(subnet, now)) {
-          estimate.addLeases(now);
+          estimate.addOneForEachPort(now);
+        }
+        estimate.served |= subnet.services().any();
+        if (draft.after instanceof Subnet now && !subnet.services().equals(now.services())) {
+          estimate.addServices(subnet, now);
         }
       }
     }
@@ -270,7 +276,7 @@ final class RewriteEstimate {
   /**
    * Each port loses a rule and gains one. Any of the tenant's ports on a switch may be one of them.
    */
-  private void addLeases(Subnet subnet) {
+  private void addOneForEachPort(Subnet subnet) {
     int ports = store.referrerIds(subnet).size();
     work += 2L * (1 + DISTINCT_WEIGHT) * ports;
     if (ports > 0) {
@@ -278,6 +284,24 @@ final class RewriteEstimate {
       switchesOf(subnet.tenant(), RuleEstimate.ANY_GROUP)
           .forEach(at -> load(at, 2L * Math.min(ports, tenant.portsOn(at))));
     }
+  }
+
+  /**
+   * Each port has them in its lease and in the rule for their answers, and the domain in its name.
+   */
+  private void addServices(Subnet old, Subnet now) {
+    addOneForEachPort(now);
+    addOneForEachPort(now);
+    if (!old.services().domain().equals(now.services().domain())) {
+      spread(now.tenant(), RuleEstimate.ANY_GROUP).rewritten += 2L * store.referrerIds(now).size();
+    }
+  }
+
+  private int localRules(Resource resource) {
+    boolean serves =
+        resource instanceof Port
+            && (served || store.holdings(resource.tenant()).estimate().serves());
+    return RuleEstimate.localRules(resource) + (serves ? resource.bindings().size() : 0);
   }
 
   private void addTenant(Spread tenant) {
@@ -358,7 +382,7 @@ final class RewriteEstimate {
    * and the pattern stops compiling when they get a field that must be judged too.
    */
   private boolean sameRules(Resource before, Resource after) {
-    return before instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _)
+    return before instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _, _)
         ? sameAddress((Port) before, (Port) after) && sameLocation((Port) before, (Port) after)
         : store.sameFields(before, after);
   }
@@ -367,6 +391,8 @@ final class RewriteEstimate {
   private boolean sameAddress(Port old, Port now) {
     return old.ip() == now.ip()
         && old.securityGroups().equals(now.securityGroups())
+        && old.instance().equals(now.instance())
+        && (old.subnet() == now.subnet() || !now.instance().named())
         && sameInterface(old, now);
   }
 

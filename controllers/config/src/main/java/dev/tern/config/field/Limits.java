@@ -18,6 +18,10 @@ public final class Limits {
   public static final int JSON_DEPTH = 16;
   public static final int NAME_LENGTH = 128;
   public static final int DESCRIPTION_LENGTH = 255;
+
+  /** It leaves room for any hostname in a name of DNS. */
+  public static final int DOMAIN_LENGTH = 189;
+
   public static final int LABELS = 32;
   public static final int LABELS_LENGTH = 1_024;
 

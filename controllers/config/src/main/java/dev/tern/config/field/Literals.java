@@ -10,6 +10,7 @@ import dev.tern.model.SwitchAddress;
 import io.netty.util.NetUtil;
 import java.text.Normalizer;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,6 +27,10 @@ public final class Literals {
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{M}\\p{N}_.-]*");
   private static final Pattern IFACE_ID =
       Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.:-]{0," + (Limits.NAME_LENGTH - 1) + "}");
+
+  static final String LABEL = "[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?";
+  private static final Pattern HOSTNAME = Pattern.compile(LABEL);
+  private static final Pattern DOMAIN = Pattern.compile(LABEL + "([.]" + LABEL + ")*");
 
   private static final int MARKED_NAME_LENGTH = 3 * Limits.NAME_LENGTH;
 
@@ -93,15 +98,39 @@ public final class Literals {
   }
 
   /** Kept as it is written, since it must equal what the hypervisor wrote. */
-  static String ifaceId(String text) {
+  static String id(String text, String what) {
     if (!IFACE_ID.matcher(text).matches()) {
       throw invalid(
           quote(text)
-              + " is not an interface id: use up to "
+              + " is not "
+              + what
+              + ": use up to "
               + Limits.NAME_LENGTH
               + " ASCII letters, digits, '_', '.', ':' and '-', and start with a letter, a digit or '_'");
     }
     return text;
+  }
+
+  /** DNS tells no capitals from small letters. */
+  static String hostname(String text) {
+    if (!HOSTNAME.matcher(text).matches()) {
+      throw invalid(
+          quote(text)
+              + " is not a hostname: use up to 63 ASCII letters, digits and '-', with no '-' at either end. The domain is the subnet's dns_domain");
+    }
+    return text.toLowerCase(Locale.ROOT);
+  }
+
+  static String domain(String text) {
+    String domain = text.endsWith(".") ? text.substring(0, text.length() - 1) : text;
+    if (domain.length() > Limits.DOMAIN_LENGTH || !DOMAIN.matcher(domain).matches()) {
+      throw invalid(
+          quote(text)
+              + " is not a domain such as shop.internal: use up to "
+              + Limits.DOMAIN_LENGTH
+              + " characters, in parts of up to 63 ASCII letters, digits and '-', with no '-' at either end");
+    }
+    return domain.toLowerCase(Locale.ROOT);
   }
 
   /** Whether the text is a UUID as {@link java.util.UUID#toString} spells it. */

@@ -50,9 +50,14 @@ public record ValueType<T>(
   public static final ValueType<String> NAME =
       text(Literals::name, name -> name, Wire::writeString, Wire::readString)
           .described(_ -> keyword("$ref", "#/components/schemas/Name"));
-  public static final ValueType<String> IFACE_ID =
-      text(Literals::ifaceId, id -> id, ValueType::writeId, ValueType::readId)
-          .with("pattern", "^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,127}$");
+  public static final ValueType<String> IFACE_ID = id("an interface id");
+  public static final ValueType<String> FOREIGN_ID = id("an id");
+  public static final ValueType<String> HOSTNAME =
+      text(Literals::hostname, name -> name, Wire::writeString, Wire::readString)
+          .with("pattern", "^" + Literals.LABEL + "$");
+  public static final ValueType<String> DOMAIN =
+      text(Literals::domain, name -> name, Wire::writeString, Wire::readString)
+          .with("pattern", "^[A-Za-z0-9.-]{1," + Limits.DOMAIN_LENGTH + "}[.]?$");
   public static final ValueType<String> DESCRIPTION =
       text(Literals::description, text -> text, Wire::writeString, Wire::readString)
           .described(_ -> keyword("type", "string").put("maxLength", Limits.DESCRIPTION_LENGTH));
@@ -102,6 +107,11 @@ public record ValueType<T>(
               (out, range) -> range.writeTo(out),
               Cidr::read)
           .with("pattern", "^" + OCTETS + "(/[0-9]{1,2})?$");
+
+  private static ValueType<String> id(String what) {
+    return text(text -> Literals.id(text, what), id -> id, ValueType::writeId, ValueType::readId)
+        .with("pattern", "^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,127}$");
+  }
 
   public static ValueType<Cidr> range(Function<String, Cidr> parse) {
     return text(parse, Cidr::toString, (out, cidr) -> cidr.writeTo(out), Cidr::read)

@@ -13,6 +13,7 @@ import dev.tern.config.field.ValueType;
 import dev.tern.model.AddressPair;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
+import dev.tern.model.Instance;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
@@ -150,6 +151,30 @@ public final class PortSchema extends Schema<Port> {
           .noColumn()
           .about(
               "The switches that migrations before that one have left, and that still pass traffic on. Tern sets it, and it is cleared with migrated_from.");
+  static final Field<String> HOSTNAME =
+      FIELDS
+          .value(20, "hostname", ValueType.HOSTNAME, port -> ifSet(port.instance().hostname()))
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
+          .since(FeatureLevel.REGION)
+          .noColumn()
+          .about(
+              "Given out by DHCP, and the port's name in its subnet's dns_domain. Ports may share one.");
+  static final Field<String> INSTANCE_ID =
+      FIELDS
+          .value(21, "instance_id", ValueType.FOREIGN_ID, port -> ifSet(port.instance().id()))
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
+          .since(FeatureLevel.REGION)
+          .operatorsOnly()
+          .noColumn()
+          .about("Whose metadata the port's guest gets from the compute service.");
+  static final Field<String> PROJECT_ID =
+      FIELDS
+          .value(22, "project_id", ValueType.FOREIGN_ID, port -> ifSet(port.instance().project()))
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
+          .since(FeatureLevel.REGION)
+          .operatorsOnly()
+          .noColumn()
+          .about("The compute service's id for the owner of that instance.");
   static final Field<Boolean> UP =
       FIELDS
           .readOnly(34, "up", ValueType.FLAG)
@@ -228,7 +253,11 @@ public final class PortSchema extends Schema<Port> {
         null,
         AddressPairs.of(it),
         null,
-        List.of());
+        List.of(),
+        new Instance(
+            it.fields().getOr(HOSTNAME, ""),
+            it.fields().getOr(INSTANCE_ID, ""),
+            it.fields().getOr(PROJECT_ID, "")));
   }
 
   /** Such a MAC ends in the shared address that it stands for. */

@@ -210,4 +210,9 @@ public abstract class Schema<R extends Resource> {
   public final void findReferences(Resource resource, FieldSet.References references) {
     fields.findReferences(type.cast(resource), references);
   }
+
+  /** For a text that is saved as empty while it is not set. */
+  static @Nullable String ifSet(String saved) {
+    return saved.isEmpty() ? null : saved;
+  }
 }

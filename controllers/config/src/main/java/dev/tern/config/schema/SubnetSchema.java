@@ -12,6 +12,7 @@ import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
+import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Subnet;
@@ -79,6 +80,35 @@ public final class SubnetSchema extends Schema<Subnet> {
           .sparse()
           .noColumn()
           .about("Given out by DHCP.");
+  static final Field<Boolean> METADATA =
+      FIELDS
+          .value(
+              22, "metadata", ValueType.FLAG, subnet -> subnet.services().metadata() ? true : null)
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
+          .since(FeatureLevel.REGION)
+          .noColumn()
+          .about("Whether guests get their metadata at service_ip. Absent while it is off.");
+  static final Field<String> DNS_DOMAIN =
+      FIELDS
+          .value(23, "dns_domain", ValueType.DOMAIN, subnet -> ifSet(subnet.services().domain()))
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
+          .since(FeatureLevel.REGION)
+          .noColumn()
+          .about("Names each port HOSTNAME.DOMAIN, and gives guests a name server at service_ip.");
+  static final Field<Integer> SERVICE_IP =
+      FIELDS
+          .value(
+              24,
+              "service_ip",
+              ValueType.IP,
+              subnet -> subnet.services().ip() == 0 ? null : subnet.services().ip())
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byAnyChange())
+          .since(FeatureLevel.REGION)
+          .noColumn()
+          .about(
+              "Where guests ask for metadata and names, outside cidr. By default "
+                  + Addresses.ip(Subnet.Services.USUAL_IP)
+                  + ".");
 
   static final SubnetSchema INSTANCE = new SubnetSchema();
 
@@ -106,7 +136,24 @@ public final class SubnetSchema extends Schema<Subnet> {
         cidr,
         gateway,
         it.keyOf(ROUTER),
-        it.hasGuests() ? dhcp(it) : null);
+        it.hasGuests() ? dhcp(it) : null,
+        services(it, cidr));
+  }
+
+  private static Subnet.Services services(Written it, Cidr cidr) {
+    Fields given = it.fields();
+    var services =
+        new Subnet.Services(
+            given.getOr(METADATA, false), given.getOr(DNS_DOMAIN, ""), given.getOr(SERVICE_IP, 0));
+    if (services.any() && cidr.contains(services.ipOrDefault())) {
+      throw Refusal.invalid(
+              Addresses.ip(services.ipOrDefault())
+                  + " lies in "
+                  + cidr
+                  + ", where a port could have it; choose an address outside")
+          .in(SERVICE_IP);
+    }
+    return services;
   }
 
   private static Subnet.Dhcp dhcp(Written it) {

@@ -31,6 +31,7 @@ public final class RuleEstimate {
   private static final int SHARED_PER_OUTLET = 2;
   private static final int LOCAL_PER_OUTLET = 8;
   private static final int SHARED_PER_MTU = 2;
+  private static final int SHARED_PER_SERVICES = 4;
 
   /** These stand in for a group or a switch in {@link #counts}; no key is below 1. */
   public static final int ANY_GROUP = 0;
@@ -58,6 +59,13 @@ public final class RuleEstimate {
 
   private long placedFilters;
 
+  /**
+   * The subnets that serve metadata or names. While there is one, each seat may have a rule more.
+   */
+  private int servingSubnets;
+
+  private long seats;
+
   RuleEstimate() {
     edition = SharedTable.newEdition();
   }
@@ -69,6 +77,8 @@ public final class RuleEstimate {
     switches = other.switches;
     shared = other.shared;
     local = other.local;
+    servingSubnets = other.servingSubnets;
+    seats = other.seats;
     filters = other.filters;
     placedFilters = other.placedFilters;
   }
@@ -82,12 +92,21 @@ public final class RuleEstimate {
 
   /** What the tenant could need on any one switch. */
   public long perSwitch() {
-    return shared + local + filters;
+    return shared + local() + filters;
   }
 
   /** What it could need on all its switches together. */
   public long inAll() {
-    return shared * switches + local + placedFilters;
+    return shared * switches + local() + placedFilters;
+  }
+
+  private long local() {
+    return local + (serves() ? seats : 0);
+  }
+
+  /** Whether any of its subnets serves metadata or names. */
+  public boolean serves() {
+    return servingSubnets > 0;
   }
 
   /** The part of {@link #inAll} that is security groups' rules. Each is a record of its own. */
@@ -164,7 +183,7 @@ public final class RuleEstimate {
   public static int sharedRules(Resource resource) {
     return switch (resource) {
       case Port port -> port.binding() == null ? 0 : SHARED_PER_PORT * (1 + port.pairs().size());
-      case Subnet _ -> SHARED_PER_SUBNET;
+      case Subnet subnet -> SHARED_PER_SUBNET + (subnet.services().any() ? SHARED_PER_SERVICES : 0);
       case Router router ->
           router.routes().size() + (router.outlet() == null ? 0 : SHARED_PER_OUTLET);
       case Network network -> network.mtuOrDefault() == Network.DEFAULT_MTU ? 0 : SHARED_PER_MTU;
@@ -197,8 +216,11 @@ public final class RuleEstimate {
       add(group.key(), RULES, rules);
       filters += rules;
       placedFilters += (long) rules * switchesOf(group.key());
+    } else if (resource instanceof Subnet subnet && subnet.services().any()) {
+      servingSubnets += sign;
     }
     List<Port.Binding> bindings = resource.bindings();
+    seats += (long) sign * bindings.size();
     for (int i = 0; i < bindings.size(); i++) {
       Port.Binding binding = bindings.get(i);
       count(binding, groups(resource), sign);

@@ -1,0 +1,29 @@
+package dev.tern.model;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The machine behind a port. What is not set is empty.
+ *
+ * @param hostname one label of DNS, in small letters
+ * @param id how the compute service knows the machine
+ * @param project how the compute service knows its owner
+ */
+public record Instance(String hostname, String id, String project) {
+  public static final Instance NONE = new Instance("", "", "");
+
+  public boolean named() {
+    return !hostname.isEmpty();
+  }
+
+  void writeTo(ByteBuf out) {
+    Wire.writeString(out, hostname);
+    Wire.writeString(out, id);
+    Wire.writeString(out, project);
+  }
+
+  static Instance read(ByteBuf in) {
+    return new Instance(Wire.readString(in), Wire.readString(in), Wire.readString(in));
+  }
+}
