@@ -107,6 +107,9 @@ final class Failover {
         } else if (unkept != null) {
           nextTryNanos = deadline;
         } else if (now - nextTryNanos >= 0) {
+          if (onlyAddsDoubt(now)) {
+            break;
+          }
           ask((first + tries++) % copies.size());
         }
         long nanos = Math.min(nextTryNanos - now, deadline - now);
@@ -136,6 +139,15 @@ final class Failover {
   /** Whether a try other than the one that was answered may still be applied. */
   boolean leftOneInDoubt() {
     return mayHaveArrived || !open.isEmpty();
+  }
+
+  /** A write's try that the deadline cuts short turns "not applied" into "may have been". */
+  private boolean onlyAddsDoubt(long now) {
+    long forAnAnswer = Math.min(ASK_ANOTHER_NANOS, patience.time().toNanos() / 3);
+    return effect != CallEffect.NONE
+        && tries >= copies.size()
+        && !leftOneInDoubt()
+        && deadline - now < forAnAnswer;
   }
 
   private void heard(long nanos) {

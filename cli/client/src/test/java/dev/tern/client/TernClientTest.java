@@ -134,7 +134,7 @@ class TernClientTest {
 
   @Test
   void saysNothingWasAppliedOnlyWhenThatIsCertain() throws IOException {
-    assertThatThrownBy(() -> client(BRIEF, dead()).change(List.of()))
+    assertThatThrownBy(() -> client(Duration.ofSeconds(3), dead()).change(List.of()))
         .isInstanceOfSatisfying(
             UnavailableException.class, e -> assertThat(e.outcomeUnknown()).isFalse());
     for (URI doubtful : List.of(answering(504, "{}"), serve(_ -> {}), serve(HttpExchange::close))) {
@@ -235,6 +235,20 @@ class TernClientTest {
     try (var client = new TernClient(new ApiAccess(List.of(proxy), "t", null), patience)) {
       assertThatThrownBy(() -> client.change(List.of())).isInstanceOf(UnavailableException.class);
     }
+  }
+
+  @Test
+  void beginsNoTryOfARefusedWriteThatItCouldNotAwait() throws IOException {
+    var first = new CompletableFuture<Long>();
+    URI refusing =
+        serve(
+            exchange -> {
+              first.complete(System.nanoTime());
+              if (System.nanoTime() - first.join() < Duration.ofMillis(2800).toNanos()) {
+                answer(exchange, 503, problem(503, "no leader"));
+              }
+            });
+    assertUnknown(false, () -> client(Duration.ofSeconds(3), refusing).change(List.of()));
   }
 
   @Test
