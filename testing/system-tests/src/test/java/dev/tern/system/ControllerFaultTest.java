@@ -79,18 +79,11 @@ class ControllerFaultTest extends ControllerOutages {
       run.survive(
           () -> {
             List<Node> sleeper = run.cluster.select("chassis-0");
-            List<Node> switches = run.cluster.select("switch:all");
             long before = run.metric(sleeper, overtaken);
-            // Its bundles pile up at paused switches, which stage them once it cannot commit.
-            run.cluster.chaos().inflict(Fault.PAUSE, switches);
-            long goal = run.status("committed") + 30;
-            Waiting.until(LoadedCluster.EVENTUALLY, () -> run.status("committed") > goal);
-            run.cluster.chaos().inflict(Fault.PAUSE, sleeper);
-            run.mend(switches);
-            run.awaitProgress();
-            Pause.sleep(Duration.ofSeconds(seconds));
-            run.mend(sleeper);
-            run.awaitProgress();
+            // If it hears its twins first on waking, it sends nothing stale. Every turn is judged.
+            for (int turn = 0; turn < 12 && run.metric(sleeper, overtaken) == before; turn++) {
+              pauseInMidBundle(run, sleeper, Duration.ofSeconds(seconds));
+            }
             assertThat(run.metric(sleeper, overtaken))
                 .as("stale bundles refused")
                 .isGreaterThan(before);
@@ -110,6 +103,20 @@ class ControllerFaultTest extends ControllerOutages {
               () -> run.cluster.chaos().restart(run.cluster.select(targets.split(" ", -1))));
       assertThat(report.switches().restarts()).isZero();
     }
+  }
+
+  private static void pauseInMidBundle(LoadedCluster run, List<Node> sleeper, Duration pause) {
+    List<Node> switches = run.cluster.select("switch:all");
+    // Its bundles wait at paused switches, which answer them once it cannot hear.
+    run.cluster.chaos().inflict(Fault.PAUSE, switches);
+    long goal = run.status("committed") + 30;
+    Waiting.until(LoadedCluster.EVENTUALLY, () -> run.status("committed") > goal);
+    run.cluster.chaos().inflict(Fault.PAUSE, sleeper);
+    run.mend(switches);
+    run.awaitProgress();
+    Pause.sleep(pause);
+    run.mend(sleeper);
+    run.awaitProgress();
   }
 
   private static void endure(LoadedCluster run, Fault fault, List<Node> nodes) {
