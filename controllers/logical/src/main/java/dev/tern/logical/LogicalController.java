@@ -8,8 +8,8 @@ import dev.tern.node.Member.Service;
 import dev.tern.node.Replica;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapPost;
+import dev.tern.node.map.Readiness;
 import dev.tern.node.map.ShardMap;
-import dev.tern.node.map.Standing;
 import dev.tern.stream.StreamPort;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,7 +66,7 @@ public final class LogicalController {
   private final StreamPort firsts;
   private final StreamPort seconds;
   private volatile Map<Replica, LogicalReplica> replicas = Map.of();
-  private volatile long mapNumber = Standing.COLD.map();
+  private volatile long mapNumber = Readiness.COLD.map();
 
   private LogicalController(Host host, ClusterFile cluster, String name, int promptRules) {
     this.name = name;
@@ -133,8 +133,8 @@ public final class LogicalController {
     mapNumber = map.number();
   }
 
-  private Standing standing() {
-    return new Standing(
+  private Readiness standing() {
+    return new Readiness(
         mapNumber,
         status().shards().stream()
             .filter(shard -> shard.loaded() && shard.inputsConnected() > 0)
@@ -148,7 +148,7 @@ public final class LogicalController {
   }
 
   public Status status() {
-    boolean mapped = mapNumber != Standing.COLD.map();
+    boolean mapped = mapNumber != Readiness.COLD.map();
     List<ShardStatus> shards = replicas.values().stream().map(LogicalReplica::status).toList();
     String detail =
         replicas.values().stream()

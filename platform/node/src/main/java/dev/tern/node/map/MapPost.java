@@ -6,13 +6,13 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * Where a logical or chassis controller gets its maps, and leaves its {@link Standing}. All maps of
- * one post have the same counts of shards. Thread-safe.
+ * Where a logical or chassis controller gets its maps, and leaves its {@link Readiness}. All maps
+ * of one post have the same counts of shards. Thread-safe.
  */
 public final class MapPost {
   private final List<Consumer<ShardMap>> followers = new ArrayList<>();
   private ShardMap map;
-  private volatile Standing standing = Standing.COLD;
+  private volatile Readiness standing = Readiness.COLD;
 
   public MapPost(ShardMap first) {
     map = first;
@@ -38,11 +38,11 @@ public final class MapPost {
     }
   }
 
-  public void tell(Standing now) {
+  public void tell(Readiness now) {
     standing = now;
   }
 
-  public Standing standing() {
+  public Readiness standing() {
     return standing;
   }
 }

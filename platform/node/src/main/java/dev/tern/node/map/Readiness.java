@@ -11,10 +11,10 @@ import java.util.Set;
  * @param loaded the shards that it has loaded and follows, as a holder or as an heir
  * @param yielded the shards that it was asked to yield, and can now drop at no cost
  */
-public record Standing(long map, Set<Integer> loaded, Set<Integer> yielded) {
-  public static final Standing COLD = new Standing(-1, Set.of(), Set.of());
+public record Readiness(long map, Set<Integer> loaded, Set<Integer> yielded) {
+  public static final Readiness COLD = new Readiness(-1, Set.of(), Set.of());
 
-  public Standing {
+  public Readiness {
     loaded = Set.copyOf(loaded);
     yielded = Set.copyOf(yielded);
   }
@@ -25,8 +25,8 @@ public record Standing(long map, Set<Integer> loaded, Set<Integer> yielded) {
     Wire.<Integer>writeList(out, yielded, Wire::writeVarLong);
   }
 
-  static Standing read(ByteBuf in) {
-    return new Standing(in.readLong(), readShards(in), readShards(in));
+  static Readiness read(ByteBuf in) {
+    return new Readiness(in.readLong(), readShards(in), readShards(in));
   }
 
   private static Set<Integer> readShards(ByteBuf in) {
