@@ -1,17 +1,16 @@
 package dev.tern.chassis;
 
-import dev.tern.node.Layers;
 import dev.tern.node.Loop;
 import dev.tern.node.Replica;
 import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
+import dev.tern.stream.Feed;
 import dev.tern.stream.GroupOutput;
 import dev.tern.stream.Position;
 import dev.tern.stream.SnapshotSource;
 import dev.tern.stream.StreamSender;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 
 /** Stands in for one logical replica, with a real sender. */
 final class Upstream implements SnapshotSource {
@@ -34,11 +33,6 @@ final class Upstream implements SnapshotSource {
     loop.execute(() -> sender.start(position()));
   }
 
-  private static IntPredicate held(Shard node) {
-    var placement = Layers.chassis(node.count());
-    return switchKey -> placement.holds(node.index(), switchKey);
-  }
-
   private Position position() {
     return new Position(cluster, group, group * 31);
   }
@@ -53,8 +47,8 @@ final class Upstream implements SnapshotSource {
               position(),
               new GroupOutput() {
                 @Override
-                public List<byte[]> recordsFor(Shard destination) {
-                  return next.recordsSince(before, shard, held(destination));
+                public List<byte[]> recordsFor(Feed feed) {
+                  return next.recordsSince(before, shard, feed.switches()::own);
                 }
 
                 @Override
@@ -72,9 +66,9 @@ final class Upstream implements SnapshotSource {
   }
 
   @Override
-  public void capture(Shard destination, Consumer<Snapshot> done) {
+  public void capture(Feed feed, Consumer<Snapshot> done) {
     done.accept(
         new Snapshot(
-            position(), plan.recordsSince(Plan.EMPTY, shard, held(destination)).iterator()));
+            position(), plan.recordsSince(Plan.EMPTY, shard, feed.switches()::own).iterator()));
   }
 }

@@ -1,9 +1,10 @@
 package dev.tern.logical;
 
 import dev.tern.node.Loop;
-import dev.tern.node.Shard;
+import dev.tern.stream.Feed;
 import dev.tern.stream.GroupOutput;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
@@ -18,7 +19,7 @@ final class BulkBuilder {
   private final Loop loop;
   private final List<Loop> builders;
   private final Runnable afterBuild;
-  private final Recent<Output, ShardedOutput> built;
+  private final Recent<Output, Map<Part, Routed>> built;
 
   /**
    * Makes a builder for a sender on the first loop.
@@ -29,7 +30,8 @@ final class BulkBuilder {
     this.loop = loop;
     this.builders = builders;
     this.afterBuild = afterBuild;
-    this.built = new Recent<>(keptBytes, ShardedOutput::bytes);
+    this.built =
+        new Recent<>(keptBytes, some -> some.values().stream().mapToLong(Routed::bytes).sum());
     loop.execute(() -> loop.every(IDLE_NANOS, built::clearIfIdle));
   }
 
@@ -46,29 +48,32 @@ final class BulkBuilder {
     }
 
     @Override
-    public boolean prepare(Shard destination) {
-      if (!parts.reaches(destination) || built.get(this) != null) {
-        return true;
-      }
-      if (!building) {
+    public boolean prepare(Feed feed) {
+      Map<Part, Routed> known = known();
+      List<Part> missing =
+          parts.reaching(feed.switches()).filter(part -> !known.containsKey(part)).toList();
+      if (!missing.isEmpty() && !building) {
         building = true;
         LogicalMetrics.BULK_BUILDS.inc();
-        parts.build(builders, records -> loop.execute(() -> built(records)));
+        parts.build(missing, builders, more -> loop.execute(() -> built(known, more)));
       }
-      return false;
+      return missing.isEmpty();
     }
 
-    private void built(ShardedOutput records) {
+    private Map<Part, Routed> known() {
+      return Objects.requireNonNullElse(built.get(this), Map.of());
+    }
+
+    private void built(Map<Part, Routed> known, Map<Part, Routed> more) {
       building = false;
-      built.put(this, records);
+      more.putAll(known);
+      built.put(this, more);
       afterBuild.run();
     }
 
     @Override
-    public List<byte[]> recordsFor(Shard destination) {
-      return parts.reaches(destination)
-          ? Objects.requireNonNull(built.get(this)).recordsFor(destination)
-          : List.of();
+    public List<byte[]> recordsFor(Feed feed) {
+      return parts.recordsFor(feed, known());
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.tern.logical;
 import dev.tern.model.SecurityGroup;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.universal.ChassisRecord.GroupRuleAdd;
-import java.util.List;
 
 /**
  * Security groups as the records that add their rules. Large ones are remembered, so that a member
@@ -13,20 +12,19 @@ final class CompiledGroups {
   private static final int REMEMBERED_FROM_ENTRIES = 32;
   private static final long REMEMBERED_BYTES = 16 << 20;
 
-  private final Recent<SecurityGroup, List<byte[]>> recent =
-      new Recent<>(
-          REMEMBERED_BYTES, records -> records.stream().mapToLong(ShardedOutput::size).sum());
+  private final Recent<SecurityGroup, Routed> recent =
+      new Recent<>(REMEMBERED_BYTES, Routed::bytes);
 
   /** At most how many records the group has. */
   static int cost(SecurityGroup group) {
     return Pipeline.recipe(group).mostEnforced();
   }
 
-  List<byte[]> of(SecurityGroup group) {
+  Routed of(SecurityGroup group) {
     if (group.rules().size() < REMEMBERED_FROM_ENTRIES) {
       return compile(group);
     }
-    List<byte[]> records = recent.get(group);
+    Routed records = recent.get(group);
     if (records == null) {
       records = compile(group);
       recent.put(group, records);
@@ -34,9 +32,12 @@ final class CompiledGroups {
     return records;
   }
 
-  private static List<byte[]> compile(SecurityGroup group) {
-    return Pipeline.recipe(group).enforcedRules().keySet().stream()
-        .map(rule -> new GroupRuleAdd(group.tenant(), group.key(), rule).encode())
-        .toList();
+  private static Routed compile(SecurityGroup group) {
+    var records = new Routed();
+    Pipeline.recipe(group)
+        .enforcedRules()
+        .keySet()
+        .forEach(rule -> records.add(new GroupRuleAdd(group.tenant(), group.key(), rule)));
+    return records;
   }
 }

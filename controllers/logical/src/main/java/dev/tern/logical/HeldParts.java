@@ -1,58 +1,53 @@
 package dev.tern.logical;
 
-import dev.tern.node.Placement;
-import dev.tern.node.Shard;
+import dev.tern.node.Shards;
+import dev.tern.stream.Feed;
 import dev.tern.universal.ChassisRecord.HeldPart;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The parts of one group that are announced, and left to be built for the bulk lane. */
 final class HeldParts {
-  private record Held(Part part, int[] nodes) {}
-
-  private static final int REWRITES_PER_TASK = 256;
-
-  private final List<Held> parts = new ArrayList<>();
-  private final Placement chassis;
-  private final boolean[] reached;
+  private final Map<Part, Routed> holds = new LinkedHashMap<>();
   private final CompiledGroups groups;
 
-  HeldParts(Placement chassis, CompiledGroups groups) {
-    this.chassis = chassis;
-    this.reached = new boolean[chassis.nodes()];
+  /** Takes the parts, and writes the holds that announce them. */
+  HeldParts(List<Part> parts, CompiledGroups groups, Routed prompt) {
     this.groups = groups;
+    parts.forEach(part -> holds.put(part, part.holds()));
+    holds.forEach((part, own) -> prompt.add(part::concerns, own));
   }
 
-  /** Takes a part, and writes the holds that announce it. */
-  void add(Part part, ShardedOutput prompt) {
-    var held = new Held(part, part.announce(prompt));
-    parts.add(held);
-    for (int node : held.nodes) {
-      reached[node] = true;
-    }
-  }
-
-  boolean reaches(Shard destination) {
-    return reached[destination.index()];
+  /** Those that were announced to the feed, in order. */
+  Stream<Part> reaching(Shards feed) {
+    return holds.entrySet().stream()
+        .filter(each -> each.getKey().concerns(feed) && !each.getValue().recordsFor(feed).isEmpty())
+        .map(Map.Entry::getKey);
   }
 
   /** About how much memory it keeps alive, which is far less than its records would take. */
   long bytes() {
-    return parts.stream().mapToLong(held -> held.part.bytes()).sum();
+    return holds.keySet().stream().mapToLong(Part::bytes).sum();
   }
 
   /**
-   * Builds the records, the same each time, in pieces that the builders share.
+   * Builds the records of some parts, the same each time, in pieces that the builders share.
    *
    * @param done run by the builder that finishes last
    */
-  void build(List<? extends Executor> builders, Consumer<ShardedOutput> done) {
+  void build(List<Part> some, List<? extends Executor> builders, Consumer<Map<Part, Routed>> done) {
     var tasks = new ArrayList<Runnable>();
-    var piecesByPart = parts.stream().map(held -> divide(held.part, tasks)).toList();
+    var joiners = new HashMap<Part, Supplier<Routed>>();
+    some.forEach(part -> joiners.put(part, part.divide(groups, tasks::add)));
     var unfinished = new AtomicInteger(tasks.size());
     for (int i = 0; i < tasks.size(); i++) {
       Runnable task = tasks.get(i);
@@ -62,43 +57,22 @@ final class HeldParts {
               () -> {
                 task.run();
                 if (unfinished.decrementAndGet() == 0) {
-                  done.accept(join(piecesByPart));
+                  var built = new HashMap<Part, Routed>();
+                  joiners.forEach((part, joiner) -> built.put(part, joiner.get()));
+                  done.accept(built);
                 }
               });
     }
   }
 
-  /** Adds the tasks that build a part, and returns the outputs that they fill, in order. */
-  private List<ShardedOutput> divide(Part part, List<Runnable> tasks) {
-    var removals = new ArrayList<ShardedOutput>();
-    var others = new ArrayList<ShardedOutput>();
-    var rest = new ShardedOutput(chassis);
-    tasks.add(() -> part.writeRest(rest, groups));
-    for (int first = 0; first < part.rewrites(); first += REWRITES_PER_TASK) {
-      int from = first;
-      int to = Math.min(part.rewrites(), first + REWRITES_PER_TASK);
-      var removed = new ShardedOutput(chassis);
-      var added = new ShardedOutput(chassis);
-      removals.add(removed);
-      others.add(added);
-      tasks.add(() -> part.writeRewrites(from, to, removed, added));
+  /** The feed's bulk records, given those of all parts that reach it. */
+  List<byte[]> recordsFor(Feed feed, Map<Part, Routed> built) {
+    var all = new ArrayList<byte[]>();
+    for (Part part : reaching(feed.switches()).toList()) {
+      List<byte[]> own = Objects.requireNonNull(built.get(part)).recordsFor(feed);
+      all.add(new HeldPart(part.tenant(), own.size()).encode());
+      all.addAll(own);
     }
-    return Stream.of(removals, others, List.of(rest)).flatMap(List::stream).toList();
-  }
-
-  private ShardedOutput join(List<List<ShardedOutput>> piecesByPart) {
-    var all = new ShardedOutput(chassis);
-    for (int i = 0; i < parts.size(); i++) {
-      Held held = parts.get(i);
-      List<ShardedOutput> pieces = piecesByPart.get(i);
-      for (int index : held.nodes) {
-        var node = new Shard(index, reached.length);
-        int count = pieces.stream().mapToInt(piece -> piece.recordsFor(node).size()).sum();
-        all.toNodes(new int[] {index}, new HeldPart(held.part.tenant, count).encode());
-      }
-      pieces.forEach(all::addAll);
-    }
-    LogicalMetrics.RECORDS_OUT.inc(all.records());
     return all;
   }
 }

@@ -3,8 +3,8 @@ package dev.tern.logical;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
-import dev.tern.node.Placement;
 import dev.tern.node.Shard;
+import dev.tern.node.Shards;
 import dev.tern.stream.GroupOutput;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One logical shard's computation: configuration records in, chassis records out. Its output is a
  * function of the stored resources and the group in hand, so two replicas give the same bytes in
- * the same order whether they replayed the log or loaded a snapshot. One thread owns it.
+ * the same order whether they replayed the log or loaded a snapshot. It knows how many chassis
+ * shards there are, and not who runs them. One thread owns it.
  */
 final class IncrementalCompiler {
   /** A group's records for the prompt lane, and the parts that those only announce. */
@@ -29,17 +30,21 @@ final class IncrementalCompiler {
   /** A tiny part is this fraction of the allowance. Tiny parts may overdraw it as many times. */
   private static final int TINY = 8;
 
+  private static final long REMEMBERED_CATCH_UP_BYTES = 1 << 20;
+
   private final Shard self;
-  private final Placement chassis;
+  private final Shards nowhere;
   private final int promptRules;
   private final CompiledGroups groups = new CompiledGroups();
+  private final Recent<CatchUp, Routed> builtCatchUps =
+      new Recent<>(REMEMBERED_CATCH_UP_BYTES, Routed::bytes);
   private final SystemTenant system = new SystemTenant();
   private final Int2ObjectSortedMap<TenantState> tenants = new Int2ObjectAVLTreeMap<>();
 
-  IncrementalCompiler(Shard self, Placement chassis, int promptRules) {
+  IncrementalCompiler(Shard self, int chassisShards, int promptRules) {
     this.promptRules = promptRules;
     this.self = self;
-    this.chassis = chassis;
+    this.nowhere = Shards.where(chassisShards, _ -> false);
   }
 
   /** Stores a record without compiling anything. Its references need not resolve yet. */
@@ -55,67 +60,85 @@ final class IncrementalCompiler {
 
   /** Applies one whole group. */
   Compiled apply(List<ConfigRecord> records) {
-    var out = new ShardedOutput(chassis);
+    var out = new Routed();
     SortedMap<Integer, List<ConfigRecord>> byTenant = new TreeMap<>();
     for (ConfigRecord record : records) {
       if (record.kind() == Kind.SWITCH) {
-        out.toSwitch(record.key(), system.store(record));
+        out.add(record.key(), system.store(record));
       } else if (record.tenant() != Resource.SYSTEM_TENANT) {
         byTenant.computeIfAbsent(record.tenant(), _ -> new ArrayList<>()).add(record);
       }
     }
-    List<Part> parts = new ArrayList<>(byTenant.size());
+    List<Difference> differences = new ArrayList<>(byTenant.size());
+    List<CatchUp> catchUps = new ArrayList<>();
     byTenant.forEach(
         (key, own) -> {
           TenantState state = tenant(key);
-          parts.add(TenantUpdate.apply(state, own, chassis));
+          TenantUpdate.Parts parts = TenantUpdate.apply(state, own);
+          if (parts.difference() != null) {
+            differences.add(parts.difference());
+          }
+          if (parts.catchUp() != null) {
+            catchUps.add(parts.catchUp());
+          }
           forgetIfEmpty(state);
         });
-    HeldParts held = writeOrHold(parts, out);
-    LogicalMetrics.RECORDS_OUT.inc(out.records());
-    return new Compiled(out, held);
+    var held = new ArrayList<Part>();
+    for (Difference part : cheapest(differences, held)) {
+      out.add(part::concerns, part.build(groups));
+    }
+    for (CatchUp part : cheapest(catchUps, held)) {
+      out.addUnbuilt(part::concerns, () -> recordsOf(part), part.bytes());
+    }
+    return new Compiled(out, held.isEmpty() ? null : new HeldParts(held, groups, out));
   }
 
-  /** Builds the cheapest parts now, as far as the group's allowance goes. */
-  private @Nullable HeldParts writeOrHold(List<Part> parts, ShardedOutput out) {
+  /**
+   * Returns the cheapest parts, as far as the allowance for their kind goes, and holds the rest.
+   */
+  private <P extends Part> List<P> cheapest(List<P> parts, List<Part> held) {
     parts.sort(Comparator.comparingLong(Part::cost));
-    HeldParts held = null;
+    var prompt = new ArrayList<P>(parts.size());
     long cost = 0;
-    for (Part part : parts) {
+    for (P part : parts) {
       cost += part.cost();
       boolean tiny = part.cost() <= promptRules / TINY;
       if (cost <= (long) promptRules * (tiny ? TINY : 1)) {
-        part.write(out, groups);
+        prompt.add(part);
       } else {
-        held = held == null ? new HeldParts(chassis, groups) : held;
-        held.add(part, out);
+        held.add(part);
       }
     }
-    return held;
+    return prompt;
+  }
+
+  /** Many are never asked for, since the nodes of the new shard have the tenant through another. */
+  private Routed recordsOf(CatchUp part) {
+    Routed records = builtCatchUps.get(part);
+    if (records == null) {
+      records = part.build(groups);
+      builtCatchUps.put(part, records);
+    }
+    return records;
   }
 
   /**
    * The records that take a chassis node from nothing to the present state. This call only copies
    * references to resources; rules are built as the iterator is read, and later groups do not show.
    */
-  Iterator<byte[]> snapshot(Shard destination) {
-    int node = destination.index();
+  Iterator<byte[]> snapshot(Shards switches) {
     List<Supplier<Iterator<byte[]>>> parts = new ArrayList<>();
     if (self.owns(Resource.SYSTEM_TENANT)) {
-      Iterator<byte[]> records = system.snapshot(key -> chassis.holds(node, key));
+      Iterator<byte[]> records = system.snapshot(switches::own);
       parts.add(() -> records);
     }
     for (TenantState state : tenants.values()) {
-      if (state.reaches(node)) {
+      if (state.span().shards().meet(switches)) {
         TenantImage image = state.image();
-        parts.add(() -> encoded(image.records(new int[] {node}, groups)));
+        parts.add(() -> image.snapshot(switches, groups));
       }
     }
     return new FlatIterator<>(parts.iterator(), Supplier::get);
-  }
-
-  private static Iterator<byte[]> encoded(Iterator<TenantImage.Routed> records) {
-    return new FlatIterator<>(records, each -> List.of(each.record()).iterator());
   }
 
   int tenants() {
@@ -123,7 +146,7 @@ final class IncrementalCompiler {
   }
 
   private TenantState tenant(int key) {
-    return tenants.computeIfAbsent(key, _ -> new TenantState(key, chassis));
+    return tenants.computeIfAbsent(key, _ -> new TenantState(key, nowhere));
   }
 
   private void forgetIfEmpty(TenantState state) {

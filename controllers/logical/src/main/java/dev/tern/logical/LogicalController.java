@@ -124,7 +124,9 @@ public final class LogicalController {
       LogicalReplica running = replicas.get(replica);
       if (running == null) {
         StreamPort port = replica.first() ? firsts : seconds;
-        running = new LogicalReplica(port, builders, cluster, replica.shard(), promptRules);
+        running =
+            new LogicalReplica(
+                port, builders, cluster, replica.shard(), map.chassis().size(), promptRules);
         running.start();
       }
       next.put(replica, running);

@@ -9,7 +9,9 @@ final class LogicalMetrics {
   static final Counter RECORDS_IN = counter("records_in", "Configuration records compiled");
   static final Counter RECORDS_OUT = counter("records_out", "Records made for chassis shards");
   static final Counter CATCH_UPS =
-      counter("catch_ups", "Times that a tenant's span first reached a chassis shard");
+      counter(
+          "catch_ups",
+          "Times that a whole tenant was built for nodes that its span had just reached");
   static final Counter BULK_BUILDS =
       counter("bulk_builds", "Times that a group's large parts were built for the bulk lane");
   static final Counter SNAPSHOTS = counter("snapshots", "Snapshots begun for chassis replicas");

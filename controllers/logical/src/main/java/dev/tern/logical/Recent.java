@@ -24,9 +24,8 @@ final class Recent<K, V> {
 
   synchronized void put(K key, V value) {
     used = true;
-    if (values.putIfAbsent(key, value) == null) {
-      bytes += size.applyAsLong(value);
-    }
+    V before = values.put(key, value);
+    bytes += size.applyAsLong(value) - (before == null ? 0 : size.applyAsLong(before));
     while (bytes > mostBytes && values.size() > 2) {
       bytes -= size.applyAsLong(values.pollFirstEntry().getValue());
     }

@@ -3,7 +3,7 @@ package dev.tern.logical;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 
-/** Reference counts by switch or node: how many ports there need something that they share. */
+/** Reference counts by switch or shard: how many ports there need something that they share. */
 final class Tally {
   private final Int2IntOpenHashMap counts = new Int2IntOpenHashMap(2);
 
@@ -18,10 +18,6 @@ final class Tally {
 
   boolean has(int key) {
     return counts.containsKey(key);
-  }
-
-  boolean isEmpty() {
-    return counts.isEmpty();
   }
 
   /** The keys with a reference, in rising order. */

@@ -3,7 +3,7 @@ package dev.tern.logical;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Extent.Site;
 import dev.tern.model.Resource;
-import dev.tern.node.Placement;
+import dev.tern.node.Shards;
 import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
@@ -28,30 +28,23 @@ final class TenantState implements Facts {
 
     default void span(int switchKey) {}
 
-    default void host(int group, int switchKey) {}
-
-    default void hostNode(int group, int node) {}
-  }
-
-  /** Where a security group is enforced: members by switch, and such switches by chassis node. */
-  record Hosts(Tally switches, Tally nodes) {
-    Hosts() {
-      this(new Tally(), new Tally());
-    }
+    /** Comes with the chassis shards that enforced the group until now. */
+    default void host(int group, int switchKey, Shards before) {}
   }
 
   private final int key;
-  private final Placement chassis;
+  private final Shards nowhere;
   private final Long2ObjectMap<Resource> resources = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<LongSet> readers = new Long2ObjectOpenHashMap<>(2);
-  private final Int2ObjectMap<Hosts> hostsOfGroup = new Int2ObjectOpenHashMap<>(2);
-  private final Tally span = new Tally();
-  private final int[] sitesOnNode;
+  private final Int2ObjectMap<Reach> hostsOfGroup = new Int2ObjectOpenHashMap<>(2);
+  private final Reach span;
+  private long rules;
 
-  TenantState(int key, Placement chassis) {
+  /** Takes the empty set of chassis shards. */
+  TenantState(int key, Shards nowhere) {
     this.key = key;
-    this.chassis = chassis;
-    this.sitesOnNode = new int[chassis.nodes()];
+    this.nowhere = nowhere;
+    this.span = new Reach(nowhere);
   }
 
   int key() {
@@ -83,6 +76,7 @@ final class TenantState implements Facts {
         readers.remove(read);
       }
     }
+    rules += (long) step * Placed.cost(recipe);
     for (Site site : recipe.sites()) {
       count(site, step, flips);
     }
@@ -90,24 +84,17 @@ final class TenantState implements Facts {
 
   private void count(Site site, int step, Flips flips) {
     int home = site.switchKey();
-    int[] nodes = chassis.nodesOf(home);
-    for (int node : nodes) {
-      sitesOnNode[node] += step;
-    }
+
     if (span.add(home, step)) {
       flips.span(home);
     }
     for (int group : site.enforced()) {
-      Hosts hosts = hostsOfGroup.computeIfAbsent(group, _ -> new Hosts());
-      if (hosts.switches.add(home, step)) {
-        flips.host(group, home);
-        for (int node : nodes) {
-          if (hosts.nodes.add(node, step)) {
-            flips.hostNode(group, node);
-          }
-        }
+      Reach hosts = hostsOfGroup.computeIfAbsent(group, _ -> new Reach(nowhere));
+      Shards before = hosts.shards();
+      if (hosts.add(home, step)) {
+        flips.host(group, home, before);
       }
-      if (hosts.switches.isEmpty()) {
+      if (hosts.shards().isEmpty()) {
         hostsOfGroup.remove(group);
       }
     }
@@ -132,21 +119,23 @@ final class TenantState implements Facts {
     return readers.getOrDefault(id, LongSet.of());
   }
 
-  Hosts hostsOf(int group) {
-    Hosts hosts = hostsOfGroup.get(group);
-    return hosts == null ? new Hosts() : hosts;
+  /** Where a security group is enforced. */
+  Reach hostsOf(int group) {
+    Reach hosts = hostsOfGroup.get(group);
+    return hosts == null ? new Reach(nowhere) : hosts;
   }
 
-  boolean spans(int switchKey) {
-    return span.has(switchKey);
+  Reach span() {
+    return span;
   }
 
-  boolean reaches(int chassisNode) {
-    return sitesOnNode[chassisNode] > 0;
+  /** About how many rules it has, without those of security groups. */
+  long rules() {
+    return rules;
   }
 
   /** Copies references and nothing more, so it is quick. */
   TenantImage image() {
-    return new TenantImage(key, chassis, resources.values().toArray(new Resource[0]));
+    return new TenantImage(key, resources.values().toArray(new Resource[0]));
   }
 }

@@ -4,7 +4,7 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
-import dev.tern.node.Placement;
+import dev.tern.node.Shards;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
 import dev.tern.pipeline.Recipe.Source;
@@ -22,24 +22,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one group's records to one tenant, and works out its {@link Part} without building a
- * rule. A chassis node that the span stays in gets the difference, one that it first reaches gets
- * everything, and one that it leaves gets only the leaves. Which of these it is follows from the
- * log alone, never from what a receiver holds. Everything is visited in key order, so the result
- * does not depend on how the state came to be.
+ * Applies one group's records to one tenant, and works out its {@link Part}s without building a
+ * rule. A feed that had the tenant gets the {@link Difference}, and one that the span first reaches
+ * gets the {@link CatchUp}. Which it is follows from the log and the feed's shards, never from what
+ * a receiver holds. Everything is visited in key order, so the result does not depend on how the
+ * state came to be.
  */
 final class TenantUpdate implements TenantState.Flips {
-  /** Where a security group gained its first member or lost its last. */
-  private record GroupFlips(IntSortedSet switches, IntSortedSet nodes) {}
+  /** Either is null if no feed could need it. */
+  record Parts(@Nullable Difference difference, @Nullable CatchUp catchUp) {}
+
+  /** Where a security group was enforced, and where it gained its first member or lost its last. */
+  private record GroupFlips(Shards before, IntSortedSet switches) {}
 
   private final TenantState state;
-  private final Placement chassis;
-  private final boolean[] reachedBefore;
   private final LongSet touched = new LongOpenHashSet(2);
 
   /** The groups that were written, as they were. */
@@ -48,40 +47,50 @@ final class TenantUpdate implements TenantState.Flips {
   private final IntSortedSet spanFlips = new IntAVLTreeSet();
   private final SortedMap<Integer, GroupFlips> groupFlips = new TreeMap<>();
 
-  private TenantUpdate(TenantState state, Placement chassis) {
+  private TenantUpdate(TenantState state) {
     this.state = state;
-    this.chassis = chassis;
-    this.reachedBefore = new boolean[chassis.nodes()];
-    for (int node = 0; node < chassis.nodes(); node++) {
-      reachedBefore[node] = state.reaches(node);
-    }
   }
 
-  static Part apply(TenantState state, List<ConfigRecord> records, Placement chassis) {
-    return new TenantUpdate(state, chassis).apply(records);
+  static Parts apply(TenantState state, List<ConfigRecord> records) {
+    return new TenantUpdate(state).apply(records);
   }
 
-  private Part apply(List<ConfigRecord> records) {
+  private Parts apply(List<ConfigRecord> records) {
+    Shards reached = state.span().shards();
     records.forEach(this::note);
     long[] ids = touched.toLongArray();
     Arrays.sort(ids);
     List<Placed> before = place(ids);
     records.forEach(record -> state.store(record, this));
-    var part = new Part(state.key(), chassis, nodes(this::stays));
-    part.rewrite(before, place(ids));
-    int[] fresh = nodes(node -> !reachedBefore[node] && state.reaches(node));
-    if (fresh.length > 0) {
-      LogicalMetrics.CATCH_UPS.inc(fresh.length);
-      part.catchUp(state.image(), fresh);
-    }
+    Shards reaches = state.span().shards();
+    return new Parts(
+        reached.isEmpty()
+            ? null
+            : withMemberships(new Difference(state.key(), reached, reaches, before, place(ids))),
+        catchUp(reached));
+  }
+
+  private @Nullable CatchUp catchUp(Shards reached) {
+    var pioneers = new IntArrayList(0);
     for (int switchKey : spanFlips) {
-      if (state.spans(switchKey)) {
+      if (!reached.own(switchKey)) {
+        pioneers.add(switchKey);
+      }
+    }
+    return pioneers.isEmpty()
+        ? null
+        : new CatchUp(state.image(), state.rules(), reached, pioneers.toIntArray());
+  }
+
+  private Difference withMemberships(Difference part) {
+    for (int switchKey : spanFlips) {
+      if (state.span().has(switchKey)) {
         part.add(new ChassisRecord.SpanJoin(state.key(), switchKey));
       }
     }
     groupFlips.forEach((group, flips) -> compareGroup(group, flips, part));
     for (int switchKey : spanFlips) {
-      if (!state.spans(switchKey)) {
+      if (!state.span().has(switchKey)) {
         part.add(new ChassisRecord.SpanLeave(state.key(), switchKey));
       }
     }
@@ -94,7 +103,7 @@ final class TenantUpdate implements TenantState.Flips {
     Resource before = state.get(id);
     if (record.kind() == Kind.SECURITY_GROUP) {
       groupsBefore.put(record.key(), before);
-      flipsOf(record.key());
+      flipsOf(record.key(), state.hostsOf(record.key()).shards());
     }
     touched.add(id);
     if (before != null
@@ -117,41 +126,22 @@ final class TenantUpdate implements TenantState.Flips {
     return placed;
   }
 
-  private void compareGroup(int key, GroupFlips flips, Part part) {
-    TenantState.Hosts hosts = state.hostsOf(key);
+  private void compareGroup(int key, GroupFlips flips, Difference part) {
+    Reach hosts = state.hostsOf(key);
     if (state.get(Source.id(Kind.SECURITY_GROUP, key)) instanceof SecurityGroup now) {
-      int[] first = flips.nodes.intStream().filter(hosts.nodes()::has).toArray();
-      part.introduce(now, first);
+      part.introduce(now, flips.before, hosts.shards());
       if (groupsBefore.get(key) instanceof SecurityGroup before
           && !before.rules().equals(now.rules())) {
-        int[] kept =
-            IntStream.of(hosts.nodes().keys())
-                .filter(node -> !flips.nodes.contains(node))
-                .toArray();
-        part.edit(before, now, hosts.switches().keys(), kept);
+        part.edit(before, now, flips.before, hosts);
       }
     }
     for (int host : flips.switches) {
-      if (hosts.switches().has(host)) {
+      if (hosts.has(host)) {
         part.add(new ChassisRecord.Enforce(state.key(), host, key));
-      } else if (state.spans(host)) {
+      } else if (state.span().has(host)) {
         part.add(new ChassisRecord.Lift(state.key(), host, key));
       }
     }
-  }
-
-  private boolean stays(int node) {
-    return reachedBefore[node] && state.reaches(node);
-  }
-
-  private int[] nodes(IntPredicate which) {
-    var chosen = new IntArrayList(reachedBefore.length);
-    for (int node = 0; node < reachedBefore.length; node++) {
-      if (which.test(node)) {
-        chosen.add(node);
-      }
-    }
-    return chosen.toIntArray();
   }
 
   @Override
@@ -160,18 +150,12 @@ final class TenantUpdate implements TenantState.Flips {
   }
 
   @Override
-  public void host(int group, int switchKey) {
-    toggle(flipsOf(group).switches, switchKey);
+  public void host(int group, int switchKey, Shards before) {
+    toggle(flipsOf(group, before).switches, switchKey);
   }
 
-  @Override
-  public void hostNode(int group, int node) {
-    toggle(flipsOf(group).nodes, node);
-  }
-
-  private GroupFlips flipsOf(int group) {
-    return groupFlips.computeIfAbsent(
-        group, _ -> new GroupFlips(new IntAVLTreeSet(), new IntAVLTreeSet()));
+  private GroupFlips flipsOf(int group, Shards before) {
+    return groupFlips.computeIfAbsent(group, _ -> new GroupFlips(before, new IntAVLTreeSet()));
   }
 
   /** What flips twice within a group has not changed. */

@@ -12,9 +12,8 @@ import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Switch;
 import dev.tern.node.Json;
-import dev.tern.node.Layers;
-import dev.tern.node.Placement;
 import dev.tern.node.Shard;
+import dev.tern.node.Shards;
 import dev.tern.node.sim.Seeds;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.pipeline.CompiledTenant;
@@ -94,21 +93,48 @@ class IncrementalCompilerTest {
     for (List<JsonNode> batch : batches(changes(seed), random, 4)) {
       Group group = run.saved.offer(batch).group();
       if (group != null) {
-        Lanes replayed = Lanes.of(run.compiler, group.records(), run.placement);
-        Lanes other = Lanes.of(restored, group.records(), run.placement);
-        for (Shard shard : run.shards) {
-          assertThat(bytes(other.both(shard).iterator()))
-              .isEqualTo(bytes(replayed.both(shard).iterator()));
+        Lanes replayed = Lanes.of(run.compiler, group.records());
+        Lanes other = Lanes.of(restored, group.records());
+        for (Shards feed : run.feeds) {
+          assertThat(bytes(other.both(feed).iterator()))
+              .isEqualTo(bytes(replayed.both(feed).iterator()));
         }
       }
       if (random.nextInt(8) == 0) {
         restored = run.restore(random);
-        for (Shard shard : run.shards) {
-          assertThat(bytes(restored.snapshot(shard)))
-              .isEqualTo(bytes(run.compiler.snapshot(shard)));
+        for (Shards feed : run.feeds) {
+          assertThat(bytes(restored.snapshot(feed))).isEqualTo(bytes(run.compiler.snapshot(feed)));
         }
       }
     }
+  }
+
+  /**
+   * One replica serves the feed alone and at once. The other serves others, and is asked at the
+   * end.
+   */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aFeedHasTheSameBytesWhateverElseIsServedAndHoweverLateItIsAskedFor(int seed) {
+    var random = new Random(seed);
+    var run = new Run(2 + seed % 4, seed);
+    Shards feed = Shards.where(run.shards, shard -> shard == 1 || random.nextInt(3) == 0);
+    var alone = new IncrementalCompiler(WHOLE, run.shards, run.promptRules);
+    IncrementalCompiler busy = run.compiler;
+    var atOnce = new ArrayList<List<ByteBuffer>>();
+    var history = new ArrayList<Lanes>();
+    for (List<JsonNode> batch : batches(changes(seed), random, 4)) {
+      Group group = run.saved.offer(batch).group();
+      if (group != null) {
+        atOnce.add(bytes(Lanes.of(alone, group.records()).both(feed).iterator()));
+        history.add(Lanes.of(busy, group.records()));
+        var _ = history.getLast().both(Shards.where(run.shards, _ -> random.nextBoolean()));
+        busy = random.nextInt(8) == 0 ? run.restore(random) : busy;
+      }
+    }
+    assertThat(history.stream().map(lanes -> bytes(lanes.both(feed).iterator())))
+        .isEqualTo(atOnce)
+        .anyMatch(records -> !records.isEmpty());
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -118,13 +144,13 @@ class IncrementalCompilerTest {
     List<JsonNode> changes = changes(seed);
     run.apply(changes.subList(0, CHANGES / 2));
     var expected = fromScratch(run.saved.machine);
-    var snapshots = run.shards.stream().map(run.compiler::snapshot).toList();
+    var snapshots = run.feeds.stream().map(run.compiler::snapshot).toList();
     run.apply(changes.subList(CHANGES / 2, changes.size()));
 
     Map<Integer, Set<EncodedRule>> tables = new HashMap<>();
-    for (Shard shard : run.shards) {
-      var cold = run.cold(shard);
-      cold.apply(list(snapshots.get(shard.index())), List.of());
+    for (int i = 0; i < run.feeds.size(); i++) {
+      var cold = new StrictChassis(run.feeds.get(i)::own);
+      cold.apply(list(snapshots.get(i)), List.of());
       tables.putAll(cold.tables());
     }
     assertThat(tables).isEqualTo(expected).isNotEqualTo(run.tables());
@@ -234,24 +260,29 @@ class IncrementalCompilerTest {
   /** The state machine, one compiler and a chassis layer, joined without streams. */
   private static final class Run {
     final Saved saved = new Saved();
-    final Placement placement;
-    final List<Shard> shards;
+    final int shards;
+    final List<Shards> feeds;
     final IncrementalCompiler compiler;
-    final List<StrictChassis> chassis;
+    final List<StrictChassis> chassis = new ArrayList<>();
     final int promptRules;
     int accepted;
 
     Run(int count, int seed) {
       promptRules = List.of(0, 16, 48, LogicalController.PROMPT_RULES).get(seed / 2 % 4);
-      placement = Layers.chassis(count);
-      shards = IntStream.range(0, count).mapToObj(index -> new Shard(index, count)).toList();
-      compiler = new IncrementalCompiler(WHOLE, placement, promptRules);
-      chassis = shards.stream().map(this::cold).toList();
-      shards.forEach(s -> chassis.get(s.index()).apply(list(compiler.snapshot(s)), List.of()));
-    }
-
-    StrictChassis cold(Shard node) {
-      return new StrictChassis(key -> placement.holds(node.index(), key));
+      var random = new Random(seed);
+      shards = count * (1 + random.nextInt(3));
+      feeds =
+          IntStream.range(0, count)
+              .mapToObj(
+                  node ->
+                      Shards.where(
+                          shards, shard -> shard % count == node || random.nextInt(count) == 0))
+              .toList();
+      compiler = new IncrementalCompiler(WHOLE, shards, promptRules);
+      for (Shards feed : feeds) {
+        chassis.add(new StrictChassis(feed::own));
+        chassis.getLast().apply(list(compiler.snapshot(feed)), List.of());
+      }
     }
 
     void apply(List<JsonNode> changes) {
@@ -263,18 +294,16 @@ class IncrementalCompilerTest {
 
     void compile(Group group) {
       accepted++;
-      Lanes output = Lanes.of(compiler, group.records(), placement);
-      for (Shard shard : shards) {
-        chassis
-            .get(shard.index())
-            .apply(output.prompt().recordsFor(shard), output.bulk().recordsFor(shard));
+      Lanes output = Lanes.of(compiler, group.records());
+      for (int i = 0; i < feeds.size(); i++) {
+        chassis.get(i).apply(output.prompt(feeds.get(i)), output.bulk(feeds.get(i)));
       }
     }
 
     IncrementalCompiler restore(Random random) {
       var records = new ArrayList<>(saved.machine.capture().records(WHOLE));
       Collections.shuffle(records, random);
-      var restored = new IncrementalCompiler(WHOLE, placement, promptRules);
+      var restored = new IncrementalCompiler(WHOLE, shards, promptRules);
       records.forEach(record -> restored.load(ConfigRecord.decode(record)));
       return restored;
     }

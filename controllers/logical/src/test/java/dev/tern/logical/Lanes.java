@@ -1,30 +1,47 @@
 package dev.tern.logical;
 
 import dev.tern.model.ConfigRecord;
-import dev.tern.node.Placement;
 import dev.tern.node.Shard;
-import dev.tern.stream.GroupOutput;
+import dev.tern.node.Shards;
+import dev.tern.stream.Feed;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
 
-/** One group's output in both lanes, with its held parts built. */
-record Lanes(GroupOutput prompt, GroupOutput bulk) {
-  static Lanes of(IncrementalCompiler compiler, List<ConfigRecord> records, Placement chassis) {
-    IncrementalCompiler.Compiled compiled = compiler.apply(records);
-    var bulk = new ShardedOutput(chassis);
-    if (compiled.held() != null) {
-      // In reverse, since the order in which the builders get to their tasks must not matter.
-      var tasks = new ArrayList<Runnable>();
-      compiled.held().build(List.<Executor>of(tasks::add), bulk::addAll);
-      tasks.reversed().forEach(Runnable::run);
-    }
-    return new Lanes(compiled.prompt(), bulk);
+/** One group's output in both lanes. */
+record Lanes(IncrementalCompiler.Compiled compiled) {
+  /** The feed of a chassis layer that has one shard. */
+  static final Shards ALL = Shards.where(1, _ -> true);
+
+  static Lanes of(IncrementalCompiler compiler, List<ConfigRecord> records) {
+    return new Lanes(compiler.apply(records));
   }
 
-  List<byte[]> both(Shard destination) {
-    var all = new ArrayList<>(prompt.recordsFor(destination));
-    all.addAll(bulk.recordsFor(destination));
+  private static Feed feed(Shards switches) {
+    return new Feed(0, new Shard(0, 1), switches);
+  }
+
+  List<byte[]> prompt(Shards switches) {
+    return compiled.prompt().recordsFor(feed(switches));
+  }
+
+  List<byte[]> bulk(Shards switches) {
+    HeldParts held = compiled.held();
+    if (held == null) {
+      return List.of();
+    }
+    // In reverse, since the order in which the builders get to their tasks must not matter.
+    var tasks = new ArrayList<Runnable>();
+    var built = new HashMap<Part, Routed>();
+    held.build(held.reaching(switches).toList(), List.<Executor>of(tasks::add), built::putAll);
+    tasks.reversed().forEach(Runnable::run);
+    return held.recordsFor(feed(switches), built);
+  }
+
+  List<byte[]> both(Shards switches) {
+    var all = new ArrayList<>(prompt(switches));
+    all.addAll(bulk(switches));
     return all;
   }
 }

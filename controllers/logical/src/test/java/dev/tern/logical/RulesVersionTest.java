@@ -3,7 +3,6 @@ package dev.tern.logical;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.Digests;
-import dev.tern.node.Layers;
 import dev.tern.node.Shard;
 import dev.tern.pipeline.EveryFeature;
 import dev.tern.pipeline.Saved;
@@ -128,15 +127,12 @@ class RulesVersionTest {
 
   private static List<byte[]> compile() {
     var saved = new Saved();
-    var compiler =
-        new IncrementalCompiler(WHOLE, Layers.chassis(1), LogicalController.PROMPT_RULES);
+    var compiler = new IncrementalCompiler(WHOLE, 1, LogicalController.PROMPT_RULES);
     var groups = new ArrayList<>(List.of(saved.accept(Saved.putSwitches(4))));
     EveryFeature.CHANGES.forEach(change -> groups.add(saved.accept(change)));
     List<byte[]> records = new ArrayList<>();
-    groups.forEach(
-        group ->
-            records.addAll(Lanes.of(compiler, group.records(), Layers.chassis(1)).both(WHOLE)));
-    compiler.snapshot(WHOLE).forEachRemaining(records::add);
+    groups.forEach(group -> records.addAll(Lanes.of(compiler, group.records()).both(Lanes.ALL)));
+    compiler.snapshot(Lanes.ALL).forEachRemaining(records::add);
     return records;
   }
 

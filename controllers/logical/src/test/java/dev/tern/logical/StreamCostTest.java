@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.command.Group;
-import dev.tern.node.Layers;
 import dev.tern.node.Shard;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Saved;
@@ -27,7 +26,7 @@ class StreamCostTest {
 
   private final Saved saved = new Saved();
   private final IncrementalCompiler compiler =
-      new IncrementalCompiler(WHOLE, Layers.chassis(1), LogicalController.PROMPT_RULES);
+      new IncrementalCompiler(WHOLE, 1, LogicalController.PROMPT_RULES);
   private final StrictChassis chassis = new StrictChassis(_ -> true);
 
   @BeforeEach
@@ -50,13 +49,14 @@ class StreamCostTest {
 
   @Test
   void aPortJoinsAndLeavesAGroupThatItsShardHasWithoutItsRulesBeingSent() {
-    assertThat(change(join(0, "'g'")).both(WHOLE)).hasSizeLessThan(10);
-    assertThat(change(join(0, "")).both(WHOLE)).hasSizeLessThan(10);
+    assertThat(change(join(0, "'g'")).both(Lanes.ALL)).hasSizeLessThan(10);
+    assertThat(change(join(0, "")).both(Lanes.ALL)).hasSizeLessThan(10);
   }
 
   @Test
   void anEditOfAGroupIsSentOnceForAllItsSwitches() {
-    assertThat(change(group(81)).both(WHOLE)).hasSizeBetween(2 * RULES, 2 * RULES + SWITCHES + 1);
+    assertThat(change(group(81)).both(Lanes.ALL))
+        .hasSizeBetween(2 * RULES, 2 * RULES + SWITCHES + 1);
   }
 
   @Test
@@ -81,7 +81,7 @@ class StreamCostTest {
                 i ->
                     "{'op':'patch','kind':'port','tenant':'t','name':'p%d','ip':'%s','mac':'%s'}"
                         .formatted(i, ip(PORTS - 1 - i), mac(i))));
-    assertThat(lanes.prompt().recordsFor(WHOLE)).hasSize(1);
+    assertThat(lanes.prompt(Lanes.ALL)).hasSize(1);
     change(
         each(
             PORTS,
@@ -91,13 +91,13 @@ class StreamCostTest {
 
     var cold = new StrictChassis(_ -> true);
     var snapshot = new ArrayList<byte[]>();
-    compiler.snapshot(WHOLE).forEachRemaining(snapshot::add);
+    compiler.snapshot(Lanes.ALL).forEachRemaining(snapshot::add);
     cold.apply(snapshot.subList(Pipeline.BASE.size(), snapshot.size()), List.of());
     assertThat(chassis.tables()).isEqualTo(cold.tables());
   }
 
   private static List<byte[]> groupRules(Lanes lanes) {
-    return lanes.both(WHOLE).stream()
+    return lanes.both(Lanes.ALL).stream()
         .filter(record -> ChassisRecord.decode(record) instanceof ChassisRecord.GroupRuleAdd)
         .toList();
   }
@@ -134,8 +134,8 @@ class StreamCostTest {
   }
 
   private Lanes compile(Group group) {
-    Lanes lanes = Lanes.of(compiler, group.records(), Layers.chassis(1));
-    chassis.apply(lanes.prompt().recordsFor(WHOLE), lanes.bulk().recordsFor(WHOLE));
+    Lanes lanes = Lanes.of(compiler, group.records());
+    chassis.apply(lanes.prompt(Lanes.ALL), lanes.bulk(Lanes.ALL));
     return lanes;
   }
 }

@@ -8,8 +8,7 @@ import java.util.stream.IntStream;
 /**
  * Which nodes of a layer run each of its shards. Nodes are numbered by their place in the cluster
  * file. With n nodes, the first replica of shard s is on node s modulo n, and {@link Heirs} says
- * where the second is. The chassis layer's placement shapes the logical layer's output, so it
- * changes only with the rules version.
+ * where the second is.
  */
 public final class Placement {
   /** More survivors would each inherit less, but every pair of twins trades heartbeats. */
@@ -53,31 +52,8 @@ public final class Placement {
     return holders[0] == node || holders[holders.length - 1] == node;
   }
 
-  /** Those of some nodes, given in rising order, that run the key's shard. */
-  public int[] among(int[] some, int key) {
-    return where(key, node -> Arrays.binarySearch(some, node) >= 0);
-  }
-
-  /** The nodes that run the key's shard and pass the test. Do not change it. */
-  public int[] where(int key, IntPredicate test) {
-    int[] holders = nodesOf(key);
-    boolean first = test.test(holders[0]);
-    if (first == test.test(holders[holders.length - 1])) {
-      return first ? holders : new int[0];
-    }
-    return new int[] {holders[first ? 0 : 1]};
-  }
-
   /** Whether some shard has no replica on the nodes that run. */
   public boolean lacksShard(IntPredicate runs) {
     return Arrays.stream(nodesByShard).anyMatch(holders -> IntStream.of(holders).noneMatch(runs));
-  }
-
-  /**
-   * Names the records that one logical shard makes for a chassis layer of this placement. So a
-   * controller with another cluster file is refused, and never takes one shard for another.
-   */
-  public int fingerprint(Shard logical) {
-    return Arrays.deepHashCode(new Object[] {nodesByShard, logical.count(), logical.index()});
   }
 }

@@ -145,18 +145,6 @@ class PlacementTest {
   }
 
   @Test
-  void aFingerprintTellsPlacementsAndLogicalShardsApart() {
-    var placement = Placement.chassis(onHosts(null, "a", "b", "a", "b"));
-    var shard = new Shard(1, 3);
-    assertThat(placement.fingerprint(shard))
-        .isEqualTo(Placement.chassis(Layers.inZones("n", "xyxy")).fingerprint(shard))
-        .isNotIn(
-            Layers.chassis(4).fingerprint(shard),
-            placement.fingerprint(new Shard(2, 3)),
-            placement.fingerprint(new Shard(1, 4)));
-  }
-
-  @Test
   void aLoneNodeHasOneShard() {
     for (Placement placement : bothLayers("a")) {
       assertThat(placement.shards()).isOne();

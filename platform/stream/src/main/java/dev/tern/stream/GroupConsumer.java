@@ -1,7 +1,6 @@
 package dev.tern.stream;
 
 import dev.tern.node.Endpoint;
-import dev.tern.node.Shard;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +36,6 @@ public interface GroupConsumer {
    * receiver, so it never misreads them, or applies one version's changes to another's snapshot.
    */
   default int consumedVersion() {
-    return 0;
-  }
-
-  /** Names which records it expects in one of its streams, or is 0 for those of its keys. */
-  default int layout(Shard stream) {
     return 0;
   }
 

@@ -1,18 +1,17 @@
 package dev.tern.stream;
 
-import dev.tern.node.Shard;
 import java.util.List;
 
 /** What one group means for the next layer. It never changes once published. */
 public interface GroupOutput {
-  /** The records for one destination: the same bytes in the same order on every replica. */
-  List<byte[]> recordsFor(Shard destination);
+  /** The records for one feed: the same bytes in the same order on every replica. */
+  List<byte[]> recordsFor(Feed feed);
 
   /**
    * Whether {@link #recordsFor} can be called now. An output in the bulk lane may say no, build the
    * records, and then call {@link StreamSender#flushBulk}.
    */
-  default boolean prepare(Shard destination) {
+  default boolean prepare(Feed feed) {
     return true;
   }
 

@@ -4,6 +4,7 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Shard;
+import dev.tern.node.Shards;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -13,33 +14,28 @@ public sealed interface Message {
   /** The wire format. A receiver names it in each request, and a sender refuses any other. */
   int FORMAT = 2;
 
-  /** The same, with a layout in the request. Input controllers are never asked in it. */
+  /** Of chassis controllers of 0.5.0. It is read only so that their refusal names the cause. */
   int FORMAT_WITH_LAYOUT = 3;
+
+  /** The same as the first, with chassis shards. Input controllers are never asked in it. */
+  int FORMAT_WITH_SWITCHES = 4;
 
   long ANY_GROUP = Long.MAX_VALUE;
 
-  /**
-   * Who asks.
-   *
-   * @param recordVersion the {@link GroupConsumer#consumedVersion}
-   * @param layout the {@link GroupConsumer#layout}
-   */
-  record Receiver(Shard shard, int recordVersion, int layout) {}
-
   /** What a receiver asks for. Its first frame on a link is one of these. */
   sealed interface Request extends Message {
-    Receiver receiver();
+    Feed feed();
   }
 
   /** Receiver to sender: send every group of the lane after this position, and keep sending. */
-  record Subscribe(Receiver receiver, Lane lane, Position after) implements Request {}
+  record Subscribe(Feed feed, Lane lane, Position after) implements Request {}
 
   /**
    * Receiver to sender: send one snapshot.
    *
    * @param notAfter the newest group at which it may stand, or {@link #ANY_GROUP}
    */
-  record SnapshotRequest(Receiver receiver, long notAfter) implements Request {}
+  record SnapshotRequest(Feed feed, long notAfter) implements Request {}
 
   /** Sender to receiver: it has no snapshot as old as was asked for, and this is its oldest. */
   record Oldest(long group) implements Message {}
@@ -113,11 +109,11 @@ public sealed interface Message {
           Wire.frame(
               out,
               m.lane == Lane.PROMPT ? 1 : 6,
-              _ -> writePosition(writeRequest(out, m.receiver), m.after));
+              _ -> writePosition(writeRequest(out, m.feed), m.after));
       case SnapshotRequest m when m.notAfter == ANY_GROUP ->
-          Wire.frame(out, 2, _ -> writeRequest(out, m.receiver));
+          Wire.frame(out, 2, _ -> writeRequest(out, m.feed));
       case SnapshotRequest m ->
-          Wire.frame(out, 10, _ -> writeRequest(out, m.receiver).writeLong(m.notAfter));
+          Wire.frame(out, 10, _ -> writeRequest(out, m.feed).writeLong(m.notAfter));
       case Oldest m -> Wire.frame(out, 11, _ -> out.writeLong(m.group));
       case Rewind _ -> Wire.frame(out, 12, _ -> {});
       case Answer m ->
@@ -215,20 +211,27 @@ public sealed interface Message {
     throw new ProtocolException("unknown verdict " + initial);
   }
 
-  private static ByteBuf writeRequest(ByteBuf out, Receiver receiver) {
-    out.writeByte(receiver.layout == 0 ? FORMAT : FORMAT_WITH_LAYOUT);
-    out.writeShort(receiver.shard.index()).writeShort(receiver.shard.count());
-    out.writeInt(receiver.recordVersion);
-    return receiver.layout == 0 ? out : out.writeInt(receiver.layout);
+  private static ByteBuf writeRequest(ByteBuf out, Feed feed) {
+    boolean withSwitches = !feed.switches().isEmpty();
+    out.writeByte(withSwitches ? FORMAT_WITH_SWITCHES : FORMAT);
+    out.writeShort(feed.tenants().index()).writeShort(feed.tenants().count());
+    out.writeInt(feed.version());
+    if (withSwitches) {
+      feed.switches().write(out);
+    }
+    return out;
   }
 
-  private static Receiver readRequest(ByteBuf in) {
+  private static Feed readRequest(ByteBuf in) {
     int format = in.readByte();
-    if (format != FORMAT && format != FORMAT_WITH_LAYOUT) {
+    if (format < FORMAT || format > FORMAT_WITH_SWITCHES) {
       throw new ProtocolException("stream format " + format + " was asked for; this is " + FORMAT);
     }
-    var shard = new Shard(in.readUnsignedShort(), in.readUnsignedShort());
-    return new Receiver(shard, in.readInt(), format == FORMAT ? 0 : in.readInt());
+    var tenants = new Shard(in.readUnsignedShort(), in.readUnsignedShort());
+    int version = in.readInt();
+    in.skipBytes(format == FORMAT_WITH_LAYOUT ? Integer.BYTES : 0);
+    return new Feed(
+        version, tenants, format == FORMAT_WITH_SWITCHES ? Shards.read(in) : Shards.NONE);
   }
 
   private static ByteBuf writePosition(ByteBuf out, Position position) {

@@ -1,7 +1,6 @@
 package dev.tern.stream;
 
 import dev.tern.node.Loop;
-import dev.tern.node.Shard;
 import dev.tern.stream.SnapshotSource.Snapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -59,7 +58,7 @@ final class Past {
   }
 
   /** Makes the newest snapshot that is not after the group, which is not before {@link #oldest}. */
-  void capture(Shard destination, long notAfter, Consumer<Snapshot> done) {
+  void capture(Feed feed, long notAfter, Consumer<Snapshot> done) {
     Checkpoint from =
         checkpoints.reversed().stream()
             .filter(each -> each.position().group() <= notAfter)
@@ -75,8 +74,8 @@ final class Past {
     from.encoder()
         .execute(
             () -> {
-              var records = new ArrayList<>(from.records().apply(destination));
-              since.forEach(entry -> records.addAll(entry.output().recordsFor(destination)));
+              var records = new ArrayList<>(from.records().apply(feed.tenants()));
+              since.forEach(entry -> records.addAll(entry.output().recordsFor(feed)));
               done.accept(new Snapshot(position, records.iterator()));
             });
   }

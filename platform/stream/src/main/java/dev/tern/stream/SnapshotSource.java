@@ -1,6 +1,5 @@
 package dev.tern.stream;
 
-import dev.tern.node.Shard;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,7 +18,7 @@ public interface SnapshotSource {
    * Called on the sender's loop. {@code done} may be called from any thread, with the state at a
    * position that was already passed to the sender.
    */
-  void capture(Shard destination, Consumer<Snapshot> done);
+  void capture(Feed feed, Consumer<Snapshot> done);
 
   /**
    * Called on the sender's loop, now and then. A source that gives its present state, from any
@@ -40,8 +39,8 @@ public interface SnapshotSource {
     return true;
   }
 
-  /** False if this replica's output is routed for other receivers, or another layout of them. */
-  default boolean serves(Shard destination, int layout) {
+  /** False if this replica has other tenants, or knows another number of chassis shards. */
+  default boolean serves(Feed feed) {
     return true;
   }
 

@@ -86,7 +86,7 @@ public final class StreamPort {
 
     void findSender() {
       for (StreamSender each : senders) {
-        if (waiting != null && each.serves(waiting.receiver())) {
+        if (waiting != null && each.serves(waiting.feed())) {
           join(each, waiting);
         }
       }

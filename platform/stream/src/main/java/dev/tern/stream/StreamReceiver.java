@@ -4,6 +4,7 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
 import dev.tern.node.Scope;
 import dev.tern.node.Shard;
+import dev.tern.node.Shards;
 import dev.tern.node.Tuning;
 import dev.tern.stream.Assembler.WholeGroup;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +39,7 @@ public final class StreamReceiver {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final Scope loop;
-  private final Shard self;
+  private final String self;
   private final GroupConsumer consumer;
   private final List<Subscription> streams;
 
@@ -53,9 +55,38 @@ public final class StreamReceiver {
   private boolean drainQueued;
   private volatile Status status = new Status(false, 0, List.of());
 
+  /** For one logical shard. */
   public StreamReceiver(
       Loop loop,
-      Shard self,
+      Shard tenants,
+      List<List<Endpoint>> sendersByStream,
+      GroupConsumer consumer,
+      Tuning tuning) {
+    this(loop, "shard " + tenants, _ -> tenants, Shards.NONE, sendersByStream, consumer, tuning);
+  }
+
+  /** For some chassis shards, with a stream from each logical shard. */
+  public StreamReceiver(
+      Loop loop,
+      Shards switches,
+      List<List<Endpoint>> sendersByStream,
+      GroupConsumer consumer,
+      Tuning tuning) {
+    this(
+        loop,
+        "the feed of shards " + switches,
+        stream -> new Shard(stream, sendersByStream.size()),
+        switches,
+        sendersByStream,
+        consumer,
+        tuning);
+  }
+
+  private StreamReceiver(
+      Loop loop,
+      String self,
+      IntFunction<Shard> tenantsOfStream,
+      Shards switches,
       List<List<Endpoint>> sendersByStream,
       GroupConsumer consumer,
       Tuning tuning) {
@@ -70,10 +101,10 @@ public final class StreamReceiver {
                     stream ->
                         new Subscription(
                             this.loop,
-                            new Message.Receiver(
-                                self,
+                            new Feed(
                                 consumer.consumedVersion(),
-                                consumer.layout(new Shard(stream, count))),
+                                tenantsOfStream.apply(stream),
+                                switches),
                             lane,
                             sendersByStream.get(stream),
                             consumer,
@@ -163,14 +194,14 @@ public final class StreamReceiver {
   }
 
   private void reload(String reason) {
-    LOG.warn("shard {} loads again from snapshots: {}", self, reason);
+    LOG.warn("{} loads again from snapshots: {}", self, reason);
     StreamMetrics.RELOADS.inc();
     startOver();
   }
 
   /** For a {@link Relay}: loads again, from where the layer below waits. */
   public void rewind() {
-    LOG.info("shard {} loads again from an earlier group, at which the layer below waits", self);
+    LOG.info("{} loads again from an earlier group, at which the layer below waits", self);
     startOver();
   }
 

@@ -238,8 +238,8 @@ public final class StreamSender {
     return lane == Lane.PROMPT ? prompt : bulk;
   }
 
-  boolean serves(Message.Receiver receiver) {
-    return snapshots.serves(receiver.shard(), receiver.layout());
+  boolean serves(Feed feed) {
+    return snapshots.serves(feed);
   }
 
   Subscriber join(Link link) {

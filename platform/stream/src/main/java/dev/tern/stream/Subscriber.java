@@ -4,6 +4,7 @@ import dev.tern.node.Link;
 import dev.tern.node.Loop;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Shard;
+import dev.tern.node.Shards;
 import dev.tern.stream.Message.Answer;
 import dev.tern.stream.Message.Verdict;
 import dev.tern.stream.SnapshotSource.Snapshot;
@@ -27,9 +28,8 @@ final class Subscriber {
   private final Loop loop;
   private final SnapshotSource snapshots;
   private @Nullable Link link;
-  private Shard destination = new Shard(0, 1);
+  private Feed feed = new Feed(0, new Shard(0, 1), Shards.NONE);
   private Lane lane = Lane.PROMPT;
-  private int recordVersion;
 
   /** Where the receiver will stand once {@link #writer} is done; null when not subscribed. */
   private @Nullable Position cursor;
@@ -60,13 +60,13 @@ final class Subscriber {
     switch (message) {
       case Message.Subscribe subscribe -> {
         forget();
-        if (!admit(subscribe.receiver())) {
+        if (!admit(subscribe.feed())) {
           return;
         }
-        destination = subscribe.receiver().shard();
+
         lane = subscribe.lane();
         cursor = subscribe.after();
-        sparse = snapshots.sparseFor(recordVersion);
+        sparse = snapshots.sparseFor(feed.version());
         judge();
         queueTurn();
         sender.demandChanged();
@@ -79,7 +79,7 @@ final class Subscriber {
       case Message.SnapshotRequest asked -> {
         forget();
         int wanted = request;
-        if (admit(asked.receiver())) {
+        if (admit(asked.feed())) {
           loop.execute(() -> capture(asked, wanted));
         }
       }
@@ -92,12 +92,12 @@ final class Subscriber {
     }
   }
 
-  private boolean admit(Message.Receiver receiver) {
-    recordVersion = receiver.recordVersion();
+  private boolean admit(Feed asked) {
+    feed = asked;
     welcome = true;
-    if (!snapshots.readableAt(recordVersion)) {
+    if (!snapshots.readableAt(feed.version())) {
       refuse(anotherRelease());
-    } else if (!sender.serves(receiver)) {
+    } else if (!sender.serves(feed)) {
       refuse("it was started from another cluster file");
     }
     return welcome;
@@ -119,7 +119,7 @@ final class Subscriber {
   }
 
   void nameSenders() {
-    List<Message.Sender> now = snapshots.sendersFor(recordVersion);
+    List<Message.Sender> now = snapshots.sendersFor(feed.version());
     if (welcome && link != null && link.writable() && !now.equals(sendersSent)) {
       sendersSent = now;
       new Message.Senders(now).sendOn(link);
@@ -128,22 +128,22 @@ final class Subscriber {
 
   private String anotherRelease() {
     return "it is of another release: it wants records of version %d, and these are of version %d"
-        .formatted(recordVersion, snapshots.producedVersion());
+        .formatted(feed.version(), snapshots.producedVersion());
   }
 
   private void capture(Message.SnapshotRequest asked, int wanted) {
     if (wanted != request) {
       return;
     }
-    Shard shard = asked.receiver().shard();
+
     Consumer<Snapshot> done = snapshot -> loop.execute(() -> captured(snapshot, wanted));
     Past past = sender.past();
     if (past == null || !snapshots.offersSnapshots()) {
       answer(Verdict.COLD);
     } else if (asked.notAfter() == Message.ANY_GROUP) {
-      snapshots.capture(shard, done);
+      snapshots.capture(feed, done);
     } else if (asked.notAfter() >= past.oldest()) {
-      past.capture(shard, asked.notAfter(), done);
+      past.capture(feed, asked.notAfter(), done);
     } else if (link != null) {
       new Message.Oldest(past.oldest()).sendOn(link);
     }
@@ -204,7 +204,7 @@ final class Subscriber {
   /** Whether it needs what has been published at once. */
   boolean pressing() {
     return !sparse
-        || (!relaxed && cursor != null && sender.activeAfter(destination, cursor.group()));
+        || (!relaxed && cursor != null && sender.activeAfter(feed.tenants(), cursor.group()));
   }
 
   void historyReplaced() {
@@ -218,7 +218,7 @@ final class Subscriber {
     if (link == null || !link.writable() || (writer == null && !nextGroup())) {
       return;
     }
-    if (!snapshots.readableAt(recordVersion)) {
+    if (!snapshots.readableAt(feed.version())) {
       refuse(anotherRelease());
       return;
     }
@@ -245,7 +245,7 @@ final class Subscriber {
   /** It goes ahead of the groups, so that a relay has it when it passes them on. */
   private void writeActivity(ByteBuf out) {
     if (cursor != null && lane == Lane.PROMPT) {
-      Message.Activity activity = sender.activityFor(destination, sparse);
+      Message.Activity activity = sender.activityFor(feed.tenants(), sparse);
       if (activity != null && activity.position().group() > activitySent) {
         activitySent = activity.position().group();
         activity.writeTo(out);
@@ -268,10 +268,10 @@ final class Subscriber {
     for (History.Entry entry = history.after(from.group());
         entry != null;
         entry = history.after(entry.position().group())) {
-      if (!entry.output().prepare(destination)) {
+      if (!entry.output().prepare(feed)) {
         return false;
       }
-      List<byte[]> records = entry.output().recordsFor(destination);
+      List<byte[]> records = entry.output().recordsFor(feed);
       if (!records.isEmpty()) {
         cursor = entry.position();
         writer = new GroupWriter(false, entry.position(), from.group(), records.iterator());
@@ -303,6 +303,6 @@ final class Subscriber {
   }
 
   Shard destination() {
-    return destination;
+    return feed.tenants();
   }
 }

@@ -8,7 +8,6 @@ import dev.tern.node.Tuning;
 import dev.tern.stream.Assembler.WholeGroup;
 import dev.tern.stream.Message.Activity;
 import dev.tern.stream.Message.Marker;
-import dev.tern.stream.Message.Receiver;
 import dev.tern.stream.Message.Records;
 import dev.tern.stream.Message.Verdict;
 import java.util.ArrayList;
@@ -46,7 +45,7 @@ final class Subscription {
   private static final long MAX_PARTIAL_BYTES = 1L << 30;
 
   private final Loop loop;
-  private final Receiver self;
+  private final Feed feed;
   private final Lane lane;
   private final Runnable onProgress;
   private final Consumer<Activity> onActivity;
@@ -77,7 +76,7 @@ final class Subscription {
 
   Subscription(
       Loop loop,
-      Receiver self,
+      Feed feed,
       Lane lane,
       List<Endpoint> endpoints,
       GroupConsumer consumer,
@@ -86,11 +85,11 @@ final class Subscription {
       Consumer<Activity> onActivity) {
     this.loop = loop;
     this.onActivity = onActivity;
-    this.self = self;
+    this.feed = feed;
     this.lane = lane;
     this.onProgress = onProgress;
     this.maxQueuedBytes = tuning.get(Tunable.STREAM_QUEUE_KB) << 10;
-    this.nextSnapshotSender = self.shard().index();
+    this.nextSnapshotSender = feed.tenants().index() + feed.switches().indexes().length();
     this.listed = endpoints;
     this.consumer = consumer;
     endpoints.forEach(this::addSender);
@@ -253,7 +252,7 @@ final class Subscription {
 
   private void subscribe(SenderLink sender) {
     if (assembler != null && !full) {
-      sender.send(new Message.Subscribe(self, lane, assembler.complete()));
+      sender.send(new Message.Subscribe(feed, lane, assembler.complete()));
     }
   }
 
@@ -273,7 +272,7 @@ final class Subscription {
       SenderLink sender = senders.get(nextSnapshotSender);
       if (sender.connected() && sender.oldest() <= notAfter) {
         fetch = new IncomingSnapshot(sender);
-        sender.send(new Message.SnapshotRequest(self, notAfter));
+        sender.send(new Message.SnapshotRequest(feed, notAfter));
         if (notAfter != Message.ANY_GROUP) {
           sender.oldest(Message.ANY_GROUP); // Unless it answers, the next turn is another's.
         }

@@ -99,7 +99,7 @@ class BulkLaneTest implements BulkConsumer {
 
   private static class Output implements GroupOutput {
     @Override
-    public List<byte[]> recordsFor(Shard destination) {
+    public List<byte[]> recordsFor(Feed feed) {
       return List.of(new byte[1]);
     }
 
@@ -111,7 +111,7 @@ class BulkLaneTest implements BulkConsumer {
 
   private final class Built extends Output {
     @Override
-    public boolean prepare(Shard destination) {
+    public boolean prepare(Feed feed) {
       return built;
     }
   }

@@ -223,7 +223,7 @@ class ChoosingSendersTest {
     }
 
     @Override
-    public void capture(Shard destination, Consumer<Snapshot> done) {
+    public void capture(Feed feed, Consumer<Snapshot> done) {
       captures++;
       loop.schedule(
           captureTime.toNanos(),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.node.Endpoint;
 import dev.tern.node.NettyHost;
 import dev.tern.node.Shard;
+import dev.tern.node.Shards;
 import dev.tern.node.Tuning;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -22,13 +23,14 @@ import org.junit.jupiter.api.Test;
 class MessageTest {
   private static final Position START = new Position(7, 3, 99);
   private static final Message SUBSCRIBE =
-      new Message.Subscribe(new Message.Receiver(new Shard(1, 2), 0, 0), Lane.PROMPT, START);
+      new Message.Subscribe(new Feed(0, new Shard(1, 2), Shards.NONE), Lane.PROMPT, START);
   private static final List<Message> SAMPLES =
       List.of(
           SUBSCRIBE,
           new Message.SnapshotRequest(
-              new Message.Receiver(new Shard(0, 1), 5, -7), Message.ANY_GROUP),
-          new Message.SnapshotRequest(new Message.Receiver(new Shard(0, 1), 5, 0), 41),
+              new Feed(5, new Shard(0, 1), Shards.where(20, index -> index % 3 == 0)),
+              Message.ANY_GROUP),
+          new Message.SnapshotRequest(new Feed(5, new Shard(0, 1), Shards.NONE), 41),
           new Message.Oldest(40),
           new Message.Answer(Message.Verdict.TOO_OLD, 12),
           new Message.Records(false, 7, 4, 300, List.of(new byte[200], new byte[] {1, 2})),

@@ -130,7 +130,7 @@ class RebuildTest {
 
   private record Output(List<byte[]> records) implements GroupOutput {
     @Override
-    public List<byte[]> recordsFor(Shard destination) {
+    public List<byte[]> recordsFor(Feed feed) {
       return records;
     }
 
@@ -163,7 +163,7 @@ class RebuildTest {
     }
 
     @Override
-    public void capture(Shard destination, Consumer<Snapshot> done) {
+    public void capture(Feed feed, Consumer<Snapshot> done) {
       done.accept(new Snapshot(position(head), through(head).iterator()));
     }
 
@@ -251,7 +251,7 @@ class RebuildTest {
     }
 
     @Override
-    public void capture(Shard destination, Consumer<Snapshot> done) {
+    public void capture(Feed feed, Consumer<Snapshot> done) {
       done.accept(new Snapshot(position(state.size()), through(state.size()).iterator()));
     }
   }

@@ -84,9 +84,9 @@ class SparseStreamsTest {
 
   private record Output(int[] keys, boolean divided) implements GroupOutput {
     @Override
-    public List<byte[]> recordsFor(Shard destination) {
+    public List<byte[]> recordsFor(Feed feed) {
       return IntStream.of(keys)
-          .filter(key -> !divided || destination.owns(key))
+          .filter(key -> !divided || feed.tenants().owns(key))
           .mapToObj(key -> new byte[] {(byte) key})
           .toList();
     }
@@ -180,9 +180,9 @@ class SparseStreamsTest {
     }
 
     @Override
-    public void capture(Shard destination, Consumer<Snapshot> done) {
+    public void capture(Feed feed, Consumer<Snapshot> done) {
       var all = new Output(new int[count], false);
-      done.accept(new Snapshot(at(group), all.recordsFor(destination).iterator()));
+      done.accept(new Snapshot(at(group), all.recordsFor(feed).iterator()));
     }
   }
 
@@ -286,9 +286,9 @@ class SparseStreamsTest {
     }
 
     @Override
-    public void capture(Shard destination, Consumer<Snapshot> done) {
+    public void capture(Feed feed, Consumer<Snapshot> done) {
       var all = new Output(keys.stream().mapToInt(key -> key).toArray(), true);
-      done.accept(new Snapshot(at(head()), all.recordsFor(destination).iterator()));
+      done.accept(new Snapshot(at(head()), all.recordsFor(feed).iterator()));
     }
   }
 }

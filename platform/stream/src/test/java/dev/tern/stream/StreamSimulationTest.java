@@ -70,7 +70,7 @@ class StreamSimulationTest {
 
   private record Output(List<byte[]> records) implements GroupOutput {
     @Override
-    public List<byte[]> recordsFor(Shard destination) {
+    public List<byte[]> recordsFor(Feed feed) {
       return records;
     }
 

@@ -10,9 +10,9 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.node.Endpoint;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Loop;
-import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
 import dev.tern.stream.Checkpoint;
+import dev.tern.stream.Feed;
 import dev.tern.stream.GroupOutput;
 import dev.tern.stream.Message;
 import dev.tern.stream.Position;
@@ -158,14 +158,14 @@ public final class GroupPublisher implements SnapshotSource {
   }
 
   @Override
-  public void capture(Shard destination, Consumer<Snapshot> done) {
+  public void capture(Feed feed, Consumer<Snapshot> done) {
     machineThread.execute(
         () -> {
           Image image = machine.capture();
           background.execute(
               () ->
                   done.accept(
-                      new Snapshot(image.position(), image.records(destination).iterator())));
+                      new Snapshot(image.position(), image.records(feed.tenants()).iterator())));
         });
   }
 
@@ -194,10 +194,10 @@ public final class GroupPublisher implements SnapshotSource {
     }
 
     @Override
-    public List<byte[]> recordsFor(Shard destination) {
+    public List<byte[]> recordsFor(Feed feed) {
       List<byte[]> owned = new ArrayList<>();
       for (int i = 0; i < keys.length; i++) {
-        if (destination.owns(keys[i])) {
+        if (feed.tenants().owns(keys[i])) {
           owned.add(records.get(i));
         }
       }

@@ -1,6 +1,6 @@
 package dev.tern.confirm.seats;
 
-import dev.tern.confirm.report.Shards;
+import dev.tern.node.Shards;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 

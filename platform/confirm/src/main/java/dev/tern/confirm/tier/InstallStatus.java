@@ -2,8 +2,8 @@ package dev.tern.confirm.tier;
 
 import dev.tern.confirm.report.Arrears;
 import dev.tern.confirm.report.LaggingSwitch;
-import dev.tern.confirm.report.Shards;
 import dev.tern.node.Shard;
+import dev.tern.node.Shards;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package dev.tern.confirm.tier;
 
 import dev.tern.confirm.report.LaggingSwitch;
-import dev.tern.confirm.report.Shards;
+import dev.tern.node.Shards;
 import java.util.List;
 
 /**

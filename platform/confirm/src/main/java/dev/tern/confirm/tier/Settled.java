@@ -1,6 +1,6 @@
 package dev.tern.confirm.tier;
 
-import dev.tern.confirm.report.Shards;
+import dev.tern.node.Shards;
 import java.util.List;
 
 /**

@@ -5,7 +5,7 @@ import static dev.tern.confirm.tier.Obstacle.Kind.SHARD;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.confirm.log.AwaitedChange;
-import dev.tern.confirm.report.Shards;
+import dev.tern.node.Shards;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,0 +1,70 @@
+package dev.tern.logical;
+
+import dev.tern.node.Shard;
+import dev.tern.node.Shards;
+import dev.tern.universal.ChassisRecord;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A whole tenant, for the feeds that its span has just reached. */
+final class CatchUp implements Part {
+  private final TenantImage image;
+  private final long cost;
+  private final Shards before;
+  private final Shards gained;
+  private final int[] pioneers;
+
+  /**
+   * @param before the chassis shards that the span reached before
+   * @param pioneers its switches in any other
+   */
+  CatchUp(TenantImage image, long cost, Shards before, int[] pioneers) {
+    this.image = image;
+    this.cost = cost;
+    this.before = before;
+    this.pioneers = pioneers;
+    var indexes = new BitSet();
+    for (int switchKey : pioneers) {
+      indexes.set(Shard.of(switchKey, before.count()));
+    }
+    gained = new Shards(before.count(), indexes);
+  }
+
+  @Override
+  public int tenant() {
+    return image.tenant;
+  }
+
+  @Override
+  public boolean concerns(Shards feed) {
+    return gained.meet(feed) && !before.meet(feed);
+  }
+
+  @Override
+  public long cost() {
+    return cost;
+  }
+
+  @Override
+  public long bytes() {
+    return image.bytes();
+  }
+
+  @Override
+  public Routed holds() {
+    var holds = new Routed();
+    for (int switchKey : pioneers) {
+      holds.add(new ChassisRecord.Hold(image.tenant, switchKey));
+    }
+    return holds;
+  }
+
+  @Override
+  public Supplier<Routed> divide(CompiledGroups groups, Consumer<Runnable> tasks) {
+    var records = new Routed();
+    tasks.accept(() -> image.write(gained, groups, records));
+    LogicalMetrics.CATCH_UPS.inc();
+    return () -> records;
+  }
+}

@@ -1,0 +1,215 @@
+package dev.tern.logical;
+
+import static dev.tern.universal.ChassisRecord.WHOLE_SPAN;
+
+import dev.tern.model.SecurityGroup;
+import dev.tern.node.Digests;
+import dev.tern.node.Shards;
+import dev.tern.universal.ChassisRecord;
+import dev.tern.universal.UniversalRule;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * What changes of a tenant, for the feeds that had it. One that its span leaves gets only the
+ * leaves.
+ */
+final class Difference implements Part {
+  /** A security group's rules, for the feeds that did not enforce it and now do. */
+  private record Introduction(SecurityGroup group, Predicate<Shards> audience) {}
+
+  /**
+   * A security group's new rules, for the switches that enforce it and the feeds that have the old
+   * ones.
+   */
+  private record GroupEdit(
+      SecurityGroup before, SecurityGroup now, int[] hosts, Predicate<Shards> audience) {}
+
+  private static final int MEMBERSHIP_BYTES = 32;
+  private static final int REWRITES_PER_TASK = 256;
+
+  private final int tenant;
+  private final Shards reached;
+  private final Shards reaches;
+  private final List<Placed> before;
+  private final List<Placed> after;
+  private final boolean rewritesSpan;
+  private final List<Introduction> introductions = new ArrayList<>();
+  private final List<GroupEdit> edits = new ArrayList<>();
+  private final List<ChassisRecord> memberships = new ArrayList<>();
+  private long cost;
+
+  /**
+   * Takes the span's chassis shards, and the resources that change, as they were and as they are.
+   */
+  Difference(int tenant, Shards reached, Shards reaches, List<Placed> before, List<Placed> after) {
+    this.tenant = tenant;
+    this.reached = reached;
+    this.reaches = reaches;
+    this.before = before;
+    this.after = after;
+    for (int i = 0; i < before.size() && !reaches.isEmpty(); i++) {
+      cost += Placed.cost(before.get(i).recipe()) + Placed.cost(after.get(i).recipe());
+    }
+    rewritesSpan = cost > 0;
+  }
+
+  void introduce(SecurityGroup group, Shards enforced, Shards enforce) {
+    if (!enforced.include(enforce)) {
+      introductions.add(
+          new Introduction(group, feed -> enforce.meet(feed) && !enforced.meet(feed)));
+      cost += CompiledGroups.cost(group);
+    }
+  }
+
+  void edit(SecurityGroup was, SecurityGroup now, Shards enforced, Reach hosts) {
+    Shards enforce = hosts.shards();
+    if (!enforced.isEmpty() && !enforce.isEmpty()) {
+      edits.add(
+          new GroupEdit(
+              was, now, hosts.switches(), feed -> enforce.meet(feed) && enforced.meet(feed)));
+      cost += CompiledGroups.cost(was) + CompiledGroups.cost(now);
+    }
+  }
+
+  /** A switch joins or leaves the span, or begins or ceases to enforce a group. */
+  void add(ChassisRecord membership) {
+    memberships.add(membership);
+  }
+
+  @Override
+  public int tenant() {
+    return tenant;
+  }
+
+  @Override
+  public boolean concerns(Shards feed) {
+    return reached.meet(feed);
+  }
+
+  @Override
+  public long cost() {
+    return cost;
+  }
+
+  @Override
+  public long bytes() {
+    long bytes = replacedBytes();
+    for (GroupEdit edit : edits) {
+      bytes += (long) Integer.BYTES * edit.hosts.length;
+    }
+    return bytes
+        + (long) MEMBERSHIP_BYTES * (memberships.size() + 2L * after.size() + introductions.size());
+  }
+
+  /** The resources that it replaces, which the history's earlier catch-ups may keep alive. */
+  private long replacedBytes() {
+    long bytes = 0;
+    for (Placed each : before) {
+      bytes += Placed.bytes(each.recipe());
+    }
+    return bytes;
+  }
+
+  @Override
+  public Routed holds() {
+    IntSortedSet switches = new IntAVLTreeSet();
+    memberships.forEach(record -> switches.add(record.switchKey()));
+    edits.forEach(edit -> IntStream.of(edit.hosts).forEach(switches::add));
+    var holds = new Routed();
+    for (int switchKey : switches) {
+      holds.add(new ChassisRecord.Hold(tenant, switchKey));
+    }
+    if (rewritesSpan) {
+      var whole = new Routed();
+      whole.add(new ChassisRecord.Hold(tenant, WHOLE_SPAN));
+      holds.add(reaches::meet, whole);
+    }
+    return holds;
+  }
+
+  /** All removals come before any addition, since one resource may take over another's rule. */
+  @Override
+  public Supplier<Routed> divide(CompiledGroups groups, Consumer<Runnable> tasks) {
+    var removals = new ArrayList<Routed>();
+    var additions = new ArrayList<Routed>();
+    var rest = new Routed();
+    tasks.accept(() -> writeRest(rest, groups));
+    for (int first = 0; rewritesSpan && first < before.size(); first += REWRITES_PER_TASK) {
+      int from = first;
+      int to = Math.min(before.size(), first + REWRITES_PER_TASK);
+      var removed = new Routed();
+      var added = new Routed();
+      removals.add(removed);
+      additions.add(added);
+      tasks.accept(() -> writeRewrites(from, to, removed, added));
+    }
+    return () -> {
+      var rewrites = new Routed();
+      removals.forEach(rewrites::addAll);
+      additions.forEach(rewrites::addAll);
+      var all = new Routed();
+      all.add(reaches::meet, rewrites);
+      all.addAll(rest);
+      all.charge(replacedBytes());
+      return all;
+    };
+  }
+
+  /** What follows the rewrites. Memberships come last, since a node applies them all at once. */
+  private void writeRest(Routed out, CompiledGroups groups) {
+    introductions.forEach(each -> out.add(each.audience, groups.of(each.group)));
+    edits.forEach(edit -> out.add(edit.audience, recordsOf(edit, groups)));
+    memberships.forEach(out::add);
+  }
+
+  private void writeRewrites(int from, int to, Routed removals, Routed additions) {
+    IntSet left = new IntOpenHashSet(0);
+    for (ChassisRecord record : memberships) {
+      if (record instanceof ChassisRecord.SpanLeave) {
+        left.add(record.switchKey());
+      }
+    }
+    for (int i = from; i < to; i++) {
+      Set<UniversalRule> gone = new LinkedHashSet<>(before.get(i).rules());
+      for (UniversalRule rule : after.get(i).rules()) {
+        if (!gone.remove(rule)) {
+          additions.add(new ChassisRecord.RuleAdd(rule));
+        }
+      }
+      for (UniversalRule rule : gone) {
+        var add = new ChassisRecord.RuleAdd(rule);
+        // A switch that leaves the span loses its local rules with the leave.
+        if (!left.contains(add.switchKey())) {
+          removals.add(add.switchKey(), ChassisRecord.removalOf(add.encode()));
+        }
+      }
+    }
+  }
+
+  private Routed recordsOf(GroupEdit edit, CompiledGroups groups) {
+    List<byte[]> were = groups.of(edit.before).recordsFor(reaches);
+    List<byte[]> are = groups.of(edit.now).recordsFor(reaches);
+    var records = new Routed();
+    without(were, are).forEach(record -> records.add(WHOLE_SPAN, ChassisRecord.removalOf(record)));
+    without(are, were).forEach(record -> records.add(WHOLE_SPAN, record));
+    return records;
+  }
+
+  private static List<byte[]> without(List<byte[]> records, List<byte[]> others) {
+    Set<Long> ids = new HashSet<>();
+    others.forEach(record -> ids.add(Digests.of(record)));
+    return records.stream().filter(record -> !ids.contains(Digests.of(record))).toList();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tern.logical;
+
+import static dev.tern.universal.ChassisRecord.WHOLE_SPAN;
+
+import dev.tern.node.Shards;
+import dev.tern.stream.Feed;
+import dev.tern.stream.GroupOutput;
+import dev.tern.universal.ChassisRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Encoded records in order, each with a test for the feeds that get it. It names no feed, so a
+ * sender's history also serves those that nobody had asked for when the group was compiled.
+ */
+final class Routed implements GroupOutput {
+  /** What a record takes besides its bytes. */
+  private static final int RECORD_BYTES = 56;
+
+  private static final int SECTION_BYTES = 128;
+
+  private sealed interface Piece {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Single(int switchKey, byte[] record) implements Piece {}
+
+  private record Section(Predicate<Shards> audience, Supplier<Routed> records) implements Piece {}
+
+  private final List<Piece> pieces = new ArrayList<>();
+  private long bytes = SECTION_BYTES;
+
+  void add(ChassisRecord record) {
+    add(record.switchKey(), record.encode());
+  }
+
+  /** For the feeds that have the switch, or for all. */
+  void add(int switchKey, byte[] record) {
+    pieces.add(new Single(switchKey, record));
+    bytes += RECORD_BYTES + record.length;
+  }
+
+  /** Only for the feeds whose shards pass the test. */
+  void add(Predicate<Shards> audience, Routed records) {
+    if (!records.pieces.isEmpty()) {
+      addUnbuilt(audience, () -> records, records.bytes);
+    }
+  }
+
+  /** The same for records that are fetched each time that such a feed asks. */
+  void addUnbuilt(Predicate<Shards> audience, Supplier<Routed> records, long keptBytes) {
+    pieces.add(new Section(audience, records));
+    bytes += keptBytes;
+  }
+
+  void addAll(Routed more) {
+    pieces.addAll(more.pieces);
+    bytes += more.bytes - SECTION_BYTES;
+  }
+
+  /** Counts other memory that lasts as long as these records. */
+  void charge(long more) {
+    bytes += more;
+  }
+
+  @Override
+  public List<byte[]> recordsFor(Feed feed) {
+    List<byte[]> records = recordsFor(feed.switches());
+    LogicalMetrics.RECORDS_OUT.inc(records.size());
+    return records;
+  }
+
+  List<byte[]> recordsFor(Shards switches) {
+    var found = new ArrayList<byte[]>();
+    collect(switches, found);
+    return found;
+  }
+
+  private void collect(Shards switches, List<byte[]> found) {
+    for (int i = 0; i < pieces.size(); i++) {
+      Piece piece = pieces.get(i);
+      if (piece instanceof Single single) {
+        if (single.switchKey == WHOLE_SPAN || switches.own(single.switchKey)) {
+          found.add(single.record);
+        }
+      } else if (piece instanceof Section section && section.audience.test(switches)) {
+        section.records.get().collect(switches, found);
+      }
+    }
+  }
+
+  @Override
+  public long bytes() {
+    return bytes;
+  }
+}
