@@ -4,6 +4,7 @@ import dev.tern.check.Absence;
 import dev.tern.check.Check;
 import dev.tern.check.CheckOptions;
 import dev.tern.check.CheckReport;
+import dev.tern.check.Outage;
 import dev.tern.launcher.Chaos;
 import dev.tern.launcher.Cleanup;
 import dev.tern.launcher.ClusterSpec;
@@ -48,7 +49,8 @@ public record Bench(
       long reloads,
       @Nullable TierRecovery recovery,
       @Nullable Bullying bullying,
-      @Nullable HonestTimes honest) {}
+      @Nullable HonestTimes honest,
+      @Nullable Rush rush) {}
 
   /** Runs in the scratch folders, which are kept if the run fails, or if asked. */
   public BenchReport run(Scratch scratch, boolean keep) throws IOException {
@@ -83,6 +85,9 @@ public record Bench(
       Chaos.Event lost = events.getFirst();
       check.absence = new Absence(Set.copyOf(lost.nodes()), lost.timeUs(), events.get(1).timeUs());
     }
+    if (disturbance.scenario() == Scenario.BACKLOG) {
+      check.outage = new Outage(events.getFirst().timeUs(), events.get(1).timeUs());
+    }
     CheckReport verdict = Check.run(record, cluster.switchLogs(), check, progress);
     return new BenchReport(
         disturbance.scenario(),
@@ -97,6 +102,7 @@ public record Bench(
         played.recovery,
         played.bullying,
         played.honest,
+        played.rush,
         check.maxDelay.toMillis(),
         verdict);
   }
@@ -125,6 +131,10 @@ public record Bench(
           meter.thenApplyAsync(
               _ -> heavy == null ? null : heavy.play(progress),
               Thread.ofPlatform().daemon()::start);
+      var rushed =
+          meter.thenApplyAsync(
+              _ -> load.peak.lasts().isZero() ? null : Rush.watch(generator, load.peak),
+              Thread.ofPlatform().daemon()::start);
       progress.accept("Sending %,.0f changes a second".formatted(load.rate()));
       LoadSummary summary = generator.run(() -> meter.complete(new UsageMeter(cluster)));
       Map<Role, Usage> usage = meter.join().stop();
@@ -146,7 +156,8 @@ public record Bench(
         progress.accept("Some changes were still not installed a minute after the load");
       }
       cluster.saveMetrics();
-      return new Played(summary, usage, Bullying.reloadsIn(cluster), recovery, bullying, honest);
+      return new Played(
+          summary, usage, Bullying.reloadsIn(cluster), recovery, bullying, honest, await(rushed));
     }
   }
 

@@ -34,6 +34,7 @@ public record BenchReport(
     @Nullable TierRecovery recovery,
     @Nullable Bullying bullying,
     @Nullable HonestTimes honest,
+    @Nullable Rush rush,
     long boundMs,
     CheckReport check) {
 
@@ -49,7 +50,10 @@ public record BenchReport(
 
   private double worstMs() {
     // An overload is meant to be refused, and its generator then holds changes back.
-    Latency install = scenario == Scenario.OVERLOAD ? check.fromAcceptedSending() : check.install();
+    Latency install =
+        scenario == Scenario.OVERLOAD || scenario == Scenario.FLOOD
+            ? check.fromAcceptedSending()
+            : check.install();
     return Math.max(install.worstMs(), honest == null ? 0 : honest.worstMs());
   }
 
@@ -108,6 +112,9 @@ public record BenchReport(
             : "")
         + (bullying == null ? "" : bullying.summary(check, load))
         + (honest == null ? "" : honest.summary())
+        + (rush == null
+            ? ""
+            : rush.summary(check) + load.statuses().getOrDefault("429", 0L) + " 429s; ")
         + (scenario == Scenario.HEAVY
             ? load.statuses().getOrDefault("429", 0L) + " 429s to others; "
             : "")

@@ -35,7 +35,8 @@ public record Disturbance(
     Severity severity) {
   void play(LocalCluster cluster, Chaos chaos, Duration measured) {
     switch (scenario) {
-      case CALM, WIDE, HEAVY, RATE, RESTART_ALL, REFILL -> {}
+      case CALM, WIDE, HEAVY, RATE, RESTART_ALL, REFILL, FLOOD -> {}
+      case BACKLOG -> hit(cluster, chaos, Fault.KILL, measured.minus(hold).dividedBy(4));
       case RANDOM ->
           new RandomFaults(seed, RandomFaults.allowedIn(cluster.spec()), hold.dividedBy(3))
               .run(cluster, chaos, measured.minus(hold));

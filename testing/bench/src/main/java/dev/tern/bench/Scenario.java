@@ -43,6 +43,10 @@ public enum Scenario {
   CROWD(null),
   /** The logical layer is slowed, and offered far more than it can take. So too for kills. */
   OVERLOAD(null),
+  /** All controllers are down while clients retry, and then start at once. */
+  BACKLOG(null),
+  /** For a while, far more is offered than the cluster can take. */
+  FLOOD(null),
   /** Honest heavy work: subnet moves, a drain and an import. */
   HEAVY(null),
   /** After the load, all controllers restart at once. */
@@ -73,7 +77,7 @@ public enum Scenario {
       case CUT_SWITCHES, DELAY -> List.of("chassis");
       case ZONE -> List.of("leader-zone");
       case PAIR -> List.of("logical-shard-0");
-      case ROLL, LOSE -> List.of("controllers");
+      case ROLL, LOSE, BACKLOG -> List.of("controllers");
       default -> List.of("leader", "logical", "chassis");
     };
   }

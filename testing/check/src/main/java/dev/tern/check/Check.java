@@ -70,6 +70,6 @@ public final class Check {
         totals,
         clients,
         changes.sizes(),
-        changes.timings(allLogs, options.absence));
+        changes.timings(allLogs, options.absence, options.outage));
   }
 }

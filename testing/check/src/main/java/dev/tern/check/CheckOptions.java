@@ -31,6 +31,7 @@ public final class CheckOptions {
   public boolean upgraded;
 
   public Absence absence = Absence.NONE;
+  public Outage outage = Outage.NONE;
 
   long maxDelayUs() {
     return maxDelay.toMillis() * 1000;

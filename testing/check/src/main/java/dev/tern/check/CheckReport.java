@@ -130,6 +130,16 @@ public record CheckReport(
     return named(Timings.AFTER_RETURN);
   }
 
+  /** From the end of an {@link Outage} until the changes that were due by then were installed. */
+  public Latency afterOutage() {
+    return named(Timings.AFTER_OUTAGE);
+  }
+
+  /** The same for the first that fell due within it, and that wrote to a switch. */
+  public double firstAfterOutageMs() {
+    return timings().leastMs(Timings.LOGGED_AFTER_OUTAGE);
+  }
+
   /** Joins the reports of one run, which must cover different switches and generators. */
   public static CheckReport merge(List<CheckReport> reports) {
     var violations = new TreeMap<Promise, Violations>();
@@ -160,9 +170,13 @@ public record CheckReport(
   }
 
   private Latency named(String histogram) {
+    return timings().latency(histogram);
+  }
+
+  private Timings timings() {
     var timings = new Timings();
     timings.add(histograms, List.of());
-    return timings.latency(histogram);
+    return timings;
   }
 
   /** The mean number of switches that a measured change touched. */

@@ -20,6 +20,8 @@ final class Timings {
   static final String CONFIRM = "confirm";
   static final String OTHER_TENANTS = "other-tenants";
   static final String AFTER_RETURN = "after-return";
+  static final String AFTER_OUTAGE = "after-outage";
+  static final String LOGGED_AFTER_OUTAGE = "logged-after-outage";
   static final String ACCEPTED = "from-accepted-sending";
 
   private final Map<String, Histogram> histograms = new TreeMap<>();
@@ -53,6 +55,10 @@ final class Timings {
 
   Latency latency(String name) {
     return Latency.of(histogram(name));
+  }
+
+  double leastMs(String name) {
+    return histogram(name).getMinValue() / 1e3;
   }
 
   Map<String, Latency> byKind() {

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +30,15 @@ final class Courier {
     boolean inDoubt;
     long lastSavedUs;
     long lastProbeUs;
+    boolean away;
+    boolean dialled;
 
     Node(NodeConnections connections) {
       this.connections = connections;
+    }
+
+    boolean hasRoom() {
+      return !(away && dialled) && connections.hasRoom();
     }
   }
 
@@ -49,6 +56,14 @@ final class Courier {
 
   /** See {@link LoadOptions#takesRefusals}. */
   boolean takesRefusals;
+
+  /**
+   * Whether a node that takes no connection is tried by one request in each sweep. Otherwise a long
+   * outage would spend the machine on dialling, and the record on saying so.
+   */
+  boolean pacesDials;
+
+  final LongAdder sent = new LongAdder();
 
   private int turn;
 
@@ -99,8 +114,7 @@ final class Courier {
   /** Whether a node that would be chosen has a free connection. */
   private boolean hasRoom() {
     boolean anyTrusted = nodes.stream().anyMatch(node -> !node.inDoubt);
-    return nodes.stream()
-        .anyMatch(node -> !(anyTrusted && node.inDoubt) && node.connections.hasRoom());
+    return nodes.stream().anyMatch(node -> !(anyTrusted && node.inDoubt) && node.hasRoom());
   }
 
   private void probeNodesInDoubt(PendingRequest request, long nowUs) {
@@ -129,13 +143,15 @@ final class Courier {
   }
 
   private boolean canTake(int node, PendingRequest request) {
-    return !request.awaitedNodes.get(node) && nodes.get(node).connections.hasRoom();
+    return !request.awaitedNodes.get(node) && nodes.get(node).hasRoom();
   }
 
   private void attemptAt(int node, PendingRequest request, long nowUs) {
     request.awaitedNodes.set(node);
     request.lastSentUs = nowUs;
     request.retryAtUs = 0;
+    sent.increment();
+    nodes.get(node).dialled = true;
     nodes.get(node).connections.send(request, nowUs);
   }
 
@@ -145,6 +161,7 @@ final class Courier {
     Node node = nodes.get(attempt.node());
     boolean failed = attempt.outcomeUnknown() || attempt.status() == 503;
     node.inDoubt = failed;
+    node.away = pacesDials && attempt.status() == Attempt.NO_ANSWER;
     if (attempt.status() == 200 && request.key != null) {
       node.lastSavedUs = attempt.answeredUs();
     }
@@ -191,6 +208,7 @@ final class Courier {
   private void sweep() {
     long nowUs = WallClock.micros();
     again.clear();
+    nodes.forEach(node -> node.dialled = false);
     for (PendingRequest request : List.copyOf(undecided)) {
       if (nowUs >= request.giveUpUs) {
         if (request.awaitedNodes.isEmpty()) {

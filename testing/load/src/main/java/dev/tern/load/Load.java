@@ -61,13 +61,14 @@ public final class Load implements AutoCloseable {
     order = new CommittedOrder(access, folder);
     order.catchUp();
     recorder = new Recorder(folder.create(folder.client(options.part)));
-    int laneCount = (int) Math.ceil(options.rate() / options.parts / CHANGES_PER_SECOND_PER_LANE);
+    double rate = options.highestRate() / options.parts;
+    int laneCount = (int) Math.ceil(rate / CHANGES_PER_SECOND_PER_LANE);
     loops =
         new MultiThreadIoEventLoopGroup(
             laneCount, new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
     // With three nodes, enough that requests queue here only once answers take most of a second.
     // The top keeps three nodes' connections within a limit of 20,000 open files.
-    int connectionsPerNode = (int) Math.clamp(options.rate() / options.parts / 4, 1000, 5500);
+    int connectionsPerNode = (int) Math.clamp(rate / 4, 1000, 5500);
     String run = Long.toString(WallClock.micros(), Character.MAX_RADIX);
     for (int i = 0; i < laneCount; i++) {
       EventLoop loop = loops.next();
@@ -75,6 +76,7 @@ public final class Load implements AutoCloseable {
       var workload = new Workload(options, switches, share, laneCount * options.parts);
       var courier = new Courier(access, loop, connectionsPerNode / laneCount, recorder::add);
       courier.takesRefusals = options.takesRefusals;
+      courier.pacesDials = options.peak.outage();
       lanes.add(
           new WorkloadPlayer(loop, options, workload, run + "-" + share, courier, recorder::add));
     }
@@ -225,7 +227,12 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  private long saved() {
+  /** How many requests have been sent so far, retries included. */
+  public long sent() {
+    return lanes.stream().mapToLong(WorkloadPlayer::sent).sum();
+  }
+
+  public long saved() {
     return lanes.stream().mapToLong(WorkloadPlayer::saved).sum();
   }
 

@@ -96,6 +96,22 @@ public final class LoadOptions {
   /** Whether a 429 ends a change. A node that fails or falls silent is still left for another. */
   public boolean takesRefusals;
 
+  /**
+   * A part of the measured time with another rate.
+   *
+   * @param outage whether the controllers are down meanwhile. Clients then keep every change, and a
+   *     higher rate stands for a longer outage, subnet moves included. Otherwise no further change
+   *     comes while those of a second are unanswered
+   */
+  public record Peak(Duration after, Duration lasts, double rate, boolean outage) {}
+
+  public Peak peak = new Peak(Duration.ZERO, Duration.ZERO, 0, false);
+
+  /** The rate that the generator must be able to send. After an outage all clients come at once. */
+  double highestRate() {
+    return Math.max(rate(), peak.outage ? 12 * rate() : peak.rate);
+  }
+
   /** How many switches this scale is meant for. The load uses all that the cluster has. */
   public int switches() {
     return (int) Math.max(2, Math.round(4000 * scale));
@@ -117,6 +133,9 @@ public final class LoadOptions {
   public void validate() {
     require(scale > 0 && scale <= 100, "--scale must be above 0 and at most 100");
     require(rate() > 0 && rate() <= 1e6, "--rate must be above 0 and at most 1000000");
+    require(
+        peak.rate == 0 || (peak.rate >= rate() && peak.rate <= 1e6),
+        "--peak must be from --rate to 1000000");
     require(duration.isPositive(), "--duration must be above 0");
     require(sample >= 0 && sample <= 1, "--sample must be from 0 to 1");
     require(part >= 0 && part < parts, "--part must be from 0 to one less than --parts");

@@ -23,7 +23,11 @@ final class Workload {
   /** Edits that are due together, so many seconds after the start. */
   record Due(double seconds, List<Edit> edits) {}
 
-  private record Source(double due, DoubleSupplier gap, Supplier<List<Edit>> edits) {}
+  private record Source(double due, double end, DoubleSupplier gap, Supplier<List<Edit>> edits) {
+    Source(double due, DoubleSupplier gap, Supplier<List<Edit>> edits) {
+      this(due, Double.POSITIVE_INFINITY, gap, edits);
+    }
+  }
 
   private final List<String> switches;
   private final SplittableRandom random;
@@ -36,12 +40,16 @@ final class Workload {
       new PriorityQueue<>(Comparator.comparingDouble(Source::due));
   private int shortLivedMade;
 
+  /** How many of its changes are unanswered. Only a {@link LoadOptions.Peak} depends on it. */
+  int unanswered;
+
   /** Takes every {@code shares}-th tenant, from number {@code share}. */
   Workload(LoadOptions options, List<String> switches, int share, int shares) {
     this.switches = switches;
     guests = options.guests;
     random = new SplittableRandom(options.seed * 1_000_003 + share);
     shortLivedPrefix = TenantShape.PREFIX + "brief-" + share + "-";
+    double more = options.peak.rate() / options.rate() - 1;
     List<TenantShape> shapes = TenantShape.all(options, switches.size());
     List<TenantShape> movers = shapes.stream().filter(TenantShape::movesSubnet).toList();
     for (int i = share; i < shapes.size(); i += shares) {
@@ -50,6 +58,9 @@ final class Workload {
       if (tenant.shape.movesSubnet()) {
         double first = 0.5 + movers.indexOf(tenant.shape);
         sources.add(new Source(first, movers::size, () -> List.of(tenant.moveSubnet())));
+        if (options.peak.outage() && more > 0) {
+          addToPeak(options, () -> movers.size() / more, () -> List.of(tenant.moveSubnet()));
+        }
       }
       if (i == 0 && options.surges) {
         sources.add(new Source(1, () -> 2, () -> List.of(tenant.surge())));
@@ -61,6 +72,23 @@ final class Workload {
     // Half a percent over, so that chance does not leave a run just under the rate asked for.
     arriveAtRandom(rate * (1.005 - SHARE_IN_BURSTS), this::single);
     arriveAtRandom(rate * SHARE_IN_BURSTS / BURST_SIZE, this::burst);
+    if (more > 0 && rate > 0) {
+      double most = options.peak.outage() ? Double.MAX_VALUE : rate * (more + 1);
+      addToPeak(
+          options,
+          () -> random.nextExponential() / (rate * more * (1 - SHARE_IN_BURSTS)),
+          () -> unanswered >= most ? List.of() : singleOrBurst());
+    }
+  }
+
+  private void addToPeak(LoadOptions options, DoubleSupplier gap, Supplier<List<Edit>> edits) {
+    double from = options.warmUpSeconds() + options.peak.after().toMillis() / 1e3;
+    double to = from + options.peak.lasts().toMillis() / 1e3;
+    sources.add(new Source(from + gap.getAsDouble(), to, gap, edits));
+  }
+
+  private List<Edit> singleOrBurst() {
+    return random.nextDouble() < SHARE_IN_BURSTS / BURST_SIZE ? burst() : single();
   }
 
   /** Call once, before {@link #next}. */
@@ -70,13 +98,18 @@ final class Workload {
 
   /** The next edits, or none if they are due after {@code end}. */
   Due next(double end) {
-    if (sources.element().due() >= end) {
-      return new Due(end, List.of());
+    while (sources.element().due() < end) {
+      Source source = sources.remove();
+      double next = source.due() + source.gap().getAsDouble();
+      if (next <= source.end()) {
+        sources.add(new Source(next, source.end(), source.gap(), source.edits()));
+      }
+      List<Edit> edits = source.edits().get();
+      if (!edits.isEmpty()) {
+        return new Due(source.due(), edits);
+      }
     }
-    Source source = sources.remove();
-    sources.add(
-        new Source(source.due() + source.gap().getAsDouble(), source.gap(), source.edits()));
-    return new Due(source.due(), source.edits().get());
+    return new Due(end, List.of());
   }
 
   private void arriveAtRandom(double perSecond, Supplier<List<Edit>> edits) {

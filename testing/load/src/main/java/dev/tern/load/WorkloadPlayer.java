@@ -63,6 +63,10 @@ final class WorkloadPlayer {
     return saved;
   }
 
+  long sent() {
+    return courier.sent.sum();
+  }
+
   /** Creates the tenants, a few at a time. Fails if any is refused. */
   CompletableFuture<Void> populate() {
     var done = new CompletableFuture<Void>();
@@ -110,6 +114,7 @@ final class WorkloadPlayer {
         boolean measured = due.seconds() >= options.warmUpSeconds();
         submit(edit, measured, dueUs(due, startUs), options.retryFor.toMillis() * 1000, _ -> {});
       }
+      workload.unanswered = open;
       due = workload.next(endSeconds);
     }
     Workload.Due next = due;
@@ -162,7 +167,7 @@ final class WorkloadPlayer {
               changeDecided(edit, outcome, readPath);
             });
     request.needed = populating;
-    if (open >= MAX_OPEN) {
+    if (open >= MAX_OPEN && !options.peak.outage()) {
       record.accept(request.exchange());
       return;
     }

@@ -59,6 +59,9 @@ import picocli.CommandLine.Option;
       "  crowd           600 tenants each write 2,000 rules a second to one switch; the same",
       "  overload        the logical layer is slowed, and offered ten times the usual rate, with",
       "                  no retries; the same",
+      "  backlog         all controllers are down for --hold while clients retry; times run",
+      "                  from their start",
+      "  flood           --peak is offered for --hold; prints what is saved, and the recovery",
       "  heavy           ten subnet moves at once, a drain of 40 switches and an import of",
       "                  3,000 tenants, with revocations beside them",
       "  restart-all     after the load, all controllers restart: time, and rules rewritten",
@@ -101,6 +104,14 @@ public final class BenchCommand implements Callable<Integer> {
       description = "For rate (default: 2, 5, 10, 15, 20, 25 and 30 thousand, times scale).")
   List<Double> rates = new ArrayList<>();
 
+  @Option(
+      names = "--peak",
+      paramLabel = "RATE",
+      description =
+          "Changes a second during --hold, for flood (default: 20 times --rate) and backlog"
+              + " (default: --rate).")
+  double peak;
+
   @Mixin SeverityOptions severity = new SeverityOptions();
   @Mixin LoadOptions load = new LoadOptions();
   @Mixin ShapeOptions shape = new ShapeOptions();
@@ -134,6 +145,17 @@ public final class BenchCommand implements Callable<Integer> {
     }
     if (scenario == Scenario.PAIR && hold == null && fault == Fault.KILL) {
       hold = Duration.ZERO;
+    }
+    if (scenario == Scenario.BACKLOG || scenario == Scenario.FLOOD) {
+      boolean outage = scenario == Scenario.BACKLOG;
+      hold = held();
+      double rate = peak != 0 ? peak : (outage ? 1 : 20) * load.rate();
+      load.peak = new LoadOptions.Peak(load.duration.dividedBy(4), hold, rate, outage);
+      load.duration = load.duration.plus(hold);
+      load.retryFor = load.retryFor.plus(load.duration);
+      check.overloaded |= !outage;
+    } else if (peak != 0) {
+      throw new IllegalArgumentException("--peak is for the scenarios flood and backlog");
     }
     if (scenario == Scenario.RATE) {
       return climb();
@@ -173,15 +195,18 @@ public final class BenchCommand implements Callable<Integer> {
     ClusterSpec spec =
         shape.over(
             ShapeOptions.defaults(load.switches(), 0, scenario.partitions() || fault.onLink()));
-    Duration fifth = load.duration.dividedBy(5);
-    Duration brief = fifth.compareTo(LONGEST_DEFAULT_HOLD) < 0 ? fifth : LONGEST_DEFAULT_HOLD;
-    Duration held = Objects.requireNonNullElse(hold, scenario.lasts() ? load.duration : brief);
-    var disturbance = new Disturbance(scenario, targets, fault, held, load.seed, severity.get());
+    var disturbance = new Disturbance(scenario, targets, fault, held(), load.seed, severity.get());
     Path logs = shape.switchLogs == null ? Scratch.MEMORY : shape.switchLogs.toAbsolutePath();
     try (var scratch = new Scratch(dir.path(), logs)) {
       output.err().println(scratch.describe());
       return new Bench(spec, load, disturbance, check, output.err()::println).run(scratch, keep);
     }
+  }
+
+  private Duration held() {
+    Duration fifth = load.duration.dividedBy(5);
+    Duration brief = fifth.compareTo(LONGEST_DEFAULT_HOLD) < 0 ? fifth : LONGEST_DEFAULT_HOLD;
+    return Objects.requireNonNullElse(hold, scenario.lasts() ? load.duration : brief);
   }
 
   private void print(Object report, String text) {

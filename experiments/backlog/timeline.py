@@ -1,0 +1,76 @@
+#!/usr/bin/env python3
+"""timeline.py STEP OPTION...: runs 'tern bench OPTION...', and says where the cores went.
+
+A row covers STEP seconds, from the controllers' last start or else the load's. Columns are cores.
+"""
+import collections
+import json
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+KINDS = {"C1": "C1 Comp", "C2": "C2 Comp", "gc": "Z[A-Z]|G1|GC ", "main": "java$", "http": "http",
+         "apply": "apply|JRaft-FSM", "inst": "installs", "driver": "driver"}
+COLUMNS = [*KINDS, "input", "logical", "chassis", "load"]
+
+
+def read(path):
+    try:
+        return Path(path).read_text()
+    except OSError:
+        return ""
+
+
+def sample(roles, seen, used):
+    for pid, role in roles.items():
+        try:
+            tasks = os.listdir(f"/proc/{pid}/task")
+        except OSError:
+            continue
+        for task in tasks:
+            name, _, rest = read(f"/proc/{pid}/task/{task}/stat").partition("(")[2].rpartition(")")
+            if rest:
+                seconds = sum(map(int, rest.split()[11:13])) / 100
+                kinds = [kind for kind, start in KINDS.items() if role != "load" and re.match(start, name)]
+                used[(kinds + [role])[0]] += seconds - seen.get(task, 0)
+                seen[task] = seconds
+
+
+def main(step, options, folder):
+    tern = os.environ.get("TERN", "./tern")
+    bench = subprocess.Popen([tern, "bench", "--dir", folder, "--json", f"{folder}/out.json", *options],
+                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    lines = []
+    reader = threading.Thread(target=lambda: lines.extend((time.time(), line) for line in bench.stdout))
+    reader.start()
+    roles, seen, used, samples, stamp = {}, {}, collections.Counter(), [], None
+    while bench.poll() is None:
+        for file in Path(folder).glob("*/cluster.json"):
+            if (text := read(file)) and text != stamp:
+                stamp = text
+                roles = {n["pid"]: n["role"] for n in json.loads(text)["nodes"] if n["role"] != "switch"}
+        sample(roles | {bench.pid: "load"}, seen, used)
+        samples.append((time.time(), used.copy()))
+        time.sleep(0.25)
+    reader.join()
+    print("".join(line for _, line in lines[-60:]))
+    at = max(at for at, line in lines if line.startswith(("Sending", "mend")))
+    end = next((at for at, line in lines if line.startswith("Checking")), samples[-1][0])
+    print("s", *COLUMNS)
+    for row in range(min(14, int((end - at) / step))):
+        (t0, a), (t1, b) = (min(samples, key=lambda s: abs(s[0] - at - i * step)) for i in (row, row + 1))
+        print(f"{row * step:g}", *(f"{(b[c] - a[c]) / max(t1 - t0, 1e-3):.1f}".lstrip("0") for c in COLUMNS))
+    report = json.loads(read(f"{folder}/out.json"))
+    print("p99 by second", *(round(second["p99_ms"]) for second in report["check"]["per_second"] if second["count"]))
+    print(report["load"]["statuses"], "lag p99", report["load"]["send_lag"]["p99_ms"],
+          "switches", report["usage"]["switch"]["cores"], "bundles", report["check"]["switches"]["bundles"])
+    print([line for _, line in lines if "simulated switches" in line][-1].partition(", ")[2])
+
+
+with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryDirectory(dir="/dev/shm") as logs:
+    main(float(sys.argv[1]), ["--switch-logs", logs, *sys.argv[2:]], scratch)

@@ -1,0 +1,16 @@
+package dev.tern.check;
+
+/**
+ * From the killing of all controllers until the first was started again. The bound on a change that
+ * was unfinished then runs from its end.
+ */
+public record Outage(long fromUs, long toUs) {
+  static final Outage NONE = new Outage(0, 0);
+
+  /** The part of a wait that counts against the bound. */
+  long countedUs(long sinceUs, long doneUs) {
+    return sinceUs > toUs || doneUs < fromUs
+        ? doneUs - sinceUs
+        : Math.max(fromUs - sinceUs, doneUs - toUs);
+  }
+}
