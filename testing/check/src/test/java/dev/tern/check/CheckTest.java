@@ -262,6 +262,17 @@ class CheckTest {
     assertThat(broken().contains(Promise.BOUNDED_DELAY)).isEqualTo(late);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 55, false", "1, 45, true", "11, 55, true"})
+  void theBoundRunsUntilAnOutageAndAgainFromItsEnd(long fromSecond, long toSecond, boolean late)
+      throws IOException {
+    List<Attempt> attempts = run.exchanges.getLast().attempts();
+    long sentUs = attempts.getFirst().sentUs() - 60_000_000;
+    attempts.addFirst(new Attempt(1, sentUs, sentUs + 1000, 503, "{}"));
+    run.options.outage = new Outage(sentUs + fromSecond * 1_000_000, sentUs + toSecond * 1_000_000);
+    assertThat(broken().contains(Promise.BOUNDED_DELAY)).isEqualTo(late);
+  }
+
   @Test
   void a503ExcusesNothingWhileOtherChangesAreSaved() throws IOException {
     List<Attempt> attempts = run.exchanges.getLast().attempts();
