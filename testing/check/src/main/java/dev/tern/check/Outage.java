@@ -5,7 +5,7 @@ package dev.tern.check;
  * was unfinished then runs from its end.
  */
 public record Outage(long fromUs, long toUs) {
-  static final Outage NONE = new Outage(0, 0);
+  static final Outage NONE = new Outage(Long.MIN_VALUE, Long.MIN_VALUE);
 
   /** The part of a wait that counts against the bound. */
   long countedUs(long sinceUs, long doneUs) {
