@@ -11,8 +11,6 @@ and the guest sent first. Its ingress rule was revoked, and the host's packets s
 
 **Fix.** A contested association stays so. The other end did not know the opener, so whatever it claims later it has from this end.
 
-**Cost.** An association that [an unfiltered server's fragments](unfiltered-fragments-contest-a-flow.md) have contested is no longer settled by a whole answer. That is from reading the code.
-
 **What is left.** [Between two guests](revocation-goes-by-a-guess.md), the end that forgets a contested flow needs only one of its rules again.
 
 **Test.** `AssociationsTest.anAssociationThatWasFirstAnsweredAfterAMigrationEndsWithItsRuleAfterAFailoverToo`, which fails without the fix.

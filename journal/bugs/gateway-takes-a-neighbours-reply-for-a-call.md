@@ -1,6 +1,6 @@
 # A flow between two floating IPs that is first answered after a failover gets only that answer
 
-Status: open
+Status: fixed
 
 **Found by** an independent trial of 0.6.0's rules, in [the fix for unanswered flows](unanswered-flow-outlives-its-rule.md). Release 0.5.0 passes these packets.
 
@@ -10,8 +10,7 @@ Every later answer was dropped, with nothing revoked. A protocol without ports d
 **Cause.** From reading the rules: the answer makes the entry in the zone of the client's address. The client's switch still has only a guess, so its next packet claims either part.
 `Translations.firstAnswers` then marks the flow as opened from outside, and `betweenGuests` drops a guest's reply on such a flow.
 
-**Fix.** None was tried. The entry would have to remember that a guest's reply made it, and `firstAnswers` leave it alone.
+**Fix.** The entry's mark notes that a guest's reply has come in, and `firstAnswers` then leaves it alone. A base rule writes that from a copy of the packet:
+a ninth rule for each floating IP would exceed the frozen estimate of eight.
 
-**Remedy.** Open the flow again from another port.
-
-**Test.** `OpenersTest.aFlowBetweenFloatingIpsThatIsFirstAnsweredAfterAFailoverGoesOn`, which is expected to fail.
+**Test.** `OpenersTest.aFlowBetweenFloatingIpsThatIsFirstAnsweredAfterAFailoverGoesOn`, which fails without the fix. It also shows that either end's revocation still ends the flow.

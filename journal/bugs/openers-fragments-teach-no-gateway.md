@@ -1,4 +1,4 @@
-# A gateway that has forgotten a flow does not learn its opener from fragments
+# A gateway learns no opener from the fragments of a switch that has forgotten too
 
 Status: open
 
@@ -9,6 +9,15 @@ When its own switch forgot the flow too, the answers stopped.
 
 **Cause.** Read from the rules. The gateway's entry is back to front, and only a whole packet notes that the guest is the opener. So the gateway cannot vouch for a reply.
 
-**Fix.** None was tried. [Replies in fragments](fragmented-replies-turn-floating-flow.md) do teach a gateway.
+**Fixed in part.** A switch that knows its port to be the opener says so in every fragment, and the gateway notes that. It now also knows once a whole answer has come that its ingress rules would not let in.
+That mends the case above: `OpenersTest.aGatewayThatHasForgottenLearnsTheOpenerFromItsFragments` fails without it.
 
-**Test.** `OpenersTest.aGatewayThatHasForgottenLearnsTheOpenerFromItsFragments`, which is expected to fail. The model ends a conversation before such fragments: see its `KnownFaults`.
+**What is left.** The guest's switch has forgotten too, or has heard no whole answer, when it sends the fragments, and then forgets once more.
+Only its first fragment can tell an opener from a reply, but the user-space tracker commits a datagram by the actions of its last.
+
+| Rejected | Why |
+| --- | --- |
+| Believe the later fragments | A reply would turn its flow round, which then outlives its ingress rule |
+| Commit copies of the later ones, and add the first only if it is an opener's | A stream of replies would leave its copies in the room for incomplete datagrams, which all tenants share |
+
+**Test.** `OpenersTest.aGatewayLearnsTheOpenerFromTheFragmentsOfASwitchThatHasForgottenToo`, which is expected to fail. The model ends a conversation before such fragments: see its `KnownFaults`.

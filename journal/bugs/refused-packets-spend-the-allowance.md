@@ -1,6 +1,6 @@
 # On the user-space datapath, SCTP that a port refuses can stop its allowed associations
 
-Status: open
+Status: fixed
 
 **Found by** an independent trial of 0.6.0's rules, in [the agent's memory of associations](../associations.md). Release 0.5.0 passes these packets.
 
@@ -10,6 +10,16 @@ None of the guest's answers arrived in a probe during that time, and all did 3 s
 **Cause.** `Allowances` charges a port for each such packet before the agent has judged it, since only the agent can tell it from a reply. Past 5,000 a second, all are dropped.
 By the code, a host outside can do the same to a floating IP or a router's address.
 
-**Fix.** None was tried. A rule could drop a packet that claims to open an association where no ingress rule allows one. A sender whose groups allow both directions makes no such claim, and nor does the outside, so those need an allowance for each sender.
+**Fix.** Two parts, as each leaves a gap.
 
-**Test.** None, as it depends on the machine's speed.
+- The agent charges a refused packet to its sender too, and shuts out that sender alone after 200 of them. A gateway cannot see the port's verdict, so it charges what the guest has not answered, at 2,500 a second.
+- A sender outside can take any address. So the rules flag packets from addresses that the tracker has seen no answer to, unless the port's rules or the sender's switch speak for them. Those have an allowance of their own.
+
+| Not built | Why |
+| --- | --- |
+| Drop in rules what claims to open an association where no ingress rule allows one | A sender whose groups allow both directions makes no such claim, and nor does the outside |
+| Drop all that the flag marks | The tracker forgets after a minute and the agent after five, so a quiet association would lose true answers |
+
+**What is left.** A flood from ever new outside addresses holds up new associations from outside, though no open one.
+
+**Test.** `AssociationsTest.aRefusedFloodShutsOutOnlyItsSender`, which fails without the fix, and `AssociationTrackerTest.aFloodFromEverNewStrangersLeavesThePortsAllowanceWhole`.

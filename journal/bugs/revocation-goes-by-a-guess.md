@@ -7,18 +7,21 @@ Status: open
 **How it showed.** Two guests allow each other's UDP in both directions. Both switches forget a flow, and its server speaks first. The server then loses its ingress rule, and the flow goes on.
 No packet passes that today's rules forbid: the server may open that very flow. But the revocation should have ended it.
 
-**When.** The groups must allow the flow in reverse, and its server must speak first. Then any of these leaves no end that knows:
+**When.** The groups must allow the flow in reverse, and its server must speak first. Then either of these leaves no end that knows:
 
 - Both ends forget, by migration, restart or failover, with no packet in between. A migration counts from its first step. For TCP the guess goes by the ports, and is wrong if the client's is below 32768.
 - The flow was never answered, and the server's end forgets. The rule is revoked before the server first speaks, or the server speaks only in fragments. The opener's end knows only that it
   has sent, and not that anything was let in.
-- The flow was first answered after the server's end had forgotten it, so it is contested. Then the client's end forgets too, however many packets have passed since.
-- The server's end forgets, and it sends fragments to an unfiltered port, whose switch does not track those.
 
 **Cause.** The switches hold exactly what they would if the server had opened a new flow, which its groups allow. Only the guests know better, and Open vSwitch
 [cannot import a tracked connection](connection-stalls-when-both-ends-forget.md).
 
 **Fix.** None exists for the first case without handing connections from switch to switch: whatever stops this flow stops that new one. For the second, [a receipt](unanswered-flow-outlives-its-rule.md) was weighed and not built.
+
+Two more cases are fixed, since an end still knew. Their tests in `OpenersTest` fail without the fixes.
+
+- A contested flow's client forgot it, and took itself for the server. The other end believed its claim. A contested end now stays so.
+- A server that had forgotten sent fragments to an unfiltered client, whose switch did not track those. [It now does](unfiltered-fragments-contest-a-flow.md).
 
 **Remedy.** Revoke the reverse too, or disable the port.
 

@@ -34,7 +34,7 @@ class RulesVersionTest {
     DHCP("f172f8d1abb36106", Table.LEASE, Table.DHCP, Table.MTU),
 
     SWITCHING(
-        "432efbda102effd6",
+        "d599cca08455dc19",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -55,10 +55,10 @@ class RulesVersionTest {
 
     SIZES("4b22f9e8a245ac38", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
-    QUESTIONS("55798785570577f", Table.ASK, Table.ASKED, Table.RESUME),
+    QUESTIONS("15ec6d59cfd5092d", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "208d4507455edeb",
+        "fe6f351ec162c847",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -73,7 +73,7 @@ class RulesVersionTest {
         Table.ORPHAN),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("e7a504f06448d6b"),
+    CONNECTIONS("66b73b26dae9519c"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

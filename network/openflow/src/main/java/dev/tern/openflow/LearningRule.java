@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 
-/** A rule by which the switch itself notes a field of the latest packet of each kind. */
+/** Rules by which the switch itself writes rules, into the same table. */
 public final class LearningRule {
   private static final int LEARN = 16;
   private static final int FROM_CONSTANT = 1 << 13;
@@ -14,21 +14,45 @@ public final class LearningRule {
   private LearningRule() {}
 
   /**
-   * Each note is a rule in the same table, whose one action sets {@code into}. It matches Ethernet
-   * type 0, and so no packet.
+   * Notes a field of the latest packet of each kind. Each note is a rule whose one action sets
+   * {@code into}. It matches Ethernet type 0, and so no packet.
    *
    * @param rule has no actions
    * @param kind the fields that a note matches, as the packet had them
    */
   public static EncodedRule of(
       Rule rule, int notesPriority, List<Slice> kind, Slice noted, Slice into) {
-    ByteBuf learn = Unpooled.buffer();
-    learn.writeShort(ActionCodec.EXTENSION).writeShort(0).writeInt(ActionCodec.NICIRA);
-    learn.writeShort(LEARN).writeInt(0).writeShort(notesPriority); // No timeouts.
-    learn.writeLong(0).writeShort(0).writeByte(rule.table()).writeZero(5); // No cookie or flags.
+    ByteBuf learn = begin(rule, notesPriority);
     write(learn.writeShort(FROM_CONSTANT | Short.SIZE).writeShort(0), MatchField.ETH_TYPE.all());
     kind.forEach(slice -> write(write(learn.writeShort(slice.bits()), slice), slice));
     write(write(learn.writeShort(TO_ACTION | noted.bits()), noted), into);
+    return end(rule, learn);
+  }
+
+  /**
+   * Has a flag set from then on, for all packets of this one's kind.
+   *
+   * @param rule has no actions
+   */
+  public static EncodedRule flagging(Rule rule, int priority, List<Slice> kind, Slice flag) {
+    ByteBuf learn = begin(rule, priority);
+    kind.forEach(slice -> write(write(learn.writeShort(slice.bits()), slice), slice));
+    write(learn.writeShort(FROM_CONSTANT | TO_ACTION | flag.bits()).writeShort(1), flag);
+    return end(rule, learn);
+  }
+
+  private static ByteBuf begin(Rule rule, int priority) {
+    ByteBuf learn = Unpooled.buffer();
+    learn.writeShort(ActionCodec.EXTENSION).writeShort(0).writeInt(ActionCodec.NICIRA);
+    learn.writeShort(LEARN).writeInt(0).writeShort(priority); // No timeouts.
+    return learn
+        .writeLong(0)
+        .writeShort(0)
+        .writeByte(rule.table())
+        .writeZero(5); // No cookie or flags.
+  }
+
+  private static EncodedRule end(Rule rule, ByteBuf learn) {
     learn.writeZero(-learn.writerIndex() & 7).setShort(2, learn.writerIndex());
 
     ByteBuf out = Unpooled.buffer().writeBytes(rule.encode().bytes());

@@ -60,6 +60,9 @@ final class AddressBook {
       actions.add(Register.REMOTE_GROUP.set(group));
       actions.add(Table.ALLOW.call());
     }
+    if (!port.filtered() && !port.securityGroups().isEmpty()) {
+      actions.add(Register.REMOTE_GROUP.set(0)); // See UnfilteredFragments.
+    }
     return new Rule(Table.ADDRESSES.id(), OWN_PRIORITY, address(network, port.ip()), actions);
   }
 

@@ -12,6 +12,7 @@ import static dev.tern.pipeline.Register.TRANSLATING;
 import static dev.tern.pipeline.Register.UNREAD;
 
 import dev.tern.openflow.Action;
+import dev.tern.openflow.CtState;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -38,7 +39,9 @@ final class Associations {
   private Associations() {}
 
   static List<Rule> base() {
-    return Stream.of(protocols(), atAPort(), atAGateway()).flatMap(List::stream).toList();
+    return Stream.of(protocols(), atAPort(), atAGateway(), strangers())
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static List<Rule> protocols() {
@@ -120,6 +123,20 @@ final class Associations {
             in.and(VouchedRole.onlyReplies()),
             before(aboutTheOutside, ALLOWED.set(0))),
         resume(0, in, done, Table.SIZED.call()));
+  }
+
+  /** These have an allowance of their own, so that no flood of them stops an open association. */
+  private static List<Rule> strangers() {
+    Match unanswered = ASSOCIATED.and(Register.STRANGER.is(0)).withCtState(CtState.NEW, 0);
+    Match unwanted = TRANSLATING.is(0).and(INBOUND.is(1)).and(ALLOWED_AS_REPLY.is(0));
+    return Stream.of(
+            unwanted.and(VouchedRole.mayOpen()),
+            unwanted.and(VouchedRole.UNPROVEN_REPLY.made()),
+            TRANSLATING.is(1).and(LEAVING.is(0)))
+        .map(
+            each ->
+                Table.ASK.rule(1, unanswered.and(each), Register.STRANGER.set(1), Table.ASK.call()))
+        .toList();
   }
 
   private static Action[] ask(Action... first) {

@@ -61,10 +61,17 @@ final class Connections {
   /** Stands in the label for an address that no port has. */
   private static final long NOBODY = Packets.GATEWAY_MAC | 0x04_0000;
 
-  private static final Slice STAMP = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT, 1);
+  static final Slice STAMP = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT, 1);
   private static final Slice MARKED_OWNER = MatchField.CT_MARK.slice(0, OWNER.slice().bits());
   private static final Slice MARKED_REVERSED = MatchField.CT_MARK.slice(OWNER.slice().bits(), 1);
   static final Action TRACK = Action.track(ZONE.slice(), Table.TRACKED.id());
+
+  /**
+   * The tracker takes a fragment away from all later actions, and so from the other ports that
+   * share its address. Open vSwitch makes a true copy only for a clone that itself names the
+   * tracker.
+   */
+  static final Action TRACK_FRAGMENT = new Action.Clone(List.of(Register.FRAGMENTED.set(1), TRACK));
 
   private Connections() {}
 
@@ -78,10 +85,9 @@ final class Connections {
     var rules =
         new ArrayList<>(
             List.of(
-                Table.FILTER.rule(4, Register.UNTRACKED.is(1), Table.PASSED.call()),
-                Table.FILTER.rule(3, fragment.and(VouchedRole.UNPROVEN_REPLY.made())),
-                Table.FILTER.rule(2, fragment.and(unfiltered), Table.PASSED.call()),
-                Table.FILTER.rule(1, fragment, Register.FRAGMENTED.set(1), TRACK),
+                Table.FILTER.rule(5, Register.UNTRACKED.is(1), Table.PASSED.call()),
+                Table.FILTER.rule(4, fragment.and(VouchedRole.UNPROVEN_REPLY.made())),
+                Table.FILTER.rule(1, fragment, TRACK_FRAGMENT),
                 Table.FILTER.rule(IP, TRACK),
                 Table.TRACKED.rule(
                     Match.ANY.withCtState(TRACKED, 0),

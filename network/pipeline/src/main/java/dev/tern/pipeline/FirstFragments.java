@@ -31,16 +31,12 @@ final class FirstFragments {
   static List<Rule> base() {
     Match first = IP.with(Fragment.FIRST);
     return List.of(
-        Table.FILTER.rule(6, IP.with(Fragment.YES).with(EITHER, 1)),
+        Table.FILTER.rule(7, IP.with(Fragment.YES).with(EITHER, 1)),
         Table.FILTER.rule(
             2,
-            first
-                .and(Register.FILTERED.is(1))
-                .and(Register.INBOUND.is(1))
-                .and(VouchedRole.EITHER.made()),
+            first.and(Register.INBOUND.is(1)).and(VouchedRole.EITHER.made()),
             Action.set(EITHER, 1),
-            Register.FRAGMENTED.set(1),
-            Connections.TRACK),
+            Connections.TRACK_FRAGMENT),
         Table.PASSED.rule(
             3,
             IP.with(EITHER, 1).and(Register.FRAGMENTED.is(1)),

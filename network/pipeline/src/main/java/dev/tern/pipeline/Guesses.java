@@ -54,10 +54,14 @@ final class Guesses {
                 // A guess that fragments made does not say which parts were allowed.
                 Table.ROLE.rule(
                     PRIORITY, unvouched.with(LABEL, 0).and(outside).and(whole), contest),
-                Table.BOTH.rule(1, ALLOWED_AS_REPLY.is(0).with(LABEL, 0), STORE.set(0)),
+                Table.BOTH.rule(
+                    1, ALLOWED_AS_REPLY.is(0).with(LABEL, 0), IDENTITY.set(Packets.EXIT_MAC)),
                 Table.BOTH.rule(ALLOWED_AS_REPLY.is(0), ALLOWED.set(0)),
                 Table.ROLE.rule(
                     PRIORITY, contested.and(VouchedRole.EITHER.made()), inBothParts(both)),
+                // The other end did not know, so it has what it now claims from this one.
+                Table.ROLE.rule(
+                    PRIORITY, contested.and(VouchedRole.REPLY.made()), inBothParts(both)),
                 // The other end has lost one of its two rules, before it heard of the contest.
                 Table.ROLE.rule(PRIORITY, contested.and(VouchedRole.UNPROVEN_REPLY.made())),
                 Table.ROLE.rule(PRIORITY, opener, ALLOWED.set(0), orSwapped, Table.VERDICT.call()),

@@ -36,6 +36,7 @@ public final class Pipeline {
                   Connections.base(),
                   Roles.base(),
                   FirstFragments.base(),
+                  UnfilteredFragments.base(),
                   Guesses.base(),
                   Associations.base(),
                   IcmpErrors.base(),

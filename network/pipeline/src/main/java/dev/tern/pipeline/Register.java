@@ -53,6 +53,7 @@ public enum Register {
   PAIRED(MatchField.REG4.slice(22, 1), "The port that sends it has address pairs"),
   UNREAD(Association.UNREAD, "The tracker does not read its ports, so the agent must"),
   PORTS_SEEN(Association.PORTS_SEEN, "The tracker has read them after all"),
+  STRANGER(Association.STRANGER, "Such a packet may be refused, and its sender has had no answer"),
   GROUP(MatchField.REG5.all(), "The key of the port's group being tried"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
   MEASURED_IN(

@@ -43,6 +43,9 @@ final class Roles {
    */
   static final Slice BOTH_PARTS = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT + 2, 1);
 
+  /** Tells a gateway, in the same way, that a fragment's claim to open its flow is no guess. */
+  static final Slice SURE_OPENER = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT + 3, 1);
+
   private static final Match WE_OPENED = UNKNOWN.is(0).and(INGRESS.is(0));
   private static final Match THEY_OPENED = UNKNOWN.is(0).and(INGRESS.is(1));
 
@@ -176,6 +179,7 @@ final class Roles {
   private static List<Rule> outbound() {
     Match out = IP.and(INBOUND.is(0));
     Match theirs = out.and(THEY_OPENED);
+    Match filtered = out.and(Register.FILTERED.is(1));
     Match sure = out.and(WE_OPENED).and(SURE.is(1));
     Match syn =
         out.and(Packets.WHOLE_TCP)
@@ -238,12 +242,19 @@ final class Roles {
         Table.HEIR.rule(Register.DIFFERENT.is(0), STORE.set(1)),
         Table.HEIR.rule(
             1, leaving.and(IDENTITY.is(0)), IDENTITY.set(Packets.EXIT_MAC), STORE.set(1)),
+        Table.ROLE.rule(
+            4,
+            sure.and(Register.DIFFERENT.is(0)).and(leaving).with(Fragment.YES),
+            Action.set(SURE_OPENER, 1),
+            opener,
+            JUDGE,
+            VERDICT),
         Table.ROLE.rule(3, sure, opener, JUDGE, VERDICT),
         Table.ROLE.rule(2, syn, INGRESS.set(0), opener, JUDGE, ifUnknown, VERDICT),
-        Table.ROLE.rule(2, out.with(Fragment.FIRST).and(leaving), afterTrial(mark, asOpeners)),
+        Table.ROLE.rule(2, filtered.with(Fragment.FIRST).and(leaving), afterTrial(mark, asOpeners)),
         Table.ROLE.rule(
-            1, out.with(Fragment.FIRST), afterTrial(FirstFragments.NOTE_TRIAL, asOpeners)),
-        Table.ROLE.rule(1, out.with(Fragment.LATER), asOpeners),
+            1, filtered.with(Fragment.FIRST), afterTrial(FirstFragments.NOTE_TRIAL, asOpeners)),
+        Table.ROLE.rule(1, filtered.with(Fragment.LATER), asOpeners),
         Table.ROLE.rule(
             out,
             INGRESS.set(1),

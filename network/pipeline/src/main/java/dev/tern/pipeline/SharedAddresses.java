@@ -109,8 +109,8 @@ final class SharedAddresses {
             Table.ADDRESSES.rule(
                 AddressPair.SLOTS - 1 - pair.slot(),
                 AddressBook.address(network, ip),
-                AddressBook.identify(port, mac(pair)),
-                Table.HOLDER.call())),
+                UnfilteredFragments.towards(
+                    port, AddressBook.identify(port, mac(pair)), Table.HOLDER.call()))),
         Switching.located(port.tenant(), 0, toSlot(network, pair), binding, offer(port, binding)));
   }
 

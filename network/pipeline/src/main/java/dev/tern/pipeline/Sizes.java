@@ -117,7 +117,7 @@ final class Sizes {
     int zoneBits = Register.ZONE.slice().bits();
     return List.of(
         Table.FILTER.rule(
-            5,
+            6,
             IP.with(Fragment.YES)
                 .and(Register.MEASURED.is(1))
                 .and(Register.FILTERED.is(1))

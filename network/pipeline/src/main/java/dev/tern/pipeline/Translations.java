@@ -39,6 +39,9 @@ final class Translations {
 
   private static final Slice RENUMBERED = MatchField.CT_MARK.slice(3, 1);
 
+  /** Another guest's reply has come in, so the tracker's direction does not show the opener. */
+  private static final Slice ANSWERED = MatchField.CT_MARK.slice(4, 1);
+
   private static final Match IN = IP.and(LEAVING.is(0));
   private static final Match OUT = IP.and(LEAVING.is(1));
   private static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
@@ -123,26 +126,34 @@ final class Translations {
    * tracker has it back to front.
    */
   private static List<Rule> firstAnswers() {
+    Match whole = OUT.with(Fragment.NO);
+    Match opener = VouchedRole.OPENER.made();
     return List.of(
-        noting(VouchedRole.EITHER, OPENED_OUTSIDE), noting(VouchedRole.OPENER, OPENED_INSIDE));
+        noting(whole.and(VouchedRole.EITHER.made()).with(ANSWERED, 0), OPENED_OUTSIDE),
+        noting(whole.and(opener), OPENED_INSIDE),
+        noting(OUT.with(Fragment.YES).and(opener).with(Roles.SURE_OPENER, 1), OPENED_INSIDE));
   }
 
   /**
    * The packet does not wait for the tracker, since the user-space datapath allows six visits, and
    * one between two guests has used them.
    */
-  private static Rule noting(VouchedRole claim, Slice opener) {
+  private static Action note(Slice inMark) {
+    return new Action.Clone(
+        List.of(
+            Action.set(Connections.STAMP, 1),
+            Action.commit(Register.ZONE.slice(), Action.Ct.NO_TABLE, Action.set(inMark, 1))));
+  }
+
+  private static Rule noting(Match match, Slice opener) {
     return Table.TRANSLATED.rule(
         REFUSAL_PRIORITY,
-        OUT.and(claim.made())
+        match
             .and(Register.NOTED.is(0))
             .withCtState(CtState.REPLY, CtState.RELATED)
-            .with(Fragment.NO)
             .with(OPENED_INSIDE, 0)
             .with(OPENED_OUTSIDE, 0),
-        new Action.Clone(
-            List.of(
-                Action.commit(Register.ZONE.slice(), Action.Ct.NO_TABLE, Action.set(opener, 1)))),
+        note(opener),
         Register.NOTED.set(1),
         VouchedRole.EITHER.make(),
         Table.TRANSLATED.call());
@@ -169,14 +180,20 @@ final class Translations {
    */
   private static List<Rule> betweenGuests() {
     Match reply = IN.and(VouchedRole.onlyReplies());
+    Action either = VouchedRole.EITHER.make();
+    Action onlyReply = Register.ONLY_REPLY.set(1);
+    Action inward = Table.INWARD.call();
+    Match unmarked = reply.with(ANSWERED, 0).with(OPENED_INSIDE, 0);
     return List.of(
         Table.TRANSLATED.rule(4, reply.with(OPENED_OUTSIDE, 1)),
         Table.TRANSLATED.rule(
-            1,
-            reply.withCtState(0, CtState.REPLY),
-            VouchedRole.EITHER.make(),
-            Register.ONLY_REPLY.set(1),
-            Table.INWARD.call()));
+            2,
+            unmarked.withCtState(CtState.DESTINATION_NAT, CtState.REPLY | CtState.RELATED),
+            note(ANSWERED),
+            either,
+            onlyReply,
+            inward),
+        Table.TRANSLATED.rule(1, reply.withCtState(0, CtState.REPLY), either, onlyReply, inward));
   }
 
   /**

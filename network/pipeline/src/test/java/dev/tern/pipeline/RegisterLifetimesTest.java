@@ -45,8 +45,9 @@ class RegisterLifetimesTest {
 
   private static final List<Lifetime> LIFETIMES =
       List.of(
-          new Lifetime(Register.REMOTE_GROUP, "ADDRESSES GROUP", "ALLOW", ""),
-          new Lifetime(Register.MEASURED_IN, "SIZED", "FILTER", "ADDRESSES GROUP"),
+          new Lifetime(
+              Register.REMOTE_GROUP, "ADDRESSES GROUP FILTER FORWARD", "ALLOW PARTNER", "SIZED"),
+          new Lifetime(Register.MEASURED_IN, "SIZED", "FILTER", "ADDRESSES GROUP FILTER"),
           new Lifetime(
               Register.SERVICE_PORT,
               "GATEWAY CONNECTION VERDICT ROLE CHECK SERVICE",
@@ -125,7 +126,7 @@ class RegisterLifetimesTest {
     var spoiled = new ArrayList<>(RULES);
     spoiled.add(
         Table.ALLOW.rule(9, Register.SURE.is(1), Register.MEASURED_IN.set(1), Table.ALLOW.call()));
-    assertThat(LIFETIMES.getFirst().spoilers(spoiled)).containsExactly(Table.ALLOW);
+    assertThat(LIFETIMES.getFirst().spoilers(spoiled)).containsOnly(Table.ALLOW, Table.SIZED);
   }
 
   private static Set<Table> tables(String names) {

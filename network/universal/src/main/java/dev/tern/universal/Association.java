@@ -32,6 +32,12 @@ public final class Association {
   /** The tracker has read this packet's ports after all. */
   public static final Slice PORTS_SEEN = MatchField.REG4.slice(24, 1);
 
+  /**
+   * It comes for a guest from an address that has had no answer, and nothing shows yet that the
+   * guest will take it.
+   */
+  public static final Slice STRANGER = MatchField.REG4.slice(25, 1);
+
   /** The sender's {@link Claim}. The agent sets it for what this end sends. */
   public static final Slice CLAIM = MatchField.REG9.slice(0, 2);
 

@@ -76,6 +76,9 @@ public enum Question {
   /** An operation of ARP that is set aside for experiments, and that hosts ignore. */
   public static final int ARP_CLAIM = 24;
 
+  /** The other such operation. By it, a restored cluster says that it has the target address. */
+  public static final int ARP_NOTICE = 25;
+
   public static final MatchField ROUTER = MatchField.REG1;
   public static final Slice NETWORK = MatchField.REG0.all();
   public static final Slice CODE = MatchField.REG9.slice(8, 4);

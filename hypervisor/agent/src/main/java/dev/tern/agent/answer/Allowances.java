@@ -2,14 +2,16 @@ package dev.tern.agent.answer;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Rule;
+import dev.tern.openflow.Slice;
+import dev.tern.universal.Association;
 import dev.tern.universal.Question;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How often each port or outside address may ask. One that asks more is shut out by a rule for a
@@ -19,40 +21,68 @@ final class Allowances {
   /** An asker may be this far ahead of its rate. */
   private static final long BURST_MICROS = 2_000_000;
 
-  /** Strangers can cause these, so each has an allowance of its own. */
-  private static final Set<Question> APART = Set.of(Question.ASSOCIATION, Question.ORPHAN);
+  /** Past this, the idlest account is closed. */
+  private static final int MOST_ACCOUNTS = 16_384;
 
-  private record Asker(long zone, @Nullable Question only) {
-    Match match() {
-      Match all = Match.ANY.with(Question.ASKER, zone);
-      return only == null ? all : all.with(Question.CODE, only.code());
-    }
+  private static final class Account {
+    long spentUntilMicros = Long.MIN_VALUE;
+    long hushedUntil = Long.MIN_VALUE;
   }
 
   private final Outbox out;
 
-  /** Until which microsecond each has used up its allowance. There are 65,536 zones at most. */
-  private final Map<Asker, Long> spentUntil = new HashMap<>();
-
-  private final Map<Asker, Long> hushedAt = new HashMap<>();
+  /** By the packets that it pays for. */
+  private final LinkedHashMap<Match, Account> accounts = new LinkedHashMap<>(16, 0.75f, true);
 
   Allowances(Outbox out) {
     this.out = out;
   }
 
+  /** What strangers can cause has an allowance of its own. */
   boolean admits(PacketIn packet, Question question, long now) {
-    var asker = new Asker(packet.get(Question.ASKER), APART.contains(question) ? question : null);
+    Match asker =
+        switch (question) {
+          case ASSOCIATION -> like(packet, Question.ASKER, Question.CODE, Association.STRANGER);
+          case ORPHAN -> like(packet, Question.ASKER, Question.CODE);
+          default -> like(packet, Question.ASKER);
+        };
+    return charge(asker, microsOf(question), now);
+  }
+
+  /** Charges an IP packet to its sender too, who is thus shut out before the asker is. */
+  void chargeSender(PacketIn packet, int micros, long now) {
+    ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
+    Match sender =
+        like(packet, Question.ASKER, Question.CODE, Association.CLAIM)
+            .with(MatchField.ETH_TYPE, 0x0800)
+            .with(MatchField.IP_SRC, frame.getUnsignedInt(Headers.IP_SOURCE))
+            .with(MatchField.IP_DST, frame.getUnsignedInt(Headers.IP_DESTINATION));
+    var _ = charge(sender, micros, now);
+  }
+
+  private static Match like(PacketIn packet, Slice... in) {
+    Match match = Match.ANY;
+    for (Slice slice : in) {
+      match = match.with(slice, packet.get(slice));
+    }
+    return match;
+  }
+
+  private boolean charge(Match packets, int cost, long now) {
+    Account account = accounts.computeIfAbsent(packets, _ -> new Account());
+    if (accounts.size() > MOST_ACCOUNTS) {
+      accounts.pollFirstEntry();
+    }
     long micros = TimeUnit.MILLISECONDS.toMicros(now);
-    long until = Math.max(micros, spentUntil.getOrDefault(asker, micros)) + microsOf(question);
+    long until = Math.max(micros, account.spentUntilMicros) + cost;
     if (until - micros <= BURST_MICROS) {
-      spentUntil.put(asker, until);
+      account.spentUntilMicros = until;
       return true;
     }
-    Long last = hushedAt.get(asker);
-    if (last == null || now - last >= 1000) {
-      hushedAt.put(asker, now);
+    if (now >= account.hushedUntil) {
+      account.hushedUntil = now + 1000;
       out.add(
-          Rule.of(Question.QUIET, 0, asker.match(), Action.set(Question.HUSHED, 1))
+          Rule.of(Question.QUIET, 0, packets, Action.set(Question.HUSHED, 1))
               .encode()
               .expiring(0, 1));
     }

@@ -26,6 +26,12 @@ final class AssociationTracker {
   /** Several of SCTP's heartbeats. */
   static final long IDLE_MILLIS = 300_000;
 
+  /** What a refused packet costs its sender. */
+  private static final int REFUSED_MICROS = 10_000;
+
+  /** A gateway cannot tell whether a guest refuses what it has not answered. */
+  private static final int UNANSWERED_MICROS = 400;
+
   private static final long MAC = Question.MAC.mask();
 
   /** Seen from the end that is asked about. */
@@ -34,6 +40,7 @@ final class AssociationTracker {
   private record Memory(KnownPart part, long peer, long usedAt) {}
 
   private final Outbox out;
+  private final Allowances allowances;
   private final Fragments fragments = new Fragments();
 
   /** In each zone, the idlest come first. */
@@ -41,7 +48,8 @@ final class AssociationTracker {
 
   private int count;
 
-  AssociationTracker(Outbox out) {
+  AssociationTracker(Outbox out, Allowances allowances) {
+    this.allowances = allowances;
     this.out = out;
   }
 
@@ -51,11 +59,17 @@ final class AssociationTracker {
         now,
         first -> {
           KnownPart.Pass pass = judge(first, now);
-          return pass == null ? _ -> {} : each -> resume(each, pass);
+          return pass == null
+              ? each -> allowances.chargeSender(each, REFUSED_MICROS, now)
+              : each -> resume(each, pass, now);
         });
   }
 
-  private void resume(PacketIn packet, KnownPart.Pass pass) {
+  private void resume(PacketIn packet, KnownPart.Pass pass, long now) {
+    boolean fromOutside = packet.get(Question.ADDRESS) == 0 && packet.get(Association.INBOUND) == 0;
+    if (fromOutside && !pass.known().hasHeard()) {
+      allowances.chargeSender(packet, UNANSWERED_MICROS, now);
+    }
     out.handBack(
         packet,
         Question.ASSOCIATION,

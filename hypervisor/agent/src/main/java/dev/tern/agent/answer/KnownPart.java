@@ -33,6 +33,10 @@ enum KnownPart {
    */
   record Pass(KnownPart known, boolean serving, Claim claim) {}
 
+  boolean hasHeard() {
+    return this == OPENER || this == SERVER || this == CONTESTED;
+  }
+
   /** Null if the packet is refused. */
   @Nullable Pass send(Rights may) {
     return switch (this) {
@@ -72,7 +76,7 @@ enum KnownPart {
 
   private KnownPart after(Claim claim) {
     // The other end of a contest did not know, so whatever it claims later it has from this end.
-    if (this == OPENER || this == SERVER || this == CONTESTED) {
+    if (hasHeard()) {
       return this;
     }
     return switch (claim) {

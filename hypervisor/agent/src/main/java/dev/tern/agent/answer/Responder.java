@@ -96,7 +96,7 @@ public final class Responder implements Runnable {
       allowances = new Allowances(out);
       addresses = new OutsideAddresses(out, uplinks);
       neighbours = new NextHops(out, addresses, inUse);
-      associations = new AssociationTracker(out);
+      associations = new AssociationTracker(out, allowances);
       readPorts = new ReadPorts(out, onKernel);
       var witness = new Witness(out);
       rivals =

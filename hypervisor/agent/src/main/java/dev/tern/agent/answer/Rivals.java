@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
 final class Rivals {
   static final long ROUND_MILLIS = 2000;
 
+  /** After so many without a claim, a restored cluster's gateway counts as gone. */
+  private static final int SILENT_ROUNDS = 5;
+
   private static final Logger LOG = LoggerFactory.getLogger(Rivals.class);
 
   /** A claim is an ARP frame, and after that the cluster, the group and the addresses. */
@@ -70,6 +73,7 @@ final class Rivals {
 
   private final Outbox out;
   private final ObjLongConsumer<List<EncodedRule>> served;
+  private final RestoreNotices notices;
   private Map<Place, Held> held = Map.of();
 
   /** By router, the group at which this switch stood when it yielded. */
@@ -91,11 +95,13 @@ final class Rivals {
 
   private boolean asking;
   private long askedAt;
+  private long rounds;
 
   /** The listener gets those of the rules of {@link Question#OUTSIDE} that are not yielded. */
   Rivals(Outbox out, ObjLongConsumer<List<EncodedRule>> served) {
     this.out = out;
     this.served = served;
+    this.notices = new RestoreNotices(out);
   }
 
   boolean busy() {
@@ -106,11 +112,15 @@ final class Rivals {
     if (busy() && Math.abs(now - askedAt) >= ROUND_MILLIS) {
       askedAt = now;
       askForVersion();
+      if (++rounds > SILENT_ROUNDS) {
+        notices.takeOver();
+      }
     }
   }
 
   /** Takes the rules of {@link Question#FLAGS}. An earlier agent may have written some. */
   void tableHas(List<EncodedRule> rules) {
+    notices.tableHas(rules);
     written =
         rules.stream().filter(rule -> rule.priority() == PRIORITY).collect(Collectors.toSet());
     for (EncodedRule rule : written) {
@@ -213,7 +223,8 @@ final class Rivals {
     }
     for (Map.Entry<Long, Long> claimed : toRestored.entrySet()) {
       changed |=
-          now - claimed.getValue() > 5 * ROUND_MILLIS && yielded.remove(claimed.getKey()) != null;
+          now - claimed.getValue() > SILENT_ROUNDS * ROUND_MILLIS
+              && yielded.remove(claimed.getKey()) != null;
     }
     toRestored.keySet().retainAll(yielded.keySet());
     if (changed) {
@@ -263,11 +274,12 @@ final class Rivals {
     Version version = unclaimed;
     unclaimed = null;
     if (version != null) {
-      kept().stream()
-          .map(Held::address)
-          .collect(Collectors.groupingBy(Address::mark))
-          .values()
-          .stream()
+      List<Address> addresses = kept().stream().map(Held::address).toList();
+      notices.listen(version.cluster);
+      if (version.group >= LEAST_RESTORED_GROUP) {
+        notices.send(version.cluster, addresses);
+      }
+      addresses.stream().collect(Collectors.groupingBy(Address::mark)).values().stream()
           .flatMap(all -> all.stream().gather(Gatherers.windowFixed(ADDRESSES_IN_A_CLAIM)))
           .forEach(some -> out.toInterface(some.getFirst().mark(), claimOf(some, version)));
     }

@@ -23,8 +23,19 @@ class AssociationTrackerTest {
   private static final long PEER = 0x5254_0000_0002L;
   private static final Rights ALL = new Rights(true, true);
 
-  private final AssociationTracker associations =
-      new AssociationTracker(new Outbox(Unpooled.buffer()));
+  private final Outbox out = new Outbox(Unpooled.buffer());
+  private final Allowances allowances = new Allowances(out);
+  private final AssociationTracker associations = new AssociationTracker(out, allowances);
+
+  @Test
+  void aFloodFromEverNewStrangersLeavesThePortsAllowanceWhole() {
+    Match stranger = Match.ANY.with(Association.INBOUND, 1).with(Association.STRANGER, 1);
+
+    assertThat(IntStream.range(3, 20_003).mapToObj(from -> packet(1, from, 1, 22, stranger)))
+        .filteredOn(packet -> allowances.admits(packet, Question.ASSOCIATION, 0))
+        .hasSize(10_000);
+    assertThat(allowances.admits(answer(1, 9, PEER), Question.ASSOCIATION, 0)).isTrue();
+  }
 
   @Test
   void anAssociationIsForgottenOnlyAfterASilence() {

@@ -27,8 +27,8 @@ class RivalsTest {
 
   private long now;
   private List<EncodedRule> served = List.of();
-  private final Rivals rivals =
-      new Rivals(new Outbox(Unpooled.buffer()), (rules, _) -> served = rules);
+  private final Outbox out = new Outbox(Unpooled.buffer());
+  private final Rivals rivals = new Rivals(out, (rules, _) -> served = rules);
 
   @BeforeEach
   void start() {
@@ -67,6 +67,16 @@ class RivalsTest {
     now += 30_000;
     standAt(10, true);
     assertThat(served).hasSameElementsAs(ALL);
+  }
+
+  @Test
+  void onlyARestoredClustersGatewaySendsNoticesThatRulesCanRead() {
+    String notice = "0001080006040019" + "1a7400000003" + "00000000" + "000000000007" + "00000003";
+    assertThat(ByteBufUtil.hexDump(out.bytes())).doesNotContain(notice);
+
+    standAt(1_800_000_000_000_000L, true);
+
+    assertThat(ByteBufUtil.hexDump(out.bytes())).containsOnlyOnce(notice);
   }
 
   /** The claimant is then the one that lags. */

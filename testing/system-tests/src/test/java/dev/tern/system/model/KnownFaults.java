@@ -18,11 +18,7 @@ final class KnownFaults {
   record Case(Way way, boolean reply, Dialogue dialogue, Memory memory) {}
 
   private static final Map<String, Predicate<Case>> FAULTS =
-      Map.of(
-          "unfiltered-fragments-contest-a-flow",
-          KnownFaults::unfilteredFragmentsAnswerFirst,
-          "openers-fragments-teach-no-gateway",
-          KnownFaults::fragmentsCorrectAGateway);
+      Map.of("openers-fragments-teach-no-gateway", KnownFaults::fragmentsCorrectAGateway);
 
   private KnownFaults() {}
 
@@ -43,15 +39,7 @@ final class KnownFaults {
         && stations.size() > 1
         && stations.get(1).kind() == Station.Kind.ENTRANCE
         && packet.memory.mayKnow(stations.get(1))
+        && !packet.memory.sure(0)
         && !packet.memory.sure(1);
-  }
-
-  private static boolean unfilteredFragmentsAnswerFirst(Case packet) {
-    List<Station> stations = packet.way.stations;
-    return packet.reply
-        && packet.way.inPieces()
-        && stations.getFirst().kind() == Station.Kind.UNFILTERED
-        && stations.getLast().kind() == Station.Kind.FILTERED
-        && !packet.memory.sure(0);
   }
 }

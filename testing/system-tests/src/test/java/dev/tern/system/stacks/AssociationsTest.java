@@ -6,6 +6,7 @@ import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.system.packets.Datagram.End;
+import dev.tern.system.packets.Datagram.Kind;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
@@ -163,6 +164,33 @@ class AssociationsTest extends AtAGateway {
     site.withoutAgent("hv-0", () -> isShut(intruder));
     Site.await("an answer passes", talk.answers()::passes);
     isShut(intruder);
+  }
+
+  @ParameterizedTest(name = "from outside: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRefusedFloodShutsOutOnlyItsSender(boolean fromOutside) {
+    Vm vm = floating(ALL_OUT);
+    Vm pest = silent("pest", "10.0.1.3", "hv-2", ALL_OUT);
+    Talk talk = Talk.fromOutside(UDP_LITE, outside, vm).reversed();
+    talk.isOpen();
+    End source = fromOutside ? Outside.as("198.51.100.9", 7) : pest.port().end(7);
+    End target = fromOutside ? Outside.floating(22) : vm.port().end(22);
+    byte[] frame = Frames.as(UDP_LITE, packet(Kind.UDP, source, target), 32, 1)[0];
+    String machine = fromOutside ? Outside.MACHINE : pest.device();
+
+    site.rack().call("start_flood", machine, List.of(hex(frame)));
+    try {
+      Site.await(
+          "the sender is shut out",
+          () ->
+              site.rack()
+                  .appctl("hv-0", "bridge/dump-flows", "br-int")
+                  .lines()
+                  .anyMatch(rule -> rule.contains("table_id=245,") && rule.contains(source.ip())));
+      Site.await("a question passes", talk.asks()::passes);
+    } finally {
+      site.rack().call("stop_flood", machine);
+    }
   }
 
   private static void isShut(RawFlow way) {

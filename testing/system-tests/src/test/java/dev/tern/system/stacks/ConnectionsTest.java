@@ -6,8 +6,6 @@ import static dev.tern.system.stacks.Rules.in;
 import static dev.tern.system.stacks.Rules.out;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.system.stacks.Connection.Way;
 import java.util.ArrayList;
 import java.util.List;
@@ -187,7 +185,6 @@ class ConnectionsTest {
   }
 
   @Test
-  @KnownBug("unfiltered-fragments-contest-a-flow")
   @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   void aClientNeedsNoIngressRuleAfterAnUnfilteredServersFragments() {
     Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
@@ -198,7 +195,7 @@ class ConnectionsTest {
     assertThat(asks.passes()).isTrue();
     assertThat(RawFlow.between(17, server, 53, client, 9).fragmentsPassing()).isEqualTo(3);
     client.port().allow(ALL_OUT);
-    KnownBugs.demand(() -> assertThat(asks.passes()).isTrue());
+    assertThat(asks.passes()).isTrue();
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -23,6 +24,9 @@ class CutOffGatewayTest extends AtAGateway {
 
   private static final String WHO_HAS_THE_FLOATING_IP =
       "ffffffffffff 525400ff0001 0806 0001080006040001 525400ff0001 cb007101 000000000000 cb00711e";
+
+  private static final String NOTICE_FOR_THE_FLOATING_IP =
+      "ffffffffffff 1a74cb00711e 0806 0001080006040019 1a74cb00711e 00000000 000000000007 cb00711e";
 
   @AfterEach
   void heal() {
@@ -66,6 +70,27 @@ class CutOffGatewayTest extends AtAGateway {
     Site.await("it serves again", leaving::passes);
     assertThat(toNext.passes()).isTrue();
     assertThat(arpAnswers()).isOne();
+  }
+
+  @Test
+  void withoutItsAgentItYieldsToARestoredClusterUntilTheAgentFindsThatGone() {
+    RawFlow call = RawFlow.inward(17, outside, 9, floating(ALL_IN, ALL_OUT), FLOATING_AT_ALL);
+    assertThat(call.arrives(1)).isTrue();
+    Site.await(
+        "the agent has prepared the switch",
+        () ->
+            site.rack().appctl("hv-1", "bridge/dump-flows", "br-int").contains("learn(table=247"));
+
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          assertThat(call.arrives(1)).isTrue();
+          outside.inject(HexFormat.of().parseHex(NOTICE_FOR_THE_FLOATING_IP.replace(" ", "")));
+          Site.await("it is shut", () -> !call.passes());
+          assertThat(arpAnswers()).isZero();
+        });
+
+    Site.await("it serves again", call::passes);
   }
 
   /** Does not wait for the switches. */

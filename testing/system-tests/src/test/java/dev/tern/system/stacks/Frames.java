@@ -20,21 +20,28 @@ final class Frames {
   /** A UDP datagram with no checksum, in so many fragments with so many bytes each. */
   static byte[][] fragments(Datagram udp, int count, int payload) {
     return IntStream.range(0, count)
-        .mapToObj(index -> fragment(udp, index, count, payload))
+        .mapToObj(index -> fragment(udp, index * payload, payload, count * payload))
         .toArray(byte[][]::new);
   }
 
-  private static byte[] fragment(Datagram udp, int index, int count, int payload) {
+  /** The same in two fragments of different sizes. */
+  static byte[][] unevenly(Datagram udp, int first, int last) {
+    return new byte[][] {
+      fragment(udp, 0, first, first + last), fragment(udp, first, last, first + last)
+    };
+  }
+
+  private static byte[] fragment(Datagram udp, int offset, int payload, int whole) {
     var frame = ByteBuffer.wrap(Arrays.copyOf(udp.bytes(), UDP_AT + payload));
     frame.putShort(IP_AT + 2, (short) (UDP_AT - IP_AT + payload));
-    frame.putShort(IP_AT + 6, (short) ((index < count - 1 ? 0x2000 : 0) | index * payload / 8));
-    frame.putShort(IP_AT + 10, (short) 0).putInt(UDP_AT + 4, (count * payload) << 16);
+    frame.putShort(IP_AT + 6, (short) ((offset + payload < whole ? 0x2000 : 0) | offset / 8));
+    frame.putShort(IP_AT + 10, (short) 0).putInt(UDP_AT + 4, whole << 16);
     return sealed(frame.array());
   }
 
   /** A whole one, which may not be cut up. */
   static byte[] unsplittable(Datagram udp, int payload) {
-    var frame = ByteBuffer.wrap(fragment(udp, 0, 1, payload));
+    var frame = ByteBuffer.wrap(fragment(udp, 0, payload, payload));
     frame.putShort(IP_AT + 6, (short) 0x4000).putShort(IP_AT + 10, (short) 0);
     return sealed(frame.array());
   }

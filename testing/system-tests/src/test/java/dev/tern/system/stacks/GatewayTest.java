@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -217,6 +218,32 @@ class GatewayTest extends AtAGateway {
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-1", PINGS_IN, ALL_OUT);
     outside.floatTo("vm");
     assertThat(vm.pings(FLOATING, 56)).isTrue();
+  }
+
+  @Test
+  void anUnfilteredSharerOnTheGatewayGetsAllFragmentsBesideAFilteredOne() {
+    String pair = "'allowed_address_pairs':[{'ip':'10.0.1.100'}]";
+    silent("other", "10.0.1.3", "hv-1", ALL_OUT).port().patch(pair);
+    Vm vm = reachingOut("hv-1", ALL_OUT);
+    vm.port().patch("'filtered':false," + pair);
+    var shared = new End(vm.port().mac(), "10.0.1.100", 45_000);
+    vm.inject(packet(Kind.UDP, shared, new End(GATEWAY_MAC, "198.51.100.8", 9)).bytes());
+    Site.await("it has left", () -> !outside.overheard().isEmpty());
+    vm.overheard();
+
+    Datagram answer = packet(Kind.UDP, Outside.as("198.51.100.8", 9), Outside.router(45_000));
+    List.of(Frames.unevenly(answer, 1_480, 520)).forEach(outside::inject);
+
+    var bytes = new AtomicInteger();
+    Site.await(
+        "all of it has come",
+        () ->
+            bytes.addAndGet(
+                    vm.overheard().stream()
+                        .filter(Frames::isIp)
+                        .mapToInt(frame -> frame.length() / 2 - 34)
+                        .sum())
+                == 2_000);
   }
 
   @Test

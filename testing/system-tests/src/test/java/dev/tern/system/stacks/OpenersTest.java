@@ -62,9 +62,9 @@ class OpenersTest extends AtAGateway {
     talk.isShut();
   }
 
-  @Test
-  @KnownBug("gateway-takes-a-neighbours-reply-for-a-call")
-  void aFlowBetweenFloatingIpsThatIsFirstAnsweredAfterAFailoverGoesOn() {
+  @ParameterizedTest(name = "until the {0} loses its rule")
+  @ValueSource(strings = {"client", "server"})
+  void aFlowBetweenFloatingIpsThatIsFirstAnsweredAfterAFailoverGoesOn(String loser) {
     Vm client = floating(ALL_IN, ALL_OUT);
     Vm server = silent("server", "10.0.2.2", "hv-2", ALL_IN, ALL_OUT);
     String ip = "203.0.113.31";
@@ -76,8 +76,18 @@ class OpenersTest extends AtAGateway {
     assertThat(asks.passes()).isTrue();
     forget("hv-1");
     assertThat(answers.passes()).isTrue();
-    assertThat(asks.passes()).isTrue();
-    KnownBugs.demand(() -> assertThat(answers.passes()).isTrue());
+    var talk = new Talk(asks, answers);
+    talk.isOpen();
+    revoke(loser, client, server);
+    talk.isShut();
+  }
+
+  private static void revoke(String loser, Vm client, Vm server) {
+    if (loser.equals("server")) {
+      server.port().allow(ALL_OUT);
+    } else {
+      client.port().allow(ALL_IN);
+    }
   }
 
   @Test
@@ -133,12 +143,35 @@ class OpenersTest extends AtAGateway {
     if (again) {
       talk.isOpen();
     }
-    if (loser.equals("server")) {
-      server.port().allow(ALL_OUT);
-    } else {
-      client.port().allow(ALL_IN);
-    }
+    revoke(loser, client, server);
     talk.isShut();
+  }
+
+  @Test
+  void aContestedFlowStaysSoWhenItsClientsSwitchForgetsItToo() {
+    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+    Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN, ALL_OUT);
+    Talk talk = Talk.between(UDP, client, 9, server);
+    assertThat(talk.asks().arrives(1)).isTrue();
+    forget("hv-2");
+    talk.reversed().isOpen();
+    forget("hv-0");
+    talk.reversed().isOpen();
+    server.port().allow(ALL_OUT);
+    talk.isShut();
+  }
+
+  @Test
+  void anUnfilteredClientRefusesFragmentsOfAServerThatHasForgottenAndLostItsRule() {
+    Vm client = silent("client", "10.0.1.2", "hv-0");
+    client.port().patch("'filtered':false");
+    Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN, ALL_OUT);
+    Talk talk = Talk.between(UDP, client, 9, server);
+    talk.isOpen();
+    forget("hv-2");
+    assertThat(talk.answers().arrives(3)).isTrue();
+    server.port().allow(ALL_OUT);
+    assertThat(talk.answers().fragmentsPassing()).isZero();
   }
 
   @ParameterizedTest(name = "protocol {0}")
@@ -167,15 +200,31 @@ class OpenersTest extends AtAGateway {
     talk.isShut();
   }
 
+  @ParameterizedTest(name = "it had been answered: {0}")
+  @ValueSource(booleans = {true, false})
+  void aGatewayThatHasForgottenLearnsTheOpenerFromItsFragments(boolean answered) {
+    Vm vm = floating(ALL_OUT);
+    Talk talk = Talk.fromOutside(UDP, outside, vm).reversed();
+    assertThat(talk.asks().arrives(1)).isTrue();
+    if (answered) {
+      talk.isOpen();
+    }
+    forget(outside.gateway());
+    assertThat(talk.answers().arrives(1)).isTrue();
+    assertThat(talk.asks().arrives(3)).isTrue();
+    forget("hv-0");
+    assertThat(talk.answers().passes()).isTrue();
+  }
+
   @Test
   @KnownBug("openers-fragments-teach-no-gateway")
   @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  void aGatewayThatHasForgottenLearnsTheOpenerFromItsFragments() {
+  void aGatewayLearnsTheOpenerFromTheFragmentsOfASwitchThatHasForgottenToo() {
     Vm vm = floating(ALL_OUT);
     Talk talk = Talk.fromOutside(UDP, outside, vm).reversed();
     talk.isOpen();
-    forget(outside.gateway());
-    assertThat(talk.answers().passes()).isTrue();
+    forget(outside.gateway(), "hv-0");
+    assertThat(talk.answers().passes()).isFalse();
     assertThat(talk.asks().fragmentsPassing()).isEqualTo(3);
     forget("hv-0");
     KnownBugs.demand(() -> assertThat(talk.answers().passes()).isTrue());
