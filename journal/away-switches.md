@@ -16,6 +16,19 @@ A zone may be gone for days, with a third of all switches. Nearly every tenant h
 Each report of a lagging switch says whether the replica reaches it, has lost it, or is unsure. A switch is away if some replica that is heard has lost it, and none reaches it.
 The third value lets a replica that has just started dial for seconds without undoing its twin's verdict. A replica whose twin serves the switch is never more than unsure, since the input controller may not hear that twin.
 
+## Whose word that a switch is away
+
+**Problem.** A replica that is cut off from its twin and its switches [says just what one says whose twin's zone is lost](bugs/reached-on-a-cut-off-replicas-word.md).
+
+| Option, none of them built but the last | |
+| --- | --- |
+| Always want both replicas' word | No answer for as long as a zone is gone |
+| Believe a replica that reaches most of its switches | Wrong for a shard whose switches are mostly in one zone |
+| Always ask the other members | One cut link to a chassis controller would stop the answers, though its twin can speak for it |
+| Ask them only if the replica does not hear its twin | Chosen |
+
+A replica now says whether its twin has lost the switch too. If not, the member reads the others' `hears_chassis` up to four times a second, and an answer counts for two. Without a majority it does not know, and waits.
+
 ## Installed stays installed
 
 **Problem.** A replica that starts while a switch is away knows only that the switch may lack anything. So [old changes ceased to be installed](bugs/installed-is-forgotten-at-chassis-restart.md).
@@ -30,7 +43,7 @@ The third value lets a replica that has just started dial for seconds without un
 A report goes once a later one tells as much, or every switch has passed it. A shard keeps 16 at most, and gives up first those of replicas that were themselves blind.
 While something lags, all of it goes to a file up to four times a second, and at most about 1 MB a second.
 
-**What is left.** A member that heard neither old replica, or that crashed with them within the file's delay, lists the absent switch as pending. That errs on the safe side. It learns from its peers only the group that all switches had confirmed.
+That serves the status. It was not enough for the answers, which [go through the log](installed-in-the-log.md).
 
 ## What it costs while they are away
 

@@ -7,7 +7,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
-- [commands-list-nothing-for-an-abridged-answer](commands-list-nothing-for-an-abridged-answer.md): `apply` and `drain` list no resources if the answer has none
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
@@ -20,7 +19,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): On the kernel datapath, a GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
-- [reached-on-a-cut-off-replicas-word](reached-on-a-cut-off-replicas-word.md): An input controller that hears only a cut-off chassis replica says reached too early
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
 - [repeated-revocation-needs-room](repeated-revocation-needs-room.md): With no room for answers, a repeated revocation gets a 429
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
@@ -31,7 +29,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of tenants held up, a second event can wait for another tenant's switch
 - [slow-switches-unseen-in-mid-upgrade](slow-switches-unseen-in-mid-upgrade.md): In the middle of an upgrade, admission does not see that the switches are slow
-- [stopped-cluster-is-reported-as-a-crash](stopped-cluster-is-reported-as-a-crash.md): `upgrade` and `resize` report a stopped local cluster as a crash
 - [stranded-claim-is-not-followed](stranded-claim-is-not-followed.md): A shared address forgets its owner if no agent can repeat the claim
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
@@ -72,6 +69,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [chunked-uploads-share-one-room](chunked-uploads-share-one-room.md): One tenant's chunked uploads got everyone's chunked changes refused
 - [clock-behind-repeats-history](clock-behind-repeats-history.md): With the clock five minutes behind, a second recovery repeated the lost history's numbers
 - [command-succeeds-in-vain](command-succeeds-in-vain.md): `tern adopt NAME --from`, and an `apply` that went on, exited with 0 in vain
+- [commands-list-nothing-for-an-abridged-answer](commands-list-nothing-for-an-abridged-answer.md): `apply` and `drain` list no resources if the answer has none
 - [contested-association-believes-a-new-gateway](contested-association-believes-a-new-gateway.md): A revoked SCTP association went on after a migration and a later failover
 - [crashed-client-cannot-reconnect-from-its-port](crashed-client-cannot-reconnect-from-its-port.md): A crashed client could not connect again from the same port
 - [crossed-announcements-leave-no-owner](crossed-announcements-leave-no-owner.md): Two announcements at once left a shared address with no owner
@@ -266,6 +264,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [prune-lists-a-tenant-twice](prune-lists-a-tenant-twice.md): `apply --prune` failed if a tenant's name had a combining accent
 - [prune-rerun-never-sees-up](prune-rerun-never-sees-up.md): The repeat of `apply --prune --wait-up` under its key said that a running port was not up
 - [prune-skips-emptied-tenant](prune-skips-emptied-tenant.md): `--prune` chose the wrong tenants and files
+- [reached-on-a-cut-off-replicas-word](reached-on-a-cut-off-replicas-word.md): An input controller that hears only a cut-off chassis replica says reached too early
 - [reboot-while-agent-restarts-stays-dark](reboot-while-agent-restarts-stays-dark.md): A guest that rebooted while the agent was away stayed dark
 - [rebooted-member-hides-doubt](rebooted-member-hides-doubt.md): A rebooted member said that it was catching up, while the log was in doubt
 - [rebooted-old-machine-ousts-replacement](rebooted-old-machine-ousts-replacement.md): A replaced machine that booted again stopped a cluster that had a majority
@@ -369,6 +368,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [status-page-misleads](status-page-misleads.md): The status page called a paused or deleted switch up to date, and hid that nothing was installed
 - [status-says-refused-changes-are-saved](status-says-refused-changes-are-saved.md): Beside a dead logical shard, the status said that changes were saved, while nearly all got a 429
 - [status-wrong-after-replacing-input](status-wrong-after-replacing-input.md): After an input controller was replaced, the status advised starting the removed one
+- [stopped-cluster-is-reported-as-a-crash](stopped-cluster-is-reported-as-a-crash.md): `upgrade` and `resize` report a stopped local cluster as a crash
 - [strangers-get-revocation-refused](strangers-get-revocation-refused.md): Four tenants within their limits kept another from revoking for ten minutes
 - [stray-external-ip-is-refused-only-when-repeated](stray-external-ip-is-refused-only-when-repeated.md): An outside address that a put named was dropped or replaced, and the repeat got a 400
 - [stray-in-version-table-blocks-changes](stray-in-version-table-blocks-changes.md): A rule in the version's table that no dump can spell kept its switch from getting changes

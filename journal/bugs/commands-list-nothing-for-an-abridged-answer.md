@@ -1,6 +1,6 @@
 # `apply` and `drain` list no resources if the answer has none
 
-Status: open
+Status: fixed
 
 **Found by** a trial in which the room for kept answers was full twice over.
 
@@ -9,6 +9,6 @@ The exit codes and the waits were right, `--wait-up` too.
 
 **Cause** Such a change is answered with an empty `resources`, from which both commands make their tables. They could list the operations that they sent, or read the resources.
 
-**Way round** `tern get`.
+**Fix** They list the operations that they sent, and say so. With `--output json` those are in `unlisted_ops`. Reading the resources back could fail after the change was saved.
 
-**Test** None.
+**Test** `DoubtfulAnswersTest` and `PartialWorkTest`, which fail without the fix.

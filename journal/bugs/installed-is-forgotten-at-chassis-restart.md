@@ -8,5 +8,6 @@ While those controllers were dead, a sound switch was said to lack "at least" hu
 **Cause** An input controller kept only the group that all switches had confirmed, which one dead switch holds back. The rest went with each replica's link.
 
 **Fix** It [keeps each replica's last word](../away-switches.md). What waits for a switch that nobody speaks for is marked `unknown`.
+That left out members that had not heard those replicas, or had crashed with them. So a change is now [logged as installed](../installed-in-the-log.md) before anybody is told.
 
-**Test** `AwaySwitchesTest`, `AwaySwitchTest` and `RandomReportsTest`.
+**Test** `AwaySwitchesTest`, `AwaySwitchTest`, `RandomReportsTest`, and `DutiesTest.whatOneMemberCalledInstalledIsSoAtThoseThatNeverHeardTheSwitches`.

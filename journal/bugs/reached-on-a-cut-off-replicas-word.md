@@ -1,6 +1,6 @@
 # An input controller that hears only a cut-off chassis replica says reached too early
 
-Status: open
+Status: fixed
 
 **Found by** the tester of faults, in one of 172 such answers of a recorded run. Just as a cut zone returned, its input controller answered `reached`
 and named a living switch of another zone as pending. That switch had the change already.
@@ -19,6 +19,6 @@ One sound switch did not have the change yet, and another was refusing its rules
 **Cause,** from reading the code. A replica reports a switch as lost if it cannot reach it and knows of no twin that does. An input controller that does not hear the twin takes that word.
 It cannot tell this from the loss of a zone with both the twin and the switch, where it must answer.
 
-**Fix.** None was tried. The input controller could ask the others whether they hear the twin, and wait if one does.
+**Fix.** The word of a replica that has lost its twin too counts only while [a majority hears no chassis controller that this member misses](../away-switches.md#whose-word-that-a-switch-is-away).
 
-**Test.** None.
+**Test.** `DutiesTest.aSwitchIsNotOutOfReachWhileAnotherMemberHearsTheTwinOfTheReplicaThatLostIt` and `AwaySwitchesTest`, which fail without the fix.

@@ -1,6 +1,6 @@
 # `upgrade` and `resize` report a stopped local cluster as a crash
 
-Status: open
+Status: fixed
 
 **Found by** running each after `tern down`. `upgrade` of 0.5.0 does the same.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause** Neither command checks that first. Each waits for a node to be ready, and reports that it has ended.
 
-**Test** None.
+**Fix** Both check first, as do `chaos roll` and `chaos random`.
+
+**Test** `LauncherTest`, which fails without the fix.

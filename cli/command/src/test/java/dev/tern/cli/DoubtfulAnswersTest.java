@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands against a stand-in whose answers do not settle what became of a change. */
 class DoubtfulAnswersTest {
+  private final StringWriter out = new StringWriter();
   private final StringWriter err = new StringWriter();
 
   @TempDir Path dir;
@@ -181,6 +182,16 @@ class DoubtfulAnswersTest {
     assertThat(err.toString()).contains("at most 64 characters");
   }
 
+  @Test
+  void applyListsWhatItSentThoughTheAnswerDoesNot() throws IOException {
+    HttpHandler full = exchange -> answer(exchange, 200, "{\"group\":7,\"resources\":[]}");
+    assertThat(run(full, "delete", "network", "t/n")).isZero();
+    assertThat(err.toString()).isEmpty();
+    assertThat(run(full, "apply", "-f", file())).isZero();
+    assertThat(out.toString()).containsPattern("write +network.*n");
+    assertThat(err.toString()).contains("group 7 has no resources");
+  }
+
   private String file() throws IOException {
     String network = "{kind: network, tenant: t, name: n, labels: {by: me}}";
     return Files.writeString(dir.resolve("in.yaml"), network).toString();
@@ -195,7 +206,7 @@ class DoubtfulAnswersTest {
       args.addAll(
           List.of("--token=old", "--api=http://127.0.0.1:" + server.getAddress().getPort()));
       return Tern.commandLine()
-          .setOut(new PrintWriter(new StringWriter()))
+          .setOut(new PrintWriter(out))
           .setErr(new PrintWriter(err))
           .execute(args.toArray(String[]::new));
     } finally {

@@ -61,6 +61,13 @@ class PartialWorkTest {
     assertThat(drain(() -> 429, "--patience=2500ms")).isEqualTo(ExitCode.UNAVAILABLE);
   }
 
+  @Test
+  void aDrainListsItsPortsThoughTheAnswersDoNot() throws IOException {
+    assertThat(drain(() -> 200)).isZero();
+    assertThat(out.toString()).contains("t/hv-0", "t/hv-1", "t/hv-2");
+    assertThat(err.toString()).contains("group 7 has no resources");
+  }
+
   private int drain(IntSupplier balk, String... options) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", exchange -> serve(exchange, balk));
@@ -91,6 +98,7 @@ class PartialWorkTest {
       status = port.equals("hv-1") ? balk.getAsInt() : 200;
       if (status == 200) {
         moved.add(port);
+        body = "{\"group\":7,\"resources\":[]}";
       } else {
         body = new String(Response.problem(status, "it balks").body(), UTF_8);
         exchange.getResponseHeaders().add("Retry-After", retryAfter);

@@ -11,7 +11,10 @@ import dev.tern.confirm.tier.Pending;
 import dev.tern.confirm.tier.Shortfalls;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +92,23 @@ class AwaySwitchesTest {
       bed.world.run(ofMillis(200));
       expectReachedBut(2, ofport, ofMillis(100));
     }
+  }
+
+  @Test
+  void aReplicaWithoutItsTwinIsBelievedOnlyWhileAMajorityHearsNoOther() {
+    var elsewhere = new AtomicReference<>(Optional.of(Set.of("chassis-0", "chassis-1")));
+    bed.installs.absences.inquireBy(answer -> answer.accept(elsewhere.get()));
+    bed.machine(2).kill();
+    expectReachedBut(2, 2, ofMillis(200));
+    bed.hosts.get("chassis-1").kill();
+    assertThat(reachable(bed.plug(1, 1, 3), ofSeconds(5)).reached()).isFalse();
+    elsewhere.set(Optional.empty());
+    assertThat(reachable(bed.plug(1, 1, 4), ofSeconds(5)).reached()).isFalse();
+    elsewhere.set(Optional.of(Set.of("chassis-0")));
+    expectReachedBut(2, 5, ofMillis(300));
+    bed.installs.absences.inquireBy(_ -> {});
+    bed.world.run(ofSeconds(3));
+    assertThat(reachable(bed.plug(1, 1, 6), ofSeconds(5)).reached()).isFalse();
   }
 
   @Test

@@ -38,6 +38,7 @@ import dev.tern.config.store.Catalog;
 import dev.tern.config.store.Store;
 import dev.tern.confirm.log.AppliedLog;
 import dev.tern.confirm.log.Departures;
+import dev.tern.confirm.log.InstalledChanges;
 import dev.tern.confirm.tier.Settled;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
@@ -91,6 +92,7 @@ public final class ConfigMachine {
   /** Sets the cluster's id: at founding, and again when a backup is restored. Groups count on. */
   public synchronized void takeId(long clusterId) {
     state.position = new Position(clusterId, position().group(), position().chain());
+    state.installed = new InstalledChanges();
     showApplied();
   }
 
@@ -256,7 +258,9 @@ public final class ConfigMachine {
 
   private void showApplied() {
     catalog = null;
-    appliedLog = new AppliedLog(position().cluster(), position().group(), state.successions.open());
+    appliedLog =
+        new AppliedLog(
+            position().cluster(), position().group(), state.successions.open(), state.installed);
   }
 
   public Position position() {
@@ -296,6 +300,7 @@ public final class ConfigMachine {
       }
       meter.accept(group.takeCost());
     }
+    state.installed.reached(position().group());
     var applied = new Applied(results, group.close());
     showApplied();
     return applied;
@@ -485,6 +490,7 @@ public final class ConfigMachine {
       case Command.GrantToken _, Command.RevokeToken _, Command.Forget _ -> {
         return call(logged.command, null, group, timeMillis);
       }
+      case Command.Installed(long through, var spans) -> state.installed.add(through, spans);
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
       case Command.LimitAnswers(String member, long bytes) -> state.rooms.set(member, bytes);
       case Command.Allow(Budget budget) -> state.spending.follow(budget);

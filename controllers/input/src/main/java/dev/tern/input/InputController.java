@@ -50,6 +50,7 @@ import dev.tern.input.status.LagRoutes;
 import dev.tern.input.status.RollCall;
 import dev.tern.input.status.StatusRoutes;
 import dev.tern.input.trail.AuditTrail;
+import dev.tern.input.waits.ChassisInquiry;
 import dev.tern.input.waits.GroupNews;
 import dev.tern.input.waits.InstallSampler;
 import dev.tern.input.waits.InstallWaits;
@@ -191,7 +192,8 @@ public final class InputController implements AutoCloseable {
       var health = new ClusterHealth(controllers, probes::ask, loop::nanoTime);
       var unheard = new UnheardSwitches(configuration, health);
       var settler = new Settler(installs, configuration, health::outOfTouch);
-      var waits = new InstallWaits(installs, configuration, health);
+      var waits = new InstallWaits(installs, configuration, health, loop, workers.bulk());
+      installs.absences.inquireBy(new ChassisInquiry(health, () -> log.status().members()));
       var ports = new PortStates(configuration, unheard, workers.housekeeping());
       monitor =
           new Monitor(
@@ -212,6 +214,7 @@ public final class InputController implements AutoCloseable {
       monitor.addTo(duties, installs, mark, workers.housekeeping());
       new KeptProgress(state, installs, mark, recollection, marks).addTo(duties);
       new PeersProgress(state, configuration, installs, health).addTo(duties);
+      waits.recorder().addTo(duties);
       ports.addTo(duties);
       unheard.addTo(duties, installs, workers.housekeeping());
       timeline.addTo(duties);
@@ -253,7 +256,12 @@ public final class InputController implements AutoCloseable {
           .addTo(routes);
 
       var admin =
-          new AdminRoutes(monitor::ready, () -> roll.answer(monitor.own()), host::stuckLoop);
+          new AdminRoutes(
+              monitor::ready,
+              () ->
+                  roll.answer(monitor.own())
+                      .putPOJO(ChassisInquiry.FIELD, installs.absences.heardHere()),
+              host::stuckLoop);
       Tls tls = host.tls();
       HttpServer server =
           HttpServer.start(

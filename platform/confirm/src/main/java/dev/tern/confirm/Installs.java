@@ -15,12 +15,14 @@ import dev.tern.confirm.report.Stamp;
 import dev.tern.confirm.report.SwitchRules;
 import dev.tern.confirm.seats.Hearing;
 import dev.tern.confirm.seats.SeatReports;
+import dev.tern.confirm.tier.Absences;
 import dev.tern.confirm.tier.AdoptionQuestions;
 import dev.tern.confirm.tier.AwaitedGroups;
 import dev.tern.confirm.tier.ChassisLink;
 import dev.tern.confirm.tier.Divergence;
 import dev.tern.confirm.tier.Divergences;
 import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.confirm.tier.Overview;
 import dev.tern.confirm.tier.Pending;
 import dev.tern.confirm.tier.Recollection;
 import dev.tern.confirm.tier.Settled;
@@ -65,6 +67,8 @@ public final class Installs {
   private final Supplier<AppliedLog> log;
   private final Waits waits = new Waits();
   private final Tiers tiers = waits.tiers;
+  private final Overview overview = new Overview(tiers);
+  public final Absences absences = waits.holdups.absences();
   private final AwaitedGroups demand = new AwaitedGroups();
   private final MarkedTenants repeats = new MarkedTenants();
   private final SeatReports seats;
@@ -127,13 +131,7 @@ public final class Installs {
 
   /** Every switch had confirmed this group of that cluster, as an earlier process or a peer saw. */
   public void recall(long cluster, long group) {
-    loop.execute(
-        () -> {
-          if (recalled == null || recalled.cluster() != cluster || recalled.group() < group) {
-            recalled = new CommitPoint(cluster, group);
-            ticksHeldByAbsent = 0;
-          }
-        });
+    loop.execute(() -> raiseRecalled(cluster, group));
   }
 
   /** Takes what an earlier process knew, once the log has come as far. */
@@ -207,7 +205,7 @@ public final class Installs {
 
   /** The same for each change that cuts traffic off, once there is a new history. */
   public void revoking(long group, List<Integer> tenants) {
-    tiers.revocations.add(group, tenants);
+    waits.lost.revocations.add(group, tenants);
   }
 
   /**
@@ -217,7 +215,7 @@ public final class Installs {
    * @param firstTold the group from which {@link #unchanged} will be called for them all the same
    */
   public void skippedTo(long group, long firstTold) {
-    tiers.revocations.forgetThrough(group);
+    waits.lost.revocations.forgetThrough(group);
     repeats.forgetThrough(firstTold - 1);
   }
 
@@ -228,7 +226,7 @@ public final class Installs {
 
   /** Whether the change must wait for any switch that may still hold rules of a lost history. */
   public boolean meetsLostRules(AwaitedChange change) {
-    return tiers.meetsLostRules(marked(change));
+    return waits.lost.meetsLostRules(marked(change));
   }
 
   /** The keys of the switches that answer for what their datapaths may lack of the change. */
@@ -238,11 +236,6 @@ public final class Installs {
         .filter(each -> each.covers(marked))
         .map(Succession::heir)
         .toList();
-  }
-
-  /** Whether the change must also wait for the switches that its tenants had left before it. */
-  public boolean mayRepeat(AwaitedChange change) {
-    return marked(change).repeats();
   }
 
   /** Has the listener told, on the loop, of each witness, again and again while it lasts. */
@@ -330,7 +323,8 @@ public final class Installs {
                 since));
   }
 
-  private AwaitedChange marked(AwaitedChange change) {
+  /** The change as it is waited for, which is as a repeat if it changed nothing. */
+  public AwaitedChange marked(AwaitedChange change) {
     return change.tenants().length > 0 && repeats.count(change) == change.tenants().length
         ? change.asRepeat()
         : change;
@@ -355,12 +349,14 @@ public final class Installs {
    * hindrance.
    */
   public void askButForAbsent(AwaitedChange change, Consumer<@Nullable Pending> answer) {
-    ask(change, yes -> answer.accept(yes ? Pending.NONE : tiers.leftToAbsent(marked(change))));
+    ask(
+        change,
+        yes -> answer.accept(yes ? Pending.NONE : waits.holdups.leftToAbsent(marked(change))));
   }
 
   /** Names the switches of which a restarted replica knows nothing, for {@link #departed}. */
   public void lackingAnything(Consumer<List<Integer>> answer) {
-    loop.execute(() -> answer.accept(tiers.lackingAnything()));
+    loop.execute(() -> answer.accept(overview.lackingAnything()));
   }
 
   /** Spares old changes the wait for such a switch. */
@@ -370,17 +366,18 @@ public final class Installs {
 
   /** How far the switches have moved on, however long a few of them stay away. */
   public void settled(Consumer<Settled> answer) {
-    loop.execute(() -> answer.accept(tiers.settled()));
+    loop.execute(() -> answer.accept(waits.frontiers.settled()));
   }
 
   /** The part of the {@link #status} whose cost does not grow with the lagging switches. */
   public void progress(BiConsumer<Long, List<InstallStatus.Reporter>> answer) {
-    loop.execute(() -> answer.accept(installedOnLive, tiers.reporters()));
+    loop.execute(() -> answer.accept(installedOnLive, overview.reporters()));
   }
 
   /** The same for {@link InstallStatus#knowsAll}. */
   public void knowsAll(Consumer<Boolean> answer) {
-    loop.execute(() -> answer.accept(tiers.covered(tiers.due()).stream().anyMatch(Shards::isAll)));
+    loop.execute(
+        () -> answer.accept(overview.covered(tiers.due()).stream().anyMatch(Shards::isAll)));
   }
 
   public void status(Consumer<InstallStatus> answer) {
@@ -396,15 +393,15 @@ public final class Installs {
         () -> {
           raiseFrontier();
           long due = Math.max(knownDue, tiers.due());
-          var lagging = tiers.lagging();
+          var lagging = overview.lagging();
           answer.accept(
               new InstallStatus(
                   installedOnLive,
-                  tiers.reporters(),
+                  overview.reporters(),
                   lagging,
-                  tiers.covered(due),
-                  tiers.arrears(due, lagging.keySet()),
-                  tiers.shortfalls(installedOnLive)));
+                  overview.covered(due),
+                  overview.arrears(due, lagging.keySet()),
+                  waits.frontiers.shortfalls(installedOnLive)));
         });
   }
 
@@ -444,7 +441,8 @@ public final class Installs {
 
   private void tick() {
     tiers.tick();
-    anyReturned = historyBegan.getAsLong() != 0 && tiers.anyReturned();
+    absences.tick(loop);
+    anyReturned = historyBegan.getAsLong() != 0 && waits.lost.anyReturned();
     raiseFrontier();
     waits.review();
     waits.tick(loop.nanoTime());
@@ -463,7 +461,7 @@ public final class Installs {
    */
   private void useRecalled() {
     if (recalled != null && recalled.group() > installedOnAll) {
-      ticksHeldByAbsent = tiers.onlyAbsentLack(recalled) ? ticksHeldByAbsent + 1 : 0;
+      ticksHeldByAbsent = waits.frontiers.onlyAbsentLack(recalled) ? ticksHeldByAbsent + 1 : 0;
       if (ticksHeldByAbsent == ABSENT_TICKS) {
         installedOnLive = Math.max(installedOnLive, recalled.group());
         installedOnAll = recalled.group();
@@ -471,15 +469,26 @@ public final class Installs {
     }
   }
 
+  private void raiseRecalled(long cluster, long group) {
+    if (recalled == null || recalled.cluster() != cluster || recalled.group() < group) {
+      recalled = new CommitPoint(cluster, group);
+      ticksHeldByAbsent = 0;
+    }
+  }
+
   private void followLog() {
-    tiers.follow(log.get());
+    AppliedLog applied = log.get();
+    tiers.follow(applied);
+    if (applied.installed().through() > 0) {
+      raiseRecalled(applied.cluster(), applied.installed().through());
+    }
     long began = historyBegan.getAsLong();
     boolean ours = recalled != null && recalled.cluster() == tiers.log().cluster();
     long known = ours ? Objects.requireNonNull(recalled).group() : 0;
     waits.recall(known);
     long passed = Math.max(Math.max(installedOnLive, known), confirmedHistory);
     boolean doubt = began != 0 && (passed < began || anyReturned);
-    tiers.distrustBefore(doubt ? began : 0);
+    waits.lost.distrustBefore(doubt ? began : 0);
     everTrusted |= began != 0 && !doubt;
     trustedHistory = doubt ? NO_HISTORY : began;
     if (!toRecall.isEmpty() && !toRecall.aheadOf(tiers.log())) {
@@ -494,7 +503,7 @@ public final class Installs {
     tiers.forgetThrough(Math.max(confirmed, historyBegan.getAsLong() - 1));
     installedThrough = tiers.anySpoiled() ? 0 : confirmed;
     installedOnAll = Math.max(installedOnAll, confirmed);
-    installedOnLive = Math.max(installedOnLive, tiers.installedOnLive());
+    installedOnLive = Math.max(installedOnLive, waits.frontiers.installedOnLive());
   }
 
   private final class RulesQuestion {
@@ -518,7 +527,7 @@ public final class Installs {
         finish(Optional.empty());
       }
       if (!answered && now - askAt >= 0) {
-        ChassisLink link = tiers.toAsk(switchKey, group);
+        ChassisLink link = overview.toAsk(switchKey, group);
         if (link != null) {
           askAt = now + RULES_RETRY_NANOS;
           link.askRules(switchKey, this::heard);

@@ -178,6 +178,14 @@ public final class LocalCluster {
         : layout().withOldTier(node, manifest.token(), Resize.join(nodes(Role.INPUT), oldTier));
   }
 
+  /** For work on a running cluster, which would otherwise take its stopped nodes for crashed. */
+  public LocalCluster requireUp() {
+    if (Processes.running(controllers()).isEmpty()) {
+      throw new IllegalStateException("the cluster is not running; start it with 'tern up'");
+    }
+    return this;
+  }
+
   /** Waits for each controller's {@code /readyz}, and fails as soon as any of the nodes ends. */
   public void awaitReady(List<Node> nodes) {
     List<Node> controllers = nodes.stream().filter(Node::isController).toList();

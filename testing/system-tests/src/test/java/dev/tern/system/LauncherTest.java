@@ -68,6 +68,10 @@ class LauncherTest {
       assertThat(cluster.cli("down", "-o", "json").json().path("stopped").asInt()).isEqualTo(8);
       assertThat(Processes.running(cluster.local().nodes())).isEmpty();
 
+      for (String words : List.of("upgrade", "resize --logical=3 --chassis=3", "chaos roll")) {
+        assertThat(cluster.cli(words.split(" ", -1)).err()).contains("is not running", "tern up");
+      }
+
       Cli.Result reshaped = cluster.cli("up", "--switches=4");
       assertThat(reshaped.exitCode()).isEqualTo(2);
       assertThat(reshaped.err()).contains("--switches 3");

@@ -165,13 +165,18 @@ class OutOfTouchTest {
   }
 
   @Test
-  void soDoesOneThatAloneHearsNoChassisController() {
+  void soDoesOneThatAloneHearsNoChassisControllerUntilTheLogTellsIt() {
+    cluster.chaos().inflict(Fault.PAUSE, cluster.select("hv-0"));
     cutFollowerFrom("chassis:all");
     HttpResponse<String> answer = put(follower, "p" + ++ports, true, 7).join();
     assertThat(answer.statusCode()).as(answer.body()).isEqualTo(504);
-    String path = "/v1/groups/" + install(true) + "?wait=installed&timeout=1s";
+    String saved = put(leader, "p" + ports, true, 0).join().body();
+    String path =
+        "/v1/groups/" + Json.MAPPER.readTree(saved).get("group") + "?wait=installed&timeout=1s";
     HttpResponse<String> read = send(follower, path, HttpRequest.newBuilder()).join();
     assertThat(read.statusCode()).as(read.body()).isEqualTo(503);
+    install(true);
+    assertInstalled(send(follower, path, HttpRequest.newBuilder()).join());
   }
 
   @Test

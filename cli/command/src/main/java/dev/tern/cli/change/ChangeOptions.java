@@ -36,6 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** What every command that makes a change shares: waiting, dry runs, and saying how it went. */
 public final class ChangeOptions {
   private static final int MOST_LISTED = 10;
+  private static final String UNLISTED = "unlisted_ops";
 
   @Mixin ClientOptions client = new ClientOptions();
 
@@ -117,7 +118,33 @@ public final class ChangeOptions {
       answer = spare(request, force ? "" : "&spare_enabled=true", JsonNode::isEmpty);
       warn("this cuts off " + guests(cut));
     }
-    return answer.orThrow().json();
+    return withUnlisted(answer.orThrow().json(), ops);
+  }
+
+  /** A cluster that is short of room for kept answers leaves the resources out of a long one. */
+  private JsonNode withUnlisted(JsonNode answer, List<?> ops) {
+    if (!answer.has("resources") || !answer.get("resources").isEmpty()) {
+      return answer;
+    }
+    List<JsonNode> writes =
+        Json.MAPPER
+            .valueToTree(ops)
+            .valueStream()
+            .filter(op -> !op.path("op").asString("").equalsIgnoreCase("delete"))
+            .toList();
+    if (!writes.isEmpty()) {
+      warn(
+          "the answer for group "
+              + answer.path("group")
+              + " has no resources, so the operations are listed as sent; 'tern get' shows what was saved");
+      ((ObjectNode) answer).putArray(UNLISTED).addAll(writes);
+    }
+    return answer;
+  }
+
+  /** The resources of an answer, or else the operations that wrote them. */
+  static JsonNode written(JsonNode answer) {
+    return answer.path(answer.has(UNLISTED) ? UNLISTED : "resources");
   }
 
   /**
@@ -344,8 +371,7 @@ public final class ChangeOptions {
       }
     }
     for (JsonNode answer : answers) {
-      answer
-          .path("resources")
+      written(answer)
           .forEach(
               resource ->
                   table.row(

@@ -146,7 +146,7 @@ public final class DrainCommand implements Callable<Integer> {
     TextTable table = new TextTable("PORT", "FROM", "TO", "OFPORT", "IFACE_ID");
     for (Drained each : drained) {
       for (JsonNode answer : each.changes) {
-        for (JsonNode port : answer.path("resources")) {
+        for (JsonNode port : ChangeOptions.written(answer)) {
           table.row(
               fullName(port),
               each.name,

@@ -99,8 +99,11 @@ public final class ChaosCommand implements Runnable {
     switch (action) {
       case "mend", "heal", "resume", "start" -> chaos.mend(select(chooser, "all"));
       case "restart" -> chaos.restart(select(chooser));
-      case "roll" -> chaos.roll(select(chooser, "controllers"));
-      case "random" -> random(cluster, chaos);
+      case "roll" -> {
+        cluster.requireUp();
+        chaos.roll(select(chooser, "controllers"));
+      }
+      case "random" -> random(cluster.requireUp(), chaos);
       default -> inflict(fault(action), chaos, chooser);
     }
     List<Chaos.Event> events = chaos.events();

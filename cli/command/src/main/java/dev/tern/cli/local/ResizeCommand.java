@@ -28,7 +28,7 @@ public final class ResizeCommand implements Runnable {
 
   @Override
   public void run() {
-    var cluster = LocalCluster.open(dir.path());
+    var cluster = LocalCluster.open(dir.path()).requireUp();
     Resize.run(
         cluster,
         new Chaos(cluster, output.err()::println),

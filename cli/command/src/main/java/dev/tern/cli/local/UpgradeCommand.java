@@ -21,7 +21,7 @@ public final class UpgradeCommand implements Runnable {
 
   @Override
   public void run() {
-    var cluster = LocalCluster.open(dir.path());
+    var cluster = LocalCluster.open(dir.path()).requireUp();
     Upgrade.run(cluster, new Chaos(cluster, output.err()::println), output.err()::println);
     List<String> names = cluster.controllers().stream().map(Node::name).toList();
     output.print(

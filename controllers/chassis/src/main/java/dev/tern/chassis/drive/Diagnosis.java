@@ -50,7 +50,7 @@ final class Diagnosis {
           : control.dialer.foundAnother() && control.record.deleted()
               ? Trouble.GONE
               : Trouble.DISCONNECTED;
-    } else if (control.silent()) {
+    } else if (control.silence.silent()) {
       return Trouble.SILENT;
     } else if (!control.duty.driving()) {
       return Trouble.NONE;
@@ -82,7 +82,7 @@ final class Diagnosis {
     LaggingSwitch twins = trouble == Trouble.NONE ? twinsTrouble() : null;
     if (twins != null) {
       var hearsay = new Hearsay(twins.reason(), twins.foreignCluster(), twins.condition());
-      return new Finding(trouble, "", false, control.contact(), twins.spoiled(), hearsay);
+      return new Finding(trouble, "", false, control.silence.contact(), twins.spoiled(), hearsay);
     } else if (trouble == Trouble.NONE && !control.backlog.lagging()) {
       return null;
     }
@@ -98,7 +98,7 @@ final class Diagnosis {
         control.trust.wrong() && trouble != Trouble.GONE
             ? control.table.tenantsSince(control.lastRead)
             : List.of();
-    return new Finding(trouble, detail, control.speaks(), control.contact(), spoiled, null);
+    return new Finding(trouble, detail, control.speaks(), control.silence.contact(), spoiled, null);
   }
 
   /**

@@ -63,14 +63,14 @@ final class SeatKeeper {
     }
     Author author = control.author;
     boolean vouched =
-        !control.silent()
+        !control.silence.silent()
             && !control.record.deleted()
             && control.trust.vouches()
             && (author == Author.US || author == Author.UNKNOWN);
     wanted.review(vouched, control.backlog.oldestGroup());
     // A table that is only unread, or is changing releases, still forwards.
     boolean dark =
-        control.silent()
+        control.silence.silent()
             || control.trust.wrong()
             || author == Author.NOBODY
             || author == Author.ANOTHER_CLUSTER;

@@ -258,7 +258,7 @@ public final class Sector {
         continue;
       }
       long oldest = control.backlog.oldestGroup();
-      if (control.diagnosis.writable() && !control.hung()) {
+      if (control.diagnosis.writable() && !control.silence.hung()) {
         unwritten.add(oldest);
         if (control.answers()) {
           answering.add(oldest);

@@ -7,7 +7,6 @@ import dev.tern.chassis.session.Job;
 import dev.tern.chassis.session.Session;
 import dev.tern.chassis.session.Version;
 import dev.tern.confirm.report.LaggingSwitch;
-import dev.tern.confirm.report.LaggingSwitch.Contact;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,13 +46,6 @@ final class SwitchControl implements Session.Listener {
   /** A switch with so many rules to write is slow by its own tenants' doing. */
   private static final int HEAVY_RULES = 1000;
 
-  /** A chunk of a bundle or dump may take this long on a slow line, with no answer in between. */
-  private static final int STREAMING_TICKS = 25;
-
-  private static final int MOST_SILENT_TICKS = 80;
-
-  private static final int HUNG_TICKS = 120;
-
   final int key;
   final Sector sector;
   final Driver driver;
@@ -68,6 +60,7 @@ final class SwitchControl implements Session.Listener {
   final Descent descent = new Descent();
   final SeatKeeper seats;
   final Diagnosis diagnosis;
+  final Silence silence;
 
   SwitchPut record;
 
@@ -102,6 +95,7 @@ final class SwitchControl implements Session.Listener {
     dialer = new Dialer(this);
     seats = new SeatKeeper(this);
     diagnosis = new Diagnosis(this);
+    silence = new Silence(this);
   }
 
   /** The group that the switch's table stands for. */
@@ -119,44 +113,6 @@ final class SwitchControl implements Session.Listener {
     return mode == Mode.DROPPED || (record.deleted() && backlog.isEmpty());
   }
 
-  /** Whether an answer is so late that the twin should see if it does better. */
-  private boolean stalled() {
-    return session != null && session.quietTicks() >= stallTicks(session);
-  }
-
-  private int stallTicks(Session open) {
-    return Math.max(driver.pace.stallTicks(), open.streaming() ? STREAMING_TICKS : 0);
-  }
-
-  /** Whether it is so late, for this switch and this load, that operators should hear of it. */
-  boolean silent() {
-    if (session == null || !stalled()) {
-      return false;
-    }
-    long usual = 3L * session.lateTicks() + 8 * driver.allowance.usualNanos() / Pace.TICK_NANOS;
-    return session.quietTicks() >= stallTicks(session) + 3 + Math.min(usual, MOST_SILENT_TICKS);
-  }
-
-  /** Whether it has been silent for longer than any load explains. */
-  boolean hung() {
-    return session != null && session.quietTicks() >= HUNG_TICKS;
-  }
-
-  /** Whether this replica can reach it. */
-  Contact contact() {
-    if (session != null && !silent()) {
-      return Contact.REACHED;
-    }
-    boolean lost = session == null ? dialer.failed() : outOfReach(session);
-    return lost && !duty.twinsCover(sector.twin).serves() ? Contact.LOST : Contact.UNSURE;
-  }
-
-  /** A switch is also silent while it gathers a dump, or commits a large bundle. */
-  private boolean outOfReach(Session open) {
-    int rules = open.streaming() ? Math.max(table.rules, backlog.rules()) : 0;
-    return open.quietTicks() >= HUNG_TICKS + rules / Job.RULES_PER_TICK;
-  }
-
   /** Whether this replica drives the switch, and can move it forward. */
   boolean serving() {
     return speaks() && !waitsForLeader();
@@ -164,7 +120,7 @@ final class SwitchControl implements Session.Listener {
 
   /** Whether this replica's word on the switch counts, even if it cannot move it forward. */
   boolean speaks() {
-    return duty.driving() && session != null && !silent();
+    return duty.driving() && session != null && !silence.silent();
   }
 
   /** The twin may have more luck with the question. */
@@ -180,7 +136,7 @@ final class SwitchControl implements Session.Listener {
   /** Whether it is working through its updates, as far as either replica knows. */
   boolean answers() {
     LaggingSwitch twins = duty.twinsEntry();
-    return !stalled() && diagnosis.trouble().harmless() && (twins == null || twins.busy());
+    return !silence.stalled() && diagnosis.trouble().harmless() && (twins == null || twins.busy());
   }
 
   /**
@@ -191,7 +147,7 @@ final class SwitchControl implements Session.Listener {
     LaggingSwitch twins = duty.twinsEntry();
     boolean well =
         duty.driving()
-            ? duty.cover().drives() && trust.vouches() && !stalled() && ticksInLine > 1
+            ? duty.cover().drives() && trust.vouches() && !silence.stalled() && ticksInLine > 1
             : duty.standsBy(sector.twin)
                 && duty.twinsCover(sector.twin).vouches()
                 && (twins == null || twins.condition() == LaggingSwitch.Condition.SOUND);
@@ -273,7 +229,7 @@ final class SwitchControl implements Session.Listener {
 
   @Override
   public void disconnected(String reason) {
-    dialer.redial(reason, session == null || outOfReach(session));
+    dialer.redial(reason, session == null || silence.outOfReach(session));
     lostConnection();
   }
 
@@ -399,7 +355,7 @@ final class SwitchControl implements Session.Listener {
 
   /** Returns false if the switch does not answer, or its answer would say nothing of the path. */
   boolean ping() {
-    if (session == null || stalled() || session.streaming()) {
+    if (session == null || silence.stalled() || session.streaming()) {
       return false;
     }
     session.echo(stamp(driver.loop.nanoTime()));
@@ -434,7 +390,7 @@ final class SwitchControl implements Session.Listener {
       backlog.confirm(Math.min(duty.confirmedByTwin(sector.twin), head()));
     }
     if (mode == Mode.UNSETTLED
-        || (awaiting && stalled())
+        || (awaiting && silence.stalled())
         || backlog.age(driver.now) > Pace.LAGGING_NANOS) {
       duty.tick();
       if (session != null && !awaiting && duty.probes(sector.twin)) {
@@ -534,7 +490,8 @@ final class SwitchControl implements Session.Listener {
   private void reviewDuty() {
     boolean drove = duty.driving();
     boolean planned = duty.twinsCover(sector.twin).vouches();
-    duty.review(session != null && !stalled() && !waitsForLeader(), sector.twin, backlog, driver);
+    duty.review(
+        session != null && !silence.stalled() && !waitsForLeader(), sector.twin, backlog, driver);
     if (duty.driving() != drove) {
       author = Author.UNKNOWN; // The twin has written since, or will.
       jobs.changedHands(planned);
@@ -547,7 +504,7 @@ final class SwitchControl implements Session.Listener {
 
   private void reviewTrust() {
     Cover twins = duty.twinsCover(sector.twin);
-    boolean answers = session != null && !stalled();
+    boolean answers = session != null && !silence.stalled();
     if (session != null && monitor.wanted()) {
       if (author.anotherRelease() && jobs.idle()) {
         monitor.stop(session, null);
@@ -586,7 +543,7 @@ final class SwitchControl implements Session.Listener {
   private Cover cover() {
     if (!duty.driving() || session == null || waitsForLeader()) {
       return duty.cover().drives() ? Cover.NONE : duty.cover();
-    } else if (stalled()) {
+    } else if (silence.stalled()) {
       return Cover.STALLED;
     }
     return trust.vouches() && monitor.inPlace()
@@ -601,7 +558,7 @@ final class SwitchControl implements Session.Listener {
   }
 
   private Mode modeNow() {
-    if (toDecide || backlog.lagging() || stalled() || seats.unconfirmed()) {
+    if (toDecide || backlog.lagging() || silence.stalled() || seats.unconfirmed()) {
       return Mode.UNSETTLED;
     } else if (session == null) {
       return backlog.isEmpty() ? Mode.IDLE : Mode.UNSETTLED;

@@ -71,7 +71,7 @@ final class TableRoom {
 
   /** Call on every tick of a job, with the time for which the switch has been at it. */
   void review(Session session, long runningNanos) {
-    if (runningNanos > PLACE_NANOS || control.silent()) {
+    if (runningNanos > PLACE_NANOS || control.silence.silent()) {
       givePlaceBack();
     }
     if (lease == null) {

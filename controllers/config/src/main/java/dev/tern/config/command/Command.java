@@ -3,6 +3,7 @@ package dev.tern.config.command;
 import dev.tern.config.command.Caller.Token;
 import dev.tern.config.field.Problem;
 import dev.tern.config.schema.Access;
+import dev.tern.confirm.log.InstalledSpan;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Sha256;
@@ -112,6 +113,16 @@ public sealed interface Command {
    * @param lagging switch keys, tombstones included
    */
   record Settle(long group, List<Integer> lagging) implements Command {}
+
+  /** Records as installed every change through a group, and those of the spans. */
+  record Installed(long through, List<InstalledSpan> spans) implements Command {
+    static final byte TYPE = 85;
+
+    @Override
+    public int level() {
+      return FeatureLevel.REGION;
+    }
+  }
 
   /**
    * Drops the tombstones of that name, on an operator's word that their datapaths are gone for
@@ -303,6 +314,9 @@ public sealed interface Command {
                     out.writeByte(3).writeLong(group),
                     lagging,
                     (to, key) -> Wire.writeVarLong(to, key));
+            case Installed(long through, var spans) ->
+                Wire.writeList(
+                    out.writeByte(Installed.TYPE).writeLong(through), spans, InstalledSpan::write);
             case IssueToken(String tenant, Token token) -> {
               Wire.writeString(out.writeByte(4), tenant);
               out.writeLong(token.high()).writeLong(token.low());
@@ -360,6 +374,7 @@ public sealed interface Command {
     int type = bytes[0];
     return switch (type) {
       case 3 -> new Settle(in.readLong(), Wire.readList(in, Wire::readVarInt));
+      case Installed.TYPE -> new Installed(in.readLong(), Wire.readList(in, InstalledSpan::read));
       case 4 -> new IssueToken(Wire.readString(in), new Token(in.readLong(), in.readLong()));
       case 5 -> new RevokeToken(Wire.readString(in), Wire.readString(in));
       case GrantToken.TYPE ->

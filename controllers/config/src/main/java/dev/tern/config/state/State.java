@@ -13,6 +13,7 @@ import dev.tern.config.store.Store;
 import dev.tern.config.table.Section;
 import dev.tern.config.table.StoredTable;
 import dev.tern.confirm.log.Departures;
+import dev.tern.confirm.log.InstalledChanges;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
@@ -44,6 +45,10 @@ public final class State {
   public final Spending spending = new Spending();
   public final Answers answers;
   public final AnswerRooms rooms;
+
+  /** Another cluster's switches have confirmed nothing of this one's, so a restore replaces it. */
+  public InstalledChanges installed = new InstalledChanges();
+
   public Position position = new Position(0, 0, 0);
 
   /** The count of accepted changes. */
@@ -97,6 +102,7 @@ public final class State {
     sections.put(20, numbers.ranges);
     sections.put(21, numbers.freedKeys);
     sections.put(22, numbers.seats.freed);
+    sections.put(45, new InstalledSection(installed));
     return sections;
   }
 

@@ -157,7 +157,7 @@ public record EventRoutes(
                 history,
                 wanted,
                 reach -> waits.installed(reach, workers.bulk(call)),
-                waits.installs()::installedThrough,
+                waits.recorder()::through,
                 workers.bulk(call)),
             configuration.levels().current());
     var poll = new LongPoll(call, configuration, asked.longest, workers.bulk(call));

@@ -5,8 +5,16 @@ import dev.tern.confirm.log.AwaitedChange;
 import java.util.Arrays;
 import java.util.List;
 
-/** The keys of the tenants and switches that a change, or a whole group, wrote. */
-public record Reach(long group, List<Integer> tenants, List<Integer> switches) {
+/**
+ * The keys of the tenants and switches that a change, or a whole group, wrote.
+ *
+ * @param since see {@link AwaitedChange#since}
+ */
+public record Reach(long group, List<Integer> tenants, List<Integer> switches, long since) {
+  public Reach(long group, List<Integer> tenants, List<Integer> switches) {
+    this(group, tenants, switches, group);
+  }
+
   public static Reach of(Result.Accepted answer) {
     return new Reach(answer.group(), answer.tenants(), answer.switches());
   }
@@ -19,7 +27,7 @@ public record Reach(long group, List<Integer> tenants, List<Integer> switches) {
   }
 
   public AwaitedChange awaited() {
-    return new AwaitedChange(group, array(tenants), array(switches));
+    return new AwaitedChange(group, array(tenants), array(switches), since, false);
   }
 
   private static int[] array(List<Integer> keys) {

@@ -15,6 +15,7 @@ import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.View;
 import dev.tern.config.state.HistoryStarts;
 import dev.tern.config.store.Catalog;
+import dev.tern.confirm.log.InstalledChanges;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RejectedException;
 import dev.tern.consensus.ReplicatedLog;
@@ -75,6 +76,10 @@ public final class Configuration {
 
   public UpPorts upPorts() {
     return machine.upPorts();
+  }
+
+  public InstalledChanges installed() {
+    return machine.appliedLog().installed();
   }
 
   /** The newest group that this node has applied. */

@@ -120,7 +120,7 @@ public record LagRoutes(
             .limit(MOST_ASKED)
             .toList();
     List<CompletableFuture<Boolean>> installed =
-        concerning.stream().map(change -> waits.installed(change.reach(), workers.bulk())).toList();
+        concerning.stream().map(change -> waits.confirmed(change.reach(), workers.bulk())).toList();
     return CompletableFuture.allOf(installed.toArray(CompletableFuture[]::new))
         .thenApplyAsync(
             _ -> {

@@ -15,6 +15,7 @@ import dev.tern.input.http.Call;
 import dev.tern.input.replica.Configuration;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import dev.tern.node.Loop;
 import dev.tern.node.Shards;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -34,12 +35,14 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Waits for changes to be installed, and names the switches that hold them up. */
-public record InstallWaits(Installs installs, Configuration configuration, ClusterHealth health) {
+public final class InstallWaits {
   public static final String UNHEARD =
       "this input controller has been out of touch, and cannot tell whether it is installed";
 
   /** How long the reports may take to arrive, once this controller is back in touch. */
   private static final long HEARING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final Pending NOTHING_HEARD = new Pending(List.of(), Shards.where(1, _ -> true));
 
   /**
    * How a change stands.
@@ -87,8 +90,47 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
     }
   }
 
-  /** Says whether the change is installed just now, also while a shard is away. */
+  private final Installs installs;
+  private final Configuration configuration;
+  private final ClusterHealth health;
+  private final InstallRecorder recorder;
+
+  /**
+   * @param background for work that is no one caller's
+   */
+  public InstallWaits(
+      Installs installs,
+      Configuration configuration,
+      ClusterHealth health,
+      Loop loop,
+      Executor background) {
+    this.installs = installs;
+    this.configuration = configuration;
+    this.health = health;
+    recorder =
+        new InstallRecorder(installs, configuration, loop, gap -> confirmed(gap, background));
+  }
+
+  public Installs installs() {
+    return installs;
+  }
+
+  public ClusterHealth health() {
+    return health;
+  }
+
+  public InstallRecorder recorder() {
+    return recorder;
+  }
+
+  /** Says whether a client may be told just now that the change is installed. */
   public CompletableFuture<Boolean> installed(Reach reach, Executor worker) {
+    return confirmed(reach, worker)
+        .thenCompose(yes -> yes ? recorder.record(reach) : completedFuture(false));
+  }
+
+  /** Says whether the switches have confirmed the change, also while a shard is away. */
+  public CompletableFuture<Boolean> confirmed(Reach reach, Executor worker) {
     if (reach.group() <= installs.installedThrough()) {
       return completedFuture(true);
     }
@@ -128,6 +170,7 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
       Reach reach, long deadline, BooleanSupplier left, Executor worker) {
     return await(reach, Until.INSTALLED, deadline, left, worker)
         .thenCompose(held -> named(reach, held, worker))
+        .thenCompose(stands -> recorded(stands, reach, worker, null))
         .thenApply(stands -> stands.askedFor(Until.INSTALLED));
   }
 
@@ -157,7 +200,25 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
               return await(reach, until, lapsed + HEARING_NANOS, left, worker)
                   .thenCompose(later -> namedIfKnown(reach, later, worker, unheard));
             })
+        .thenCompose(stands -> recorded(stands, reach, worker, unheard))
         .thenApply(stands -> stands.askedFor(until));
+  }
+
+  /** What the log does not hold may be forgotten, so it is told as if no shard had been heard. */
+  private CompletableFuture<Standing> recorded(
+      Standing stands, Reach reach, Executor worker, @Nullable Supplier<ApiException> unheard) {
+    if (!stands.installed) {
+      return completedFuture(stands);
+    }
+    return recorder
+        .record(reach)
+        .thenCompose(
+            saved -> {
+              if (!saved && unheard != null) {
+                throw unheard.get();
+              }
+              return saved ? completedFuture(stands) : named(reach, NOTHING_HEARD, worker);
+            });
   }
 
   private CompletableFuture<Standing> namedIfKnown(
@@ -204,7 +265,9 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
    * Waits until the deadline, and the tenants' switches must be known to hold their rules just now.
    */
   public CompletableFuture<Standing> untilAndStill(Reach reach, long deadline, Executor worker) {
-    return until(reach, deadline, () -> false, worker)
+    return await(reach, Until.INSTALLED, deadline, () -> false, worker)
+        .thenCompose(held -> named(reach, held, worker))
+        .thenApply(stands -> stands.askedFor(Until.INSTALLED))
         .thenCompose(
             confirmed -> {
               var status = new CompletableFuture<InstallStatus>();
@@ -264,7 +327,7 @@ public record InstallWaits(Installs installs, Configuration configuration, Clust
         .of(catalog, 0, List.of(), moment.heirs)
         .filter(node -> pending.undecided(node.key()))
         .forEach(node -> names.add(node.name()));
-    long since = installs.mayRepeat(reach.awaited()) ? 0 : reach.group();
+    long since = installs.marked(reach.awaited()).since();
     moment
         .leavers
         .of(catalog, since, reach.tenants(), reach.switches())

@@ -71,7 +71,7 @@ class DutiesTest {
       api.change("", put("switch", "hv-" + i, fields)).ok();
     }
     api.addTenant("acme");
-    chassis = new Chassis();
+    chassis = new Chassis(inputs.cluster().chassis().getFirst().name());
   }
 
   @AfterEach
@@ -107,6 +107,64 @@ class DutiesTest {
     migrate("bolt", 1);
     eventually(() -> !api.get("/v1/tenants/bolt/ports/p0").ok().hasNonNull("migrated_from"));
     assertThat(api.get("/v1/tenants/acme/ports/p0").ok().hasNonNull("migrated_from")).isTrue();
+  }
+
+  @Test
+  void whatOneMemberCalledInstalledIsSoAtThoseThatNeverHeardTheSwitches() {
+    api.addTenant("bolt");
+    String port =
+        put("port", "acme/p", "'subnet': 'web', 'switch': 'hv-%d', 'labels': {'n': '%d'}");
+    long held = api.change("", port.formatted(2, 0)).ok().get("group").asLong();
+    long left = api.change("", port.formatted(0, 0)).ok().get("group").asLong();
+    int acme = key(ResourceName.ofTenant("acme"));
+    chassis.lost("hv-2", new Lack(acme, held, left));
+    chassis.reportTo(inputs.cluster().inputs().subList(0, 1));
+    List<JsonNode> answers =
+        IntStream.range(1, 20)
+            .mapToObj(
+                n -> {
+                  api.change("", put("network", "bolt/n" + n, "'labels': {}")).ok();
+                  return api.change("?wait=installed&timeout=60s", port.formatted(0, n)).ok();
+                })
+            .toList();
+    for (JsonNode answer : answers) {
+      assertThat(answer.get("installed").asBoolean()).isTrue();
+      assertThat(
+              inputs
+                  .api(1)
+                  .get("/v1/groups/" + answer.get("group"))
+                  .ok()
+                  .get("installed")
+                  .asBoolean())
+          .isTrue();
+    }
+    assertThat(inputs.api(1).get("/v1/groups/" + left).ok().get("installed").asBoolean()).isFalse();
+    assertThat(inputs.controller(1).configuration().installed().spansOf(acme)).hasSizeBetween(1, 4);
+  }
+
+  @Test
+  void aSwitchIsNotOutOfReachWhileAnotherMemberHearsTheTwinOfTheReplicaThatLostIt() {
+    var twin = new Chassis("twin");
+    String path =
+        "/v1/groups/"
+            + api.change("", put("port", "acme/p", "'subnet': 'web', 'switch': 'hv-0'"))
+                .ok()
+                .get("group")
+            + "?wait=reachable&timeout=";
+    try {
+      twin.lacking("hv-0", LaggingSwitch.Contact.REACHED);
+      twin.reportTo(inputs.cluster().inputs().subList(1, 3));
+      eventually(
+          () ->
+              IntStream.of(1, 2)
+                  .allMatch(i -> inputs.api(i).get("/status").text().contains("twin")));
+      chassis.lacking("hv-0", LaggingSwitch.Contact.LOST);
+      chassis.reportTo(inputs.cluster().inputs());
+      assertThat(api.get(path + "1s").text()).doesNotContain("\"reached\":true");
+    } finally {
+      twin.host.close();
+    }
+    assertThat(api.get(path + "60s").text()).contains("\"reached\":true");
   }
 
   private void migrate(String tenant, int ports) {
@@ -332,14 +390,36 @@ class DutiesTest {
 
   /** Confirms every group at once, but for the switches that it has lost. */
   private final class Chassis implements InputLinks.Reporter {
-    final String name = inputs.cluster().chassis().getFirst().name();
-    final NettyHost host = new NettyHost(inputs.cluster(), name);
-    final Loop loop = host.newLoop("chassis");
-    final InputLinks links = new InputLinks(new CutLoop(), name, 1);
+    final NettyHost host;
+    final Loop loop;
+    final InputLinks links;
     final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectOpenHashMap<>();
     volatile long stuckAt = Long.MAX_VALUE;
 
     private List<Endpoint> reachable = List.of();
+
+    Chassis(String name) {
+      host = new NettyHost(inputs.cluster(), inputs.cluster().chassis().getFirst().name());
+      loop = host.newLoop("chassis");
+      links = new InputLinks(new CutLoop(), name, 1);
+    }
+
+    void lacking(String switchName, LaggingSwitch.Contact contact) {
+      var lack = new Lack(key(ResourceName.ofTenant("acme")), 1, Lack.OPEN);
+      tell(
+          new LaggingSwitch(
+              key(ResourceName.ofSwitch(switchName)),
+              switchName,
+              "in trouble",
+              List.of(lack),
+              0,
+              false,
+              false,
+              List.of(),
+              LaggingSwitch.Condition.DOUBTFUL,
+              contact,
+              0));
+    }
 
     /** Its calls to any other input controller go nowhere. */
     private final class CutLoop implements Loop {

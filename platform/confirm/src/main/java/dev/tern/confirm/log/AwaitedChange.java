@@ -5,12 +5,13 @@ package dev.tern.confirm.log;
  *
  * @param tenants the key of every tenant with a resource that it wrote or deleted, also indirectly
  * @param switches the key of every switch that it wrote or deleted
- * @param repeats whether it changed nothing. It may then be a repeat of one that took a tenant off
- *     a switch, so it also waits for the switches that have yet to confirm such a leaving
+ * @param since it stands for all such changes from this group to its own, so it also waits for the
+ *     switches that a tenant has left in between. It is 0 if it changed nothing, and so may be the
+ *     repeat of any
  * @param onlyReachable whether the wait ends once only switches that cannot be reached lack it
  */
 public record AwaitedChange(
-    long group, int[] tenants, int[] switches, boolean repeats, boolean onlyReachable) {
+    long group, int[] tenants, int[] switches, long since, boolean onlyReachable) {
   /** Switch records belong to this tenant, so naming it waits for every switch of the group. */
   public static final int SYSTEM_TENANT = 0;
 
@@ -19,20 +20,24 @@ public record AwaitedChange(
   }
 
   public AwaitedChange(long group, int[] tenants, int[] switches, boolean repeats) {
-    this(group, tenants, switches, repeats, false);
+    this(group, tenants, switches, repeats ? 0 : group, false);
+  }
+
+  public boolean repeats() {
+    return since < group;
   }
 
   public AwaitedChange asRepeat() {
-    return new AwaitedChange(group, tenants, switches, true, onlyReachable);
+    return new AwaitedChange(group, tenants, switches, 0, onlyReachable);
   }
 
   public AwaitedChange onReachable() {
-    return new AwaitedChange(group, tenants, switches, repeats, true);
+    return new AwaitedChange(group, tenants, switches, since, true);
   }
 
   /** Whether it must wait for a {@code Lack} that ends with this group. */
   public boolean reachesBackTo(long through) {
-    return repeats || group <= through;
+    return since <= through;
   }
 
   /** A change that wrote no switch. */

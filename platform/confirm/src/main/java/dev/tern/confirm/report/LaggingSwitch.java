@@ -46,7 +46,13 @@ public record LaggingSwitch(
     /** It is dialing, or an answer is late, or only its twin reaches the switch. */
     UNSURE,
     /** A dial has failed, or the switch has been silent for longer than any work explains. */
-    LOST
+    LOST,
+    /** It hears its twin, which has lost the switch too. */
+    LOST_BY_BOTH;
+
+    public boolean lost() {
+      return this == LOST || this == LOST_BY_BOTH;
+    }
   }
 
   private static final List<Contact> CONTACTS = List.of(Contact.values());

@@ -3,6 +3,7 @@ package dev.tern.confirm.tier;
 import dev.tern.confirm.log.AppliedLog;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.Chains;
+import dev.tern.confirm.log.Succession;
 import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.ReplicaView;
 import dev.tern.node.Shard;
@@ -199,5 +200,19 @@ public final class Tier {
       slowest = Math.min(slowest, replicas.best(measure, 0));
     }
     return slowest;
+  }
+
+  /** The successions whose heir has not confirmed its registration. */
+  List<Succession> unconfirmed(AppliedLog log, Predicate<Succession> which) {
+    if (log.successions().isEmpty()) {
+      return List.of();
+    }
+    return log.successions().stream().filter(which).filter(each -> !confirmed(each)).toList();
+  }
+
+  boolean confirmed(Succession succession) {
+    int heir = succession.heir();
+    return owner(heir)
+        .any(view -> view.confirmedThrough(heir) >= succession.group() || view.findsGone(heir));
   }
 }

@@ -64,6 +64,9 @@ public final class Waits implements Tiers.News {
   }
 
   public final Tiers tiers = new Tiers(this);
+  public final LostHistory lost = new LostHistory(tiers);
+  public final Holdups holdups = new Holdups(tiers, lost, new Absences(tiers));
+  public final Frontiers frontiers = new Frontiers(tiers);
   private final NavigableMap<Obstacle, Set<Wait>> byGroup =
       new TreeMap<>(Comparator.comparingInt(Obstacle::tier).thenComparingLong(Obstacle::at));
   private final Map<Obstacle, Set<Wait>> byOther = new HashMap<>();
@@ -80,7 +83,7 @@ public final class Waits implements Tiers.News {
 
   /** Every switch has confirmed every group through this one, at some time. */
   public long raiseFrontier() {
-    installedThrough = Math.max(installedThrough, tiers.installedThrough());
+    installedThrough = Math.max(installedThrough, frontiers.installedThrough());
     return installedThrough;
   }
 
@@ -108,18 +111,19 @@ public final class Waits implements Tiers.News {
       AwaitedChange change, int fromShard, List<Obstacle> obstacles, boolean recall) {
     boolean passed =
         change.group() <= installedThrough
-            || (change.group() <= recalled && !tiers.meetsLostRules(change));
+            || ((change.group() <= recalled || tiers.log().installed().covers(change))
+                && !lost.meetsLostRules(change));
     if (passed && tiers.spoiling(change).isEmpty()) {
       return Pending.NONE;
     }
     for (Tier tier : tiers.each()) {
-      Obstacle obstacle = tiers.obstacle(tier, change, fromShard);
+      Obstacle obstacle = holdups.obstacle(tier, change, fromShard);
       if (obstacle == null) {
-        return change.onlyReachable() ? tiers.pending(tier, change) : Pending.NONE;
+        return change.onlyReachable() ? holdups.pending(tier, change) : Pending.NONE;
       }
       obstacles.add(obstacle);
     }
-    return recall && tiers.recalledInstalled(change) ? Pending.NONE : null;
+    return recall && holdups.recalledInstalled(change) ? Pending.NONE : null;
   }
 
   @Override
@@ -170,11 +174,11 @@ public final class Waits implements Tiers.News {
     long age = now - wait.since;
     if (last || age >= wait.timeoutNanos || wait.abandoned.getAsBoolean()) {
       unfile(wait);
-      finish(wait, tiers.pending(wait.change));
+      finish(wait, holdups.pending(wait.change));
       return;
     }
     if (wait.leftToAbsent != null) {
-      Pending left = tiers.leftToAbsent(wait.change);
+      Pending left = holdups.leftToAbsent(wait.change);
       if (left != null && !left.undecided().equals(wait.toldOf)) {
         wait.toldOf = left.undecided();
         wait.leftToAbsent.accept(left);

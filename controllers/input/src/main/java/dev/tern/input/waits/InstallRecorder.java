@@ -1,0 +1,168 @@
+package dev.tern.input.waits;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tern.config.command.Command;
+import dev.tern.confirm.Installs;
+import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.confirm.log.InstalledSpan;
+import dev.tern.input.clock.Duties;
+import dev.tern.input.history.Reach;
+import dev.tern.input.replica.Configuration;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Saves in the log that changes are installed, before anybody is told so. One command is under way
+ * at a time, and all that are found meanwhile share the next. Any thread may call it.
+ */
+public final class InstallRecorder {
+  /** Time for the log to get a new leader, and then for the client to try another member. */
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(5);
+
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(10);
+
+  /** Fewer are not worth joining: as a rule all switches pass them in a moment. */
+  private static final int FEW_SPANS = 4;
+
+  private record Claim(List<InstalledSpan> spans, CompletableFuture<Boolean> saved) {}
+
+  private final Installs installs;
+  private final Configuration configuration;
+  private final Loop loop;
+  private final Function<Reach, CompletableFuture<Boolean>> confirmed;
+  private List<Claim> claims = new ArrayList<>();
+  private boolean underWay;
+  private long lastFrontier;
+
+  InstallRecorder(
+      Installs installs,
+      Configuration configuration,
+      Loop loop,
+      Function<Reach, CompletableFuture<Boolean>> confirmed) {
+    this.installs = installs;
+    this.configuration = configuration;
+    this.loop = loop;
+    this.confirmed = confirmed;
+  }
+
+  /** Records how far all switches have come, unless another member or a claim soon does. */
+  public void addTo(Duties duties) {
+    duties.every(
+        MILLISECONDS.toNanos(250),
+        () -> {
+          if (logTakesIt()
+              && configuration.ready()
+              && configuration.installed().through() < lastFrontier) {
+            saveUnlessUnderWay();
+          }
+          lastFrontier = frontier();
+        });
+  }
+
+  private boolean logTakesIt() {
+    return configuration.levels().current() >= FeatureLevel.REGION;
+  }
+
+  /** Whoever reads it takes it as proof that no switch holds rules of a lost history. */
+  private long frontier() {
+    return installs.trustedHistory() == Installs.NO_HISTORY
+        ? 0
+        : Math.min(installs.installedThrough(), configuration.group());
+  }
+
+  /** The group through which every change may be called installed. */
+  public long through() {
+    long heard = installs.installedThrough();
+    return logTakesIt() ? Math.min(heard, configuration.installed().through()) : heard;
+  }
+
+  /** Call once the switches have confirmed a change. Gives false if that is not saved in time. */
+  CompletableFuture<Boolean> record(Reach reach) {
+    AwaitedChange change = installs.marked(reach.awaited());
+    List<InstalledSpan> spans = InstalledSpan.of(change);
+    if (!logTakesIt() || spans.isEmpty() || configuration.installed().covers(change)) {
+      return completedFuture(true);
+    }
+    var saved = new CompletableFuture<Boolean>();
+    loop.execute(
+        () -> {
+          claims.add(new Claim(spans, saved));
+          saveUnlessUnderWay();
+        });
+    return saved.completeOnTimeout(false, PATIENCE_NANOS, NANOSECONDS);
+  }
+
+  private void saveUnlessUnderWay() {
+    if (!underWay) {
+      underWay = true;
+      loop.execute(this::save); // After the other claims of the same report.
+    }
+  }
+
+  private void save() {
+    List<Claim> batch = claims;
+    claims = new ArrayList<>();
+    long through = Math.max(frontier(), configuration.installed().through());
+    var _ =
+        spansOf(batch, through)
+            .thenCompose(spans -> configuration.submit(new Command.Installed(through, spans)))
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure == null) {
+                    batch.forEach(claim -> claim.saved.complete(true));
+                    goOn();
+                  } else {
+                    claims.addAll(batch);
+                    loop.schedule(RETRY_NANOS, this::goOn);
+                  }
+                },
+                loop);
+  }
+
+  private void goOn() {
+    claims.removeIf(claim -> claim.saved.isDone());
+    underWay = !claims.isEmpty();
+    if (underWay) {
+      save();
+    }
+  }
+
+  /** Those that are claimed, and the gaps between a subject's spans that are confirmed too. */
+  private CompletableFuture<List<InstalledSpan>> spansOf(List<Claim> batch, long through) {
+    List<CompletableFuture<List<InstalledSpan>>> parts = new ArrayList<>();
+    batch.stream()
+        .flatMap(claim -> claim.spans.stream())
+        .filter(span -> span.through() > through)
+        .collect(Collectors.groupingBy(InstalledSpan::subject))
+        .forEach(
+            (subject, claimed) -> {
+              parts.add(completedFuture(claimed));
+              List<InstalledSpan> all =
+                  InstalledSpan.join(configuration.installed().spansOf(subject), claimed);
+              for (int i = 1; all.size() > FEW_SPANS && i < all.size(); i++) {
+                parts.add(
+                    ifConfirmed(
+                        new InstalledSpan(
+                            subject, all.get(i - 1).through() + 1, all.get(i).from())));
+              }
+            });
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> parts.stream().flatMap(part -> part.join().stream()).toList());
+  }
+
+  private CompletableFuture<List<InstalledSpan>> ifConfirmed(InstalledSpan gap) {
+    return confirmed
+        .apply(new Reach(gap.through(), gap.tenants(), gap.switches(), gap.from()))
+        .thenApply(yes -> yes ? List.of(gap) : List.<InstalledSpan>of())
+        .exceptionally(_ -> List.of());
+  }
+}

@@ -1,0 +1,22 @@
+# A change is logged as installed before anybody is told
+
+**Problem.** What was once called installed must stay so, unless a switch has lost it. Each member [kept the last word of each replica](away-switches.md#installed-stays-installed). But a member that had not heard them, or crashed with them, listed an absent switch as pending again.
+
+**Why nothing cheaper will do.** Let a switch confirm, a member answer, and then that member, both replicas and the switch lose power. Those who are left cannot tell this from a run in which the bundle never came, unless something was saved between the confirmation and the answer.
+Any member may be the one that stays away, so it must be saved at a majority.
+
+| Option, none of them built but the last | |
+| --- | --- |
+| Members pass their recollections round, or fetch them | Trails the answers, so it only narrows the window |
+| Sync the member's own file before it answers | Gone with that member |
+| Log the replicas' reports | With a zone away, about a megabyte each |
+| Log one group for each tenant | Wrong for a tenant that has left a dead switch: its later changes are installed, and the leaving is not |
+| Log one group for all switches, and spans of groups beyond it for each tenant or switch | Chosen |
+
+A member has one such command under way, and every answer, event and read that comes meanwhile shares the next. What the log has already costs nothing. The group for all switches follows within half a second, and swallows the spans.
+While a dead switch holds it back, a member joins a tenant's spans wherever the changes between them are confirmed too. So only a change that is held up parts two spans. A tenant keeps 1,024, and those older than 16 million groups go, since no history reaches so far.
+
+**Cost.** An answer with `installed: true` comes one commit later. The rules reach the switches as soon as before. `wait=up` already waited for a commit after the confirmation. An answer that is only `reached` logs nothing.
+If the log takes nothing for 5 s, the member answers as one that cannot tell.
+
+Below feature level 7 nothing is logged, since a member of 0.5.0 could not read it.

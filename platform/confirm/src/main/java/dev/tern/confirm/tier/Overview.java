@@ -1,0 +1,150 @@
+package dev.tern.confirm.tier;
+
+import dev.tern.confirm.report.Arrears;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.ReplicaView;
+import dev.tern.confirm.tier.Tier.Replicas;
+import dev.tern.confirm.tier.Tier.Voice;
+import dev.tern.node.Shards;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How the replicas and their switches stand just now, for the status and for duties. */
+public record Overview(Tiers tiers) {
+  /**
+   * The switches that lag according to the replica that drives them, or to all replicas. An older
+   * release has no say about a switch for which a newer one is heard.
+   */
+  public Int2ObjectMap<LaggingSwitch> lagging() {
+    var lagging = new Int2ObjectOpenHashMap<LaggingSwitch>();
+    boolean mixed =
+        tiers.all().flatMap(Tiers::heard).map(Tiers::rulesVersion).distinct().count() > 1;
+    tiers.forEachShard(
+        replicas -> {
+          List<Voice> heard = Tiers.heard(replicas).toList();
+          for (Voice voice : heard) {
+            for (LaggingSwitch entry : voice.view().lagging()) {
+              int key = entry.key();
+              if ((mixed && superseded(voice, key)) || tiers.outranked(voice, key)) {
+                continue;
+              }
+              if (entry.driven()) {
+                lagging.put(key, entry);
+              } else if (!lagging.containsKey(key) && peersAgree(voice, heard, key)) {
+                lagging.put(key, entry);
+              }
+            }
+          }
+        });
+    return lagging;
+  }
+
+  /** Only twins can stand in for each other: the other tier of a resize is about to be stopped. */
+  private static boolean peersAgree(Voice voice, List<Voice> heard, int switchKey) {
+    return heard.stream()
+        .allMatch(
+            peer ->
+                Tiers.rulesVersion(peer) != Tiers.rulesVersion(voice)
+                    || peer.link().peers() != voice.link().peers()
+                    || peer.view().lagging(switchKey) != null);
+  }
+
+  /** The switches of which some replica cannot tell which tenants' changes they lack. */
+  public IntList lackingAnything() {
+    var keys = new IntLinkedOpenHashSet();
+    tiers.forEachShard(
+        each -> each.valid.forEach(voice -> keys.addAll(voice.view().lackingAnything())));
+    return new IntArrayList(keys);
+  }
+
+  private boolean superseded(Voice voice, int switchKey) {
+    return tiers
+        .owners(switchKey)
+        .anyMatch(other -> Tiers.rulesVersion(other) > Tiers.rulesVersion(voice));
+  }
+
+  /** The shards with a replica that is heard, and has the group that is due. */
+  public List<Shards> covered(long due) {
+    List<Shards> covered = new ArrayList<>();
+    for (Tier tier : tiers.each()) {
+      var indexes = new BitSet();
+      for (Replicas each : tier.shards) {
+        indexes.set(
+            each.shard.index(),
+            Tiers.heard(each).anyMatch(voice -> Tiers.current(voice.view(), due)));
+      }
+      covered.add(new Shards(tier.count(), indexes));
+    }
+    return covered;
+  }
+
+  /** Those of every replica that covers a shard, or none if some tier has nothing in arrears. */
+  public List<Arrears> arrears(long due, IntSet listed) {
+    List<Arrears> all = new ArrayList<>();
+    for (Tier tier : tiers.each()) {
+      boolean clear = true;
+      for (Replicas each : tier.shards) {
+        List<Arrears> ofShard =
+            Tiers.heard(each)
+                .filter(voice -> Tiers.current(voice.view(), due))
+                .map(voice -> voice.view().arrears(each.shard, due, listed))
+                .toList();
+        clear &= ofShard.stream().anyMatch(Arrears::isEmpty);
+        all.addAll(ofShard);
+      }
+      if (clear) {
+        return List.of();
+      }
+    }
+    return all.stream().allMatch(Arrears::isEmpty) ? List.of() : all;
+  }
+
+  public List<InstallStatus.Reporter> reporters() {
+    List<InstallStatus.Reporter> reporters = new ArrayList<>();
+    tiers.forEachShard(
+        replicas -> replicas.voices.forEach(voice -> reporters.add(reporter(voice))));
+    return reporters;
+  }
+
+  private InstallStatus.Reporter reporter(Voice voice) {
+    ReplicaView view = voice.view();
+    return new InstallStatus.Reporter(
+        voice.link().node(),
+        voice.shard().index(),
+        voice.shard().count(),
+        ours(view),
+        !view.fresh(),
+        view.written(),
+        Math.max(0, view.frontier()),
+        view.head(),
+        view.progress().whole(),
+        Tiers.rulesVersion(voice),
+        view.progress().cutOff());
+  }
+
+  private boolean ours(ReplicaView view) {
+    return view.cluster() != 0 && view.cluster() == tiers.log().cluster();
+  }
+
+  /**
+   * An idle link to the switch's most advanced replica of the newest release, if it has the group.
+   */
+  public @Nullable ChassisLink toAsk(int switchKey, long group) {
+    return tiers.each().stream()
+        .flatMap(tier -> tier.owner(switchKey).voices.stream())
+        .filter(voice -> ours(voice.view()) && voice.view().head() >= group && voice.link().idle())
+        .filter(voice -> !superseded(voice, switchKey))
+        .max(Comparator.comparingLong(voice -> voice.view().head()))
+        .map(Voice::link)
+        .orElse(null);
+  }
+}
