@@ -4,12 +4,12 @@ import dev.tern.chassis.session.Sessions;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Host;
 import dev.tern.node.Loop;
-import dev.tern.node.Replica;
 import dev.tern.node.Tunable;
+import dev.tern.node.map.MapPost;
+import dev.tern.node.map.ShardMap;
 import dev.tern.universal.ChassisRecord;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +43,8 @@ public final class ChassisController {
       int connected,
       int served,
       int lagging) {
-    static ShardStatus cold(Replica replica) {
-      return new ShardStatus(replica.shard().index(), replica.first(), false, 0, false, 0, 0, 0, 0);
+    static ShardStatus cold(int shard, boolean first) {
+      return new ShardStatus(shard, first, false, 0, false, 0, 0, 0, 0);
     }
   }
 
@@ -56,13 +56,19 @@ public final class ChassisController {
     this.node = node;
   }
 
-  /** Starts the named node's replicas. They run until the host stops. */
+  /** Starts the replicas that the file gives the named node. They run until the host stops. */
   public static ChassisController start(Host host, ClusterFile cluster, String name) {
-    return start(host, cluster, name, ChassisRecord.RULES_VERSION);
+    return start(host, cluster, name, new MapPost(ShardMap.of(cluster)));
+  }
+
+  /** The same for whichever replicas the maps give it. */
+  public static ChassisController start(Host host, ClusterFile cluster, String name, MapPost maps) {
+    return start(host, cluster, name, maps, ChassisRecord.RULES_VERSION);
   }
 
   /** Lets a test stand in for another release. */
-  static ChassisController start(Host host, ClusterFile cluster, String name, int rulesVersion) {
+  static ChassisController start(
+      Host host, ClusterFile cluster, String name, MapPost maps, int rulesVersion) {
     List<Sessions.Loops> drivers =
         IntStream.range(0, cluster.tuning().getInt(Tunable.CHASSIS_DRIVERS))
             .mapToObj(
@@ -74,8 +80,9 @@ public final class ChassisController {
             .toList();
     Loop background = host.newLoop("background");
     var node =
-        new ChassisNode(host.newLoop("compute"), drivers, background, cluster, name, rulesVersion);
-    node.start(cluster);
+        new ChassisNode(
+            host.newLoop("compute"), drivers, background, cluster, name, maps, rulesVersion);
+    node.start();
     return new ChassisController(name, node);
   }
 
@@ -92,16 +99,7 @@ public final class ChassisController {
     List<ShardStatus> shards = node.status();
     long group =
         shards.stream().filter(ShardStatus::loaded).mapToLong(ShardStatus::group).min().orElse(0);
-    String detail =
-        Stream.concat(
-                node.unheardStream().stream()
-                    .mapToObj(stream -> "hears no replica of logical shard " + stream),
-                node.starvedStream().stream()
-                    .mapToObj(
-                        stream ->
-                            "gets no groups, and misses a replica of logical shard " + stream))
-            .findFirst()
-            .orElse(node.hasReachedInputs() ? null : "has yet to reach an input controller");
+    String detail = node.trouble();
     boolean ready = detail == null && shards.stream().allMatch(ShardStatus::loaded);
     return new Status(name, ready, group, detail, shards);
   }

@@ -9,16 +9,17 @@ import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.Progress;
 import dev.tern.confirm.report.SwitchRules;
 import dev.tern.confirm.uplink.InputLinks;
-import dev.tern.node.ClusterFile;
-import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
+import dev.tern.node.Member;
 import dev.tern.node.Replica;
+import dev.tern.node.Shard;
 import dev.tern.openflow.EncodedRule;
 import io.prometheus.metrics.core.metrics.Gauge;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,19 @@ import org.slf4j.LoggerFactory;
  * One copy of one chassis shard: its switches, its link to its twin, and its part of the reports.
  */
 final class ChassisReplica implements InputLinks.Reporter {
+  /**
+   * What the replicas of a node share.
+   *
+   * @param background for slow work that no change waits for
+   */
+  record Node(
+      Loop loop,
+      Loop background,
+      InputLinks inputs,
+      Reports reports,
+      TwinPort twins,
+      Runnable afterNews) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(ChassisReplica.class);
   private static final Gauge SWITCHES =
       Gauge.builder()
@@ -39,58 +53,83 @@ final class ChassisReplica implements InputLinks.Reporter {
 
   private static final int TICKS_PER_STATUS = 5;
 
-  private final Loop loop;
-  private final Loop background;
-  private final Replica replica;
+  /** A new replica waits so long to hear its twin. Alone, it takes itself for the only driver. */
+  private static final int MEETING_TICKS = 50;
+
+  /** After the last switch has been yielded, its word that the table was right needs so long. */
+  private static final int PARTING_TICKS = 5;
+
+  final Shard shard;
+  private final Node node;
   private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectLinkedOpenHashMap<>();
   private final Twin twin;
-  private final Reports reports;
+
   private final Fleet.Context context;
-  private final Runnable afterNews;
-  private final int rulesVersion;
+  private @Nullable Member partner;
+  private Loop.Handle twinLink = () -> {};
+  private int ticksToMeet = MEETING_TICKS;
+  private int ticksYielded;
   private @Nullable Fleet fleet;
   private long ticks;
   private boolean cutOff;
   private volatile ShardStatus status;
 
-  /**
-   * Makes a replica that does nothing until it is started.
-   *
-   * @param background for slow work that no change waits for
-   */
-  ChassisReplica(
-      Loop loop,
-      Loop background,
-      Replica replica,
-      int rulesVersion,
-      InputLinks inputs,
-      Reports reports,
-      Runnable afterNews) {
-    this.loop = loop;
-    this.background = background;
-    this.replica = replica;
-    this.afterNews = afterNews;
-    this.rulesVersion = rulesVersion;
-    twin = new Twin(replica.shard(), replica.first(), this::heardTwin);
-    this.reports = reports;
-    inputs.add(replica.shard().index(), this);
-    context = new Fleet.Context(replica, twin, inputs, lagging, this::laggingChanged);
-    status = ShardStatus.cold(replica);
+  /** Makes a cold replica, which has no twin until it is given its place. */
+  ChassisReplica(Node node, Replica self) {
+    this.node = node;
+    shard = self.shard();
+    twin = new Twin(shard, self.first(), this::heardTwin);
+    context = new Fleet.Context(shard, twin, node.inputs, lagging, this::laggingChanged);
+    status = ShardStatus.cold(shard.index(), self.first());
+    node.inputs.add(shard.index(), this);
   }
 
-  /** Call on the loop. */
-  void start(ClusterFile cluster, TwinPort twins) {
-    Endpoint first =
-        cluster.shards(cluster.chassis()).get(replica.shard().index()).getFirst().endpoint();
-    if (replica.first()) {
-      twins.await(first, replica.shard(), twin::newHandler);
-    } else {
-      twins.dial(first, replica.shard(), twin::newHandler);
+  /**
+   * Takes what a map says.
+   *
+   * @param replicas this one and any twin
+   * @param yields whether it is to leave its switches to the twin
+   */
+  void place(Replica self, List<Replica> replicas, boolean yields) {
+    Member other =
+        replicas.stream()
+            .map(Replica::member)
+            .filter(member -> !member.equals(self.member()))
+            .findAny()
+            .orElse(null);
+    if (!Objects.equals(other, partner)) {
+      partner = other;
+      twinLink.cancel();
+      twinLink = other == null ? () -> {} : node.twins.link(shard, other, twin);
+    }
+    twin.place(self.first(), yields);
+  }
+
+  /** Hangs up on its switches, which keep their rules, and is no longer heard. */
+  void stop(@Nullable Fleets fleets) {
+    if (fleet != null && fleets != null) {
+      fleets.remove(shard);
+    }
+    fleet = null;
+    node.inputs.remove(shard.index());
+    twinLink.cancel();
+    for (String state : List.of("registered", "connected", "served", "lagging")) {
+      SWITCHES.remove(Integer.toString(shard.index()), state);
     }
   }
 
-  Fleet.Context context() {
-    return context;
+  boolean wantsFleet() {
+    return fleet == null && (partner == null || twin.heard() || ticksToMeet == 0);
+  }
+
+  /** A twin that is there has had the time of a whole load to link. */
+  void waitNoLonger() {
+    ticksToMeet = 0;
+  }
+
+  /** Whether it was to yield, and can now be dropped at no cost. */
+  boolean yielded() {
+    return ticksYielded == PARTING_TICKS;
   }
 
   /** Any thread may call this. */
@@ -103,7 +142,7 @@ final class ChassisReplica implements InputLinks.Reporter {
   }
 
   void loaded(Fleets fleets) {
-    fleet = fleets.of(replica.shard().index());
+    fleet = fleets.add(context);
   }
 
   /** Whether somebody may be waiting for what has happened since the last call. */
@@ -118,17 +157,19 @@ final class ChassisReplica implements InputLinks.Reporter {
    */
   void tick(boolean cutOff) {
     this.cutOff = cutOff;
+    ticksToMeet = Math.max(0, ticksToMeet - 1);
+    ticksYielded = twin.yielded() ? Math.min(ticksYielded + 1, PARTING_TICKS) : 0;
     if (fleet == null) {
       twin.report(Progress.COLD, 0, 0);
     }
     if (++ticks % TICKS_PER_STATUS == 0) {
-      publishStatus(fleet == null ? ShardStatus.cold(replica) : fleet.status());
+      publishStatus(fleet == null ? ShardStatus.cold(shard.index(), twin.first()) : fleet.status());
     }
   }
 
   private void publishStatus(ShardStatus next) {
     if (next.loaded() && next.twinFit() != status.twinFit()) {
-      LOG.info("the twin of shard {} is {}", replica.shard(), next.twinFit() ? "fit" : "not fit");
+      LOG.info("the twin of shard {} is {}", shard, next.twinFit() ? "fit" : "not fit");
     }
     status = next;
     String shard = Integer.toString(next.shard());
@@ -142,18 +183,13 @@ final class ChassisReplica implements InputLinks.Reporter {
     if (fleet != null) {
       fleet.hearTwin();
       publishStatus(fleet.status()); // A busy replica ticks seldom.
-      afterNews.run();
+      node.afterNews.run();
     }
   }
 
   private void laggingChanged(int switchKey) {
-    reports.laggingChanged(switchKey);
+    node.reports.laggingChanged(switchKey);
     twin.laggingChanged(switchKey, lagging.get(switchKey));
-  }
-
-  @Override
-  public int rulesVersion() {
-    return rulesVersion;
   }
 
   @Override
@@ -188,7 +224,7 @@ final class ChassisReplica implements InputLinks.Reporter {
     }
     long group = Math.min(fleet.head(), table.frontier());
     List<RuleEdit> fill = table.fill();
-    background.execute(
+    node.background.execute(
         () -> {
           List<String> rules =
               Delta.of(fill, switchKey).adds().stream()
@@ -197,7 +233,7 @@ final class ChassisReplica implements InputLinks.Reporter {
                           .thenComparingInt(rule -> -rule.priority()))
                   .map(EncodedRule::toString)
                   .toList();
-          loop.execute(() -> answer.accept(Optional.of(new SwitchRules(group, rules))));
+          node.loop.execute(() -> answer.accept(Optional.of(new SwitchRules(group, rules))));
         });
   }
 }

@@ -13,7 +13,7 @@ import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.Progress;
 import dev.tern.confirm.report.SeatReport;
 import dev.tern.confirm.uplink.InputLinks;
-import dev.tern.node.Replica;
+import dev.tern.node.Shard;
 import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -39,7 +39,7 @@ final class Fleet {
    * @param laggingChanged told of each key whose entry there changes
    */
   record Context(
-      Replica replica,
+      Shard shard,
       Twin twin,
       InputLinks inputs,
       Int2ObjectMap<LaggingSwitch> lagging,
@@ -47,13 +47,14 @@ final class Fleet {
 
   private final Context context;
   private final Twin twin;
-  private final RuleStore store;
+
   private final long cluster;
   private final List<Post> posts = new ArrayList<>();
   private final int firstPost;
   private final Int2ObjectMap<DesiredTable> tables = new Int2ObjectLinkedOpenHashMap<>();
   private final InFlight inFlight = new InFlight();
 
+  private RuleStore store;
   private long head;
   private long chain;
   private long held;
@@ -82,18 +83,26 @@ final class Fleet {
     this.store = store;
     this.cluster = loaded.cluster();
     this.head = loaded.group();
+    this.chain = loaded.chain();
     this.forgotAt = loaded.group();
     drivers.forEach(driver -> posts.add(new Post(driver)));
     // So that small shards do not all start at the same driver.
-    firstPost = HashCommon.mix(context.replica.shard().index()) >>> 16;
+    firstPost = HashCommon.mix(context.shard.index()) >>> 16;
+    store.forEachSwitch(context.shard::owns, this::put);
+    loading = false;
+  }
+
+  /** Goes on from a store that has the same tables. The drivers keep only digests and edits. */
+  void replaceStore(RuleStore next) {
+    store = next;
+    next.forEachSwitch(context.shard::owns, (record, table) -> tables.put(record.key(), table));
   }
 
   private Post postOf(int switchKey) {
-    return posts.get((firstPost + switchKey / context.replica.shard().count()) % posts.size());
+    return posts.get((firstPost + switchKey / context.shard.count()) % posts.size());
   }
 
   void beginGroup(Position position) {
-    loading = false;
     head = position.group();
     chain = position.chain();
   }
@@ -134,8 +143,9 @@ final class Fleet {
     }
   }
 
-  /** The drivers are letting go of every switch, and are no longer heard. */
+  /** Has the drivers let go of every switch, and no longer hears them. */
   void close() {
+    posts.forEach(post -> post.sector.close());
     for (int switchKey : context.lagging.keySet().toIntArray()) {
       setLagging(switchKey, null);
     }
@@ -274,8 +284,8 @@ final class Fleet {
 
   ChassisController.ShardStatus status() {
     return new ChassisController.ShardStatus(
-        context.replica.shard().index(),
-        context.replica.first(),
+        context.shard.index(),
+        twin.first(),
         true,
         head,
         twin.fit(),

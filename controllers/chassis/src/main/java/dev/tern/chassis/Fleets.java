@@ -19,7 +19,9 @@ import dev.tern.universal.ChassisRecord.SwitchPut;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The switches of a loaded node: a {@link Fleet} for each of its shards. They share one store and
@@ -41,28 +43,29 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
       Runnable afterNews) {}
 
   private final Context context;
-  private final RuleStore store;
+
   private final Pulse pulse;
   private final CommitPoints commitPoints;
   private final Chains chains = new Chains();
   private final List<Driver> drivers = new ArrayList<>();
   private final List<Fleet> all = new ArrayList<>();
 
-  /** Only this node's shards have an entry. */
-  private final Fleet[] byShard;
+  /** Only the shards that have a running replica have an entry. The store may have more. */
+  private final @Nullable Fleet[] byShard;
 
-  private long head;
+  private RuleStore store;
+  private Position position;
   private int pinger;
   private boolean queuedWrites;
 
-  Fleets(Context context, List<Fleet.Context> replicas, RuleStore store, Position loaded) {
+  Fleets(Context context, int shardCount, RuleStore store, Position loaded) {
     this.context = context;
     this.store = store;
     this.pulse = new Pulse(context.pace.takeoverTicks());
     this.commitPoints = new CommitPoints(context.loop, context.inputs, loaded.cluster());
-    this.byShard = new Fleet[replicas.getFirst().replica().shard().count()];
-    this.head = loaded.group();
-    chains.add(head, loaded.chain());
+    this.byShard = new Fleet[shardCount];
+    this.position = loaded;
+    chains.add(loaded.group(), loaded.chain());
     var writer =
         new Driver.Writer(
             loaded.cluster(),
@@ -72,23 +75,44 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
     for (Sessions.Loops loops : context.driverLoops) {
       drivers.add(new Driver(loops, context.loop, writer, context.pace, this));
     }
-    for (Fleet.Context replica : replicas) {
-      all.add(new Fleet(replica, store, drivers, loaded));
-      byShard[replica.replica().shard().index()] = all.getLast();
-    }
-    store.announce(this);
-    all.forEach(fleet -> fleet.beginGroup(loaded));
-    tick();
   }
 
-  /** The fleet of a shard's index, or of a switch's key. */
-  Fleet of(int key) {
+  /** Starts on a shard's switches, as after a restart. No part may be held. */
+  Fleet add(Fleet.Context replica) {
+    var fleet = new Fleet(replica, store, drivers, position);
+    all.add(fleet);
+    byShard[replica.shard().index()] = fleet;
+    fleet.tick(pulse, Long.MAX_VALUE, context.loop.nanoTime());
+    return fleet;
+  }
+
+  void remove(Shard shard) {
+    Fleet fleet = Objects.requireNonNull(byShard[shard.index()]);
+    byShard[shard.index()] = null;
+    all.remove(fleet);
+    fleet.close();
+  }
+
+  /**
+   * Goes on from another store, which has the same tables for these fleets. Neither holds a part.
+   */
+  void replaceStore(RuleStore next) {
+    store = next;
+    all.forEach(fleet -> fleet.replaceStore(next));
+  }
+
+  /** The group through which no part is held. */
+  long whole() {
+    return Math.min(head(), store.waiting().firstGroup() - 1);
+  }
+
+  private @Nullable Fleet of(int key) {
     return byShard[Shard.of(key, byShard.length)];
   }
 
   void apply(Position position, List<byte[]> records) {
-    head = position.group();
-    chains.add(head, position.chain());
+    this.position = position;
+    chains.add(position.group(), position.chain());
     all.forEach(fleet -> fleet.beginGroup(position));
     compute(() -> store.apply(position, records, this));
   }
@@ -109,22 +133,28 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   @Override
   public void put(SwitchPut record, DesiredTable table) {
-    of(record.key()).put(record, table);
+    if (of(record.key()) instanceof Fleet fleet) {
+      fleet.put(record, table);
+    }
   }
 
   @Override
   public void dropped(int switchKey) {
-    of(switchKey).dropped(switchKey);
+    if (of(switchKey) instanceof Fleet fleet) {
+      fleet.dropped(switchKey);
+    }
   }
 
   @Override
   public void updated(int switchKey, Update update) {
-    queuedWrites |= of(switchKey).updated(switchKey, update);
+    queuedWrites |= of(switchKey) instanceof Fleet fleet && fleet.updated(switchKey, update);
   }
 
   @Override
   public void frontier(int switchKey, long group) {
-    of(switchKey).frontier(switchKey, group);
+    if (of(switchKey) instanceof Fleet fleet) {
+      fleet.frontier(switchKey, group);
+    }
   }
 
   /** Hands the drivers what they are waiting for. Call it only between groups. */
@@ -137,7 +167,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
     pulse.tick(context.loop.nanoTime());
     long mostLack = mostLack();
     all.forEach(fleet -> fleet.tick(pulse, mostLack, context.loop.nanoTime()));
-    long whole = all.getFirst().whole();
+    long whole = whole();
     pinger = (pinger + 1) % drivers.size();
     for (int i = 0; i < drivers.size(); i++) {
       drivers
@@ -173,13 +203,13 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   /** Lets go of every switch. */
   void close() {
     all.forEach(Fleet::close);
-    drivers.forEach(Driver::close);
+    drivers.forEach(Driver::flush);
     context.inputs.forgetStamps();
   }
 
   @Override
   public long head() {
-    return head;
+    return position.group();
   }
 
   @Override

@@ -4,9 +4,9 @@ import io.prometheus.metrics.core.metrics.Counter;
 import java.util.Locale;
 
 /**
- * Which of a shard's replicas drives the switches that both can reach. The first leads in even
- * terms and the second in odd ones, and a replica takes over by starting the next term. So twins
- * that hear each other agree, whatever each thinks of the other.
+ * Which of a shard's replicas drives the switches that both can reach. One leads in even terms and
+ * the other in odd ones, and a replica takes over by starting the next term. So twins that hear
+ * each other agree, whatever each thinks of the other.
  */
 final class Lead {
   /** What is wrong with the twin, so that this replica would do better. */
@@ -33,15 +33,15 @@ final class Lead {
 
   private static final int MOST_TRIAL_TICKS = 64 * LEAST_TRIAL_TICKS;
 
-  private final boolean first;
+  private boolean even;
   private long term;
   private int trialTicks = LEAST_TRIAL_TICKS;
   private int goodTicks;
   private long ticksSinceRelief = 2 * MOST_TRIAL_TICKS;
   private boolean relieves;
 
-  Lead(boolean first) {
-    this.first = first;
+  Lead(boolean ours) {
+    even = ours;
     TAKEOVERS.initLabelValues(label(Flaw.ABSENT));
   }
 
@@ -49,12 +49,18 @@ final class Lead {
     return flaw.name().toLowerCase(Locale.ROOT);
   }
 
+  /** Says which terms are this replica's with a new twin. It still leads if it did. */
+  void takeTerms(boolean evenOnes) {
+    term += evenOnes == even ? 0 : 1;
+    even = evenOnes;
+  }
+
   long term() {
     return term;
   }
 
   boolean ours() {
-    return (term % 2 == 0) == first;
+    return (term % 2 == 0) == even;
   }
 
   /** Whether this replica began the term because the twin was slow. */
@@ -75,9 +81,13 @@ final class Lead {
     term = Math.max(term, twinsTerm);
   }
 
-  void tick(Flaw flaw, boolean asGood) {
+  /**
+   * @param entitled whether it should lead a twin with no flaw: as the first replica that is as
+   *     good, or as the one that stays
+   */
+  void tick(Flaw flaw, boolean entitled) {
     boolean staysOut = ++ticksSinceRelief < trialTicks;
-    goodTicks = first && asGood && !ours() ? goodTicks + 1 : 0;
+    goodTicks = entitled && !ours() ? goodTicks + 1 : 0;
     boolean due =
         switch (flaw) {
           case ABSENT, BEHIND -> true;

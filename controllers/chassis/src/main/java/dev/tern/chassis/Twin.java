@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * replica that was itself paused does not blame its twin.
  */
 final class Twin {
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
 
   // Frame types, beside those of a report.
   private static final int HELLO = 64;
@@ -93,6 +93,8 @@ final class Twin {
   private @Nullable Connection connection;
   private Flaw flaw = Flaw.ABSENT;
   private boolean behind;
+  private boolean first;
+  private boolean yields;
   private long ownDelayNanos;
   private boolean ownSwamped;
   private int loadedTicks;
@@ -104,11 +106,38 @@ final class Twin {
   Twin(Shard shard, boolean first, Runnable afterNews) {
     this.shard = shard;
     this.afterNews = afterNews;
+    this.first = first;
     this.lead = new Lead(first);
   }
 
   LinkHandler newHandler() {
     return new Connection();
+  }
+
+  /** Takes the role that a map gives this replica. */
+  void place(boolean asFirst, boolean leaves) {
+    first = asFirst;
+    yields = leaves;
+  }
+
+  /** Call before the links to another twin. The two must differ in which terms they lead. */
+  void expectAnother(boolean evenTerms) {
+    lead.takeTerms(evenTerms);
+  }
+
+  /** Whether this replica is the shard's first. */
+  boolean first() {
+    return first;
+  }
+
+  /** Whether the twin has said how it stands. */
+  boolean heard() {
+    return connection != null && connection.judged;
+  }
+
+  /** Whether this replica is to leave, and has no switch that a twin could take from it. */
+  boolean yielded() {
+    return yields && (own.driven == 0 || flaw == Flaw.ABSENT);
   }
 
   /** Whether this replica would do no better than the twin. */
@@ -235,13 +264,14 @@ final class Twin {
         || (twin.view.cluster() != cluster && loadedTicks == LOADING_TICKS)) {
       flaw = Flaw.ABSENT;
       behind = false;
-      lead.tick(flaw, true);
+      lead.tick(flaw, first);
     } else {
       behind = twin.view.head() < headBefore || twin.whole < wholeBefore;
-      boolean slow = !twin.swamped && pulse.beats(twin.delayNanos);
+      boolean slow = !yields && !twin.swamped && pulse.beats(twin.delayNanos);
       // If each finds the other behind, it is only the word between them that is late.
       flaw = twin.findsUsBehind ? Flaw.NONE : behind ? Flaw.BEHIND : slow ? Flaw.SLOW : Flaw.NONE;
-      lead.tick(flaw, !twin.findsUsBehind && pulse.matches(twin.delayNanos));
+      boolean entitled = twin.yields || (first && !twin.first && pulse.matches(twin.delayNanos));
+      lead.tick(flaw, entitled && !yields && !twin.findsUsBehind);
     }
   }
 
@@ -306,6 +336,9 @@ final class Twin {
     long delayNanos;
     boolean swamped;
     boolean findsUsBehind;
+    boolean yields;
+    boolean first;
+    boolean judged;
     int silentTicks;
 
     @Override
@@ -326,6 +359,7 @@ final class Twin {
     /** The covers come with the group that holds for them. */
     private void writeVerdict(ByteBuf out, long ownWhole, long ownDrivenThrough) {
       out.writeLong(lead.term()).writeBoolean(lead.relieves());
+      out.writeBoolean(Twin.this.first).writeBoolean(Twin.this.yields);
       out.writeBoolean(behind).writeBoolean(ownSwamped).writeLong(ownDelayNanos);
       out.writeLong(ownDrivenThrough).writeLong(ownWhole);
       if (!untold.isEmpty()) {
@@ -351,6 +385,9 @@ final class Twin {
     private void readVerdict(ByteBuf in) {
       boolean led = lead.ours();
       lead.heard(in.readLong(), in.readBoolean());
+      judged = true;
+      first = in.readBoolean();
+      yields = in.readBoolean();
       findsUsBehind = in.readBoolean();
       swamped = in.readBoolean();
       delayNanos = in.readLong();

@@ -1,64 +1,106 @@
 package dev.tern.chassis;
 
+import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
+import dev.tern.node.Member;
+import dev.tern.node.Member.Service;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one port at which a node's first replicas meet their twins. The second replica dials, and
- * names the shard before the twins speak.
+ * The one port at which a node's replicas meet their twins. The node with the later name dials, and
+ * names the pair before the twins speak. So two nodes are twins only while both their maps say so.
  */
 final class TwinPort {
-  private static final int SHARD = 63;
+  private static final int PAIR = 62;
+
+  private record Pair(Shard shard, int rulesVersion, String listener, String dialer) {
+    void write(ByteBuf out) {
+      out.writeInt(shard.index()).writeInt(shard.count()).writeInt(rulesVersion);
+      Wire.writeString(out, listener);
+      Wire.writeString(out, dialer);
+    }
+
+    static Pair read(ByteBuf in) {
+      return new Pair(
+          new Shard(in.readInt(), in.readInt()),
+          in.readInt(),
+          Wire.readString(in),
+          Wire.readString(in));
+    }
+  }
 
   private final Loop loop;
-  private final Map<Shard, Supplier<LinkHandler>> firsts = new HashMap<>();
+  private final ClusterFile cluster;
+  private final String name;
+  private final int rulesVersion;
+  private final Map<Pair, Supplier<LinkHandler>> awaited = new HashMap<>();
+  private final List<Line> lines = new ArrayList<>();
 
-  TwinPort(Loop loop) {
+  TwinPort(Loop loop, ClusterFile cluster, String name, int rulesVersion) {
     this.loop = loop;
+    this.cluster = cluster;
+    this.name = name;
+    this.rulesVersion = rulesVersion;
   }
 
-  /** Waits for the twin of a first replica. The first call opens the port. */
-  void await(Endpoint local, Shard shard, Supplier<LinkHandler> handlers) {
-    if (firsts.isEmpty()) {
-      Links.serve(loop, local, () -> new Line(null, null));
+  private Endpoint portOf(Member node) {
+    return cluster.endpoint(node, Service.FIRST_REPLICA);
+  }
+
+  void open() {
+    Links.serve(loop, portOf(cluster.member(name)), () -> new Line(null, null));
+  }
+
+  /** Keeps a link up between a shard's two replicas. Once cancelled, the twin hears no more. */
+  Loop.Handle link(Shard shard, Member other, Twin twin) {
+    boolean listens = name.compareTo(other.name()) < 0;
+    var pair =
+        new Pair(shard, rulesVersion, listens ? name : other.name(), listens ? other.name() : name);
+    twin.expectAnother(listens);
+    Loop.Handle meeting;
+    if (listens) {
+      awaited.put(pair, twin::newHandler);
+      meeting = () -> awaited.remove(pair);
+    } else {
+      meeting = Links.dial(loop, portOf(other), () -> new Line(pair, twin.newHandler()));
     }
-    firsts.put(shard, handlers);
-  }
-
-  /** Keeps a link up to the twin of a second replica. */
-  void dial(Endpoint first, Shard shard, Supplier<LinkHandler> handlers) {
-    Links.dial(loop, first, () -> new Line(shard, handlers.get()));
+    return () -> {
+      lines.stream().filter(line -> pair.equals(line.pair)).toList().forEach(Line::end);
+      meeting.cancel();
+    };
   }
 
   private final class Line implements LinkHandler {
-    private final @Nullable Shard dialed;
+    private @Nullable Pair pair;
     private @Nullable LinkHandler twin;
 
     @SuppressWarnings("NullAway.Init") // Set by opened, before any frame.
     private Link link;
 
-    Line(@Nullable Shard dialed, @Nullable LinkHandler twin) {
-      this.dialed = dialed;
+    Line(@Nullable Pair dialed, @Nullable LinkHandler twin) {
+      this.pair = dialed;
       this.twin = twin;
     }
 
     @Override
     public void opened(Link opened) {
       link = opened;
-      Shard shard = dialed;
-      if (shard != null && twin != null) {
-        Wire.send(link, SHARD, out -> out.writeInt(shard.index()).writeInt(shard.count()));
+      lines.add(this);
+      if (pair != null && twin != null) {
+        Wire.send(link, PAIR, pair::write);
         twin.opened(link);
       }
     }
@@ -67,17 +109,29 @@ final class TwinPort {
     public void frame(ByteBuf frame) {
       if (twin != null) {
         twin.frame(frame);
-        return;
+      } else if (pair == null) {
+        meet(frame);
       }
-      Supplier<LinkHandler> handlers =
-          frame.readByte() == SHARD
-              ? firsts.get(new Shard(frame.readInt(), frame.readInt()))
-              : null;
+    }
+
+    private void meet(ByteBuf frame) {
+      if (frame.readByte() != PAIR) {
+        throw new ProtocolException("it is no twin of this release");
+      }
+      pair = Pair.read(frame);
+      Supplier<LinkHandler> handlers = awaited.get(pair);
       if (handlers == null) {
-        throw new ProtocolException("it is no twin of this node in this release and cluster file");
+        end();
+      } else {
+        twin = handlers.get();
+        twin.opened(link);
       }
-      twin = handlers.get();
-      twin.opened(link);
+    }
+
+    void end() {
+      String reason = "this node's map names no such twin";
+      closed(reason);
+      link.close(reason);
     }
 
     @Override
@@ -89,8 +143,11 @@ final class TwinPort {
 
     @Override
     public void closed(String reason) {
-      if (twin != null) {
-        twin.closed(reason);
+      LinkHandler last = twin;
+      twin = null;
+      lines.remove(this);
+      if (last != null) {
+        last.closed(reason);
       }
     }
   }

@@ -16,6 +16,8 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Member;
 import dev.tern.node.Replica;
 import dev.tern.node.Tuning;
+import dev.tern.node.map.MapPost;
+import dev.tern.node.map.ShardMap;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import dev.tern.universal.ChassisRecord;
@@ -144,7 +146,12 @@ final class Bed {
     hosts.put(name, world.host(name));
     controllers.put(
         name,
-        ChassisController.start(hosts.get(name), files.get(name), name, rulesVersions.get(name)));
+        ChassisController.start(
+            hosts.get(name),
+            files.get(name),
+            name,
+            new MapPost(ShardMap.of(files.get(name))),
+            rulesVersions.get(name)));
   }
 
   /** How many switches the node serves, as the first or as the second replica. */

@@ -559,7 +559,7 @@ class PortsUpTest {
     final String name = inputs.cluster().chassis().getFirst().name();
     final NettyHost host = new NettyHost(inputs.cluster(), name);
     final Loop loop = host.newLoop("chassis");
-    final InputLinks links = new InputLinks(loop, name, 1);
+    final InputLinks links = new InputLinks(loop, name, 1, 1);
 
     Chassis(int... heardBy) {
       links.add(0, this);
@@ -617,11 +617,6 @@ class PortsUpTest {
     public Progress progress() {
       var at = catalog().position();
       return new Progress(at.cluster(), at.group(), at.group(), inFlight, 0);
-    }
-
-    @Override
-    public int rulesVersion() {
-      return 1;
     }
 
     @Override

@@ -61,7 +61,7 @@ class InstallsTest {
     final InputLinks links;
     private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectOpenHashMap<>();
     private Progress progress = Progress.COLD;
-    private final int rulesVersion;
+
     String reason = "late";
     long forgotAt;
     long foreignCluster;
@@ -72,9 +72,10 @@ class InstallsTest {
     }
 
     Replica(int index, int count, int rulesVersion, String... tier) {
-      this.rulesVersion = rulesVersion;
+
       Loop loop = host.newLoop("shard");
-      links = new InputLinks(loop, "chassis", count, List.of(tier));
+      links = new InputLinks(loop, "chassis", count, rulesVersion);
+      links.tierIs(List.of(tier));
       links.add(index, this);
       loop.execute(() -> links.start(List.of(INPUT)));
       world.run(ofMillis(20));
@@ -110,11 +111,6 @@ class InstallsTest {
       links.report(true);
       world.run(ofMillis(20));
       return this;
-    }
-
-    @Override
-    public int rulesVersion() {
-      return rulesVersion;
     }
 
     @Override

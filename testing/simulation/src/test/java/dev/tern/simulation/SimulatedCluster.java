@@ -8,6 +8,8 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Layers;
 import dev.tern.node.Member;
 import dev.tern.node.Tuning;
+import dev.tern.node.map.MapPost;
+import dev.tern.node.map.ShardMap;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import java.util.ArrayList;
@@ -36,6 +38,11 @@ final class SimulatedCluster {
   final Map<String, ChassisController> chassis = new LinkedHashMap<>();
   final List<ModelSwitch> switches = new ArrayList<>();
   final ClusterFile file;
+
+  /**
+   * Where each logical and chassis node gets its maps. One that restarts begins with the file's.
+   */
+  final Map<String, MapPost> posts = new LinkedHashMap<>();
 
   private final int promptRules;
 
@@ -102,10 +109,19 @@ final class SimulatedCluster {
       SimHost builder = world.host(name + "-builders");
       builders.put(name, builder);
       LogicalController.start(
-          loop -> (loop.contains("bulk") ? builder : host).newLoop(loop), file, name, promptRules);
+          loop -> (loop.contains("bulk") ? builder : host).newLoop(loop),
+          file,
+          name,
+          newPost(name),
+          promptRules);
     } else {
-      chassis.put(name, ChassisController.start(host, file, name));
+      chassis.put(name, ChassisController.start(host, file, name, newPost(name)));
     }
+  }
+
+  private MapPost newPost(String name) {
+    posts.put(name, new MapPost(ShardMap.of(file)));
+    return posts.get(name);
   }
 
   /** Ends every fault. */

@@ -17,6 +17,9 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Member;
 import dev.tern.node.Replica;
 import dev.tern.node.Tuning;
+import dev.tern.node.map.Layer;
+import dev.tern.node.map.MapPost;
+import dev.tern.node.map.ShardMap;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import java.time.Duration;
@@ -109,7 +112,35 @@ final class Story {
         });
   }
 
+  /** The same, while shards move at random, and each node acts on a map of its own. */
+  void withAnyMaps() {
+    var maps = new ArrayList<>(List.of(ShardMap.of(cluster.file)));
+    playFaults(
+        () -> {
+          commit(1 + random.nextInt(3));
+          if (random.nextInt(4) == 0) {
+            maps.add(
+                WildMaps.next(
+                    maps.getLast(),
+                    random.nextInt(4) == 0 ? Layer.LOGICAL : Layer.CHASSIS,
+                    random));
+          }
+          for (MapPost post : cluster.posts.values()) {
+            if (random.nextBoolean()) {
+              post.deliver(random.nextInt(20) == 0 ? pick(maps) : maps.getLast());
+            }
+          }
+        });
+    cluster.posts.values().forEach(post -> post.deliver(maps.getLast()));
+    expectInstalled(ofSeconds(20));
+  }
+
   private void amongFaults(Runnable change) {
+    playFaults(change);
+    expectInstalled(ofSeconds(20));
+  }
+
+  private void playFaults(Runnable change) {
     world.maxDelay(ofNanos(50_000L << random.nextInt(7)));
     world.scramble(this::carriesGroups, random.nextInt(3) * 0.02);
     cluster.switches.forEach(machine -> machine.bundleIdleLimit(ofMillis(60)));
@@ -127,7 +158,6 @@ final class Story {
     }
     cluster.mend();
     world.scramble(_ -> false, 0);
-    expectInstalled(ofSeconds(20));
   }
 
   /** One controller in each layer fails and stays away: changes are installed all the same. */

@@ -10,6 +10,7 @@ import dev.tern.confirm.report.Stamp;
 import dev.tern.node.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,7 @@ public final class Driver {
   /** The compute loop's end, apart from the fields that the driver writes. */
   private static final class Outlet {
     final Mailbox work;
+    final List<Sector> sectors = new ArrayList<>();
     boolean urgent;
     boolean ticking;
 
@@ -132,17 +134,27 @@ public final class Driver {
             this::settleSoon);
   }
 
-  /** Adds a replica's sector, before the first flush. */
+  /** Adds a replica's sector. */
   public Sector addSector(InFlight inFlight, Sector.Listener hearer) {
-    sectors.add(new Sector(this, inFlight, hearer));
-    return sectors.getLast();
+    var sector = new Sector(this, inFlight, hearer);
+    outlet.sectors.add(sector);
+    sector.hurry();
+    post(() -> sectors.add(sector));
+    return sector;
+  }
+
+  /** Has the next flush hand over the sector's last tasks. */
+  void remove(Sector sector) {
+    outlet.sectors.remove(sector);
+    post(Objects.requireNonNull(sector.takeBatch(listener.head())));
+    post(() -> sectors.remove(sector));
   }
 
   /** Hands over what is urgent. Call it only between groups. */
   public void flush() {
     long group = listener.head();
-    for (int i = 0; i < sectors.size(); i++) {
-      Runnable batch = sectors.get(i).takeBatch(group);
+    for (int i = 0; i < outlet.sectors.size(); i++) {
+      Runnable batch = outlet.sectors.get(i).takeBatch(group);
       if (batch != null) {
         post(batch);
       }
@@ -159,14 +171,8 @@ public final class Driver {
     if (!outlet.ticking) {
       outlet.ticking = true;
       post(() -> tick = next);
-      sectors.forEach(Sector::hurry);
+      outlet.sectors.forEach(Sector::hurry);
     }
-  }
-
-  /** Lets go of every switch. */
-  public void close() {
-    sectors.forEach(Sector::close);
-    flush();
   }
 
   private void post(Runnable task) {

@@ -170,9 +170,11 @@ public final class Sector {
     return switches.get(switchKey);
   }
 
-  void close() {
+  /** Hangs up on every switch, and leaves the driver. Call it only between groups. */
+  public void close() {
     outlet.post(() -> switches.values().forEach(this::remove));
     hurry();
+    driver.remove(this);
   }
 
   /** Gets the table in its place among the updates, unless the switch is dropped first. */

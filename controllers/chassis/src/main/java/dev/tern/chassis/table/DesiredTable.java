@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,13 @@ public final class DesiredTable {
         }
       }
     }
+  }
+
+  boolean sameAs(@Nullable DesiredTable other) {
+    return other != null
+        && digest == other.digest
+        && Objects.equals(record, other.record)
+        && tenants.keySet().equals(other.tenants.keySet());
   }
 
   /** Whether the switch is registered, and not deleted. */

@@ -25,8 +25,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,15 +43,17 @@ import org.jspecify.annotations.Nullable;
 public final class RuleStore {
   /** Hears what the groups do. */
   public interface Listener {
+    Listener NOBODY = new Listener() {};
+
     /** The switch is new or has a new record. An update for it follows. */
-    void put(SwitchPut record, DesiredTable table);
+    default void put(SwitchPut record, DesiredTable table) {}
 
-    void dropped(int switchKey);
+    default void dropped(int switchKey) {}
 
-    void updated(int switchKey, Update update);
+    default void updated(int switchKey, Update update) {}
 
     /** The {@link DesiredTable#frontier} of a switch that has been put has moved. */
-    void frontier(int switchKey, long group);
+    default void frontier(int switchKey, long group) {}
   }
 
   private final IntPredicate holds;
@@ -73,13 +78,21 @@ public final class RuleStore {
     flush(group);
   }
 
-  /** Tells the listener of every switch, with no updates. */
-  public void announce(Listener listener) {
+  /** Visits the registered switches whose keys pass the test. */
+  public void forEachSwitch(IntPredicate which, BiConsumer<SwitchPut, DesiredTable> action) {
     for (DesiredTable table : tables.values()) {
-      if (table.record != null) {
-        listener.put(table.record, table);
+      if (table.record != null && which.test(table.key)) {
+        action.accept(table.record, table);
       }
     }
+  }
+
+  /** A switch of a shard that both stores hold, whose record or digest is not the same in both. */
+  public OptionalInt differenceFrom(RuleStore other) {
+    return IntStream.concat(tables.keySet().intStream(), other.tables.keySet().intStream())
+        .filter(holds.and(other.holds))
+        .filter(key -> !tables.containsKey(key) || !tables.get(key).sameAs(other.tables.get(key)))
+        .findFirst();
   }
 
   /** Takes one whole group of the prompt lanes. */

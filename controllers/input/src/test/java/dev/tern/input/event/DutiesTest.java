@@ -401,7 +401,7 @@ class DutiesTest {
     Chassis(String name) {
       host = new NettyHost(inputs.cluster(), inputs.cluster().chassis().getFirst().name());
       loop = host.newLoop("chassis");
-      links = new InputLinks(new CutLoop(), name, 1);
+      links = new InputLinks(new CutLoop(), name, 1, 1);
     }
 
     void lacking(String switchName, LaggingSwitch.Contact contact) {
@@ -503,11 +503,6 @@ class DutiesTest {
       Configuration applied = inputs.controller(0).configuration();
       long head = Math.min(stuckAt, applied.group());
       return new Progress(applied.cluster(), head, head, Int2LongMaps.EMPTY_MAP, 0);
-    }
-
-    @Override
-    public int rulesVersion() {
-      return 1;
     }
 
     @Override

@@ -71,5 +71,11 @@ public final class Frames {
   /** Chassis: a {@link Stamp}, again and again. Input: its verdict, and the same stamp. */
   public static final int STAMP = 18;
 
+  /**
+   * Chassis: the hash of its tier's names, and the indexes of all its shards, in place of those of
+   * the hello. Only a map changes them, and by then every input controller reads this.
+   */
+  public static final int SHARDS = 30;
+
   private Frames() {}
 }

@@ -90,7 +90,7 @@ public final class ChassisLink implements LinkHandler {
     return rulesVersion;
   }
 
-  /** The same for nodes whose cluster files name the same chassis controllers. */
+  /** The same for nodes whose maps name the same chassis controllers. */
   int peers() {
     return peers;
   }
@@ -124,7 +124,7 @@ public final class ChassisLink implements LinkHandler {
   @Override
   public void frame(ByteBuf frame) {
     int type = frame.readByte();
-    if ((type == Frames.HELLO) != replicas.isEmpty()) {
+    if ((type == Frames.HELLO) != (shardCount == 0)) {
       throw new ProtocolException("a link starts with one hello");
     }
     switch (type) {
@@ -142,6 +142,7 @@ public final class ChassisLink implements LinkHandler {
               });
         }
       }
+      case Frames.SHARDS -> shardsAre(frame.readInt(), Wire.readList(frame, Wire::readVarInt));
       case Frames.SHARD -> reportingShard = Wire.readVarInt(frame);
       case Frames.SEATS ->
           replica(Shard.of(Wire.readVarInt(frame.duplicate()), shardCount)).seats.read(frame);
@@ -169,7 +170,7 @@ public final class ChassisLink implements LinkHandler {
   private Heard replica(int shard) {
     Heard replica = replicas.get(shard);
     if (replica == null) {
-      throw new ProtocolException("the hello did not name shard " + shard);
+      throw new ProtocolException("it has not named shard " + shard);
     }
     return replica;
   }
@@ -202,6 +203,22 @@ public final class ChassisLink implements LinkHandler {
     if (lastTypeRead >= Frames.AWAITED) {
       demand.add(this);
     }
+  }
+
+  private void shardsAre(int tier, List<Integer> indexes) {
+    peers = tier;
+    for (int index : replicas.keySet().toIntArray()) {
+      if (!indexes.contains(index)) {
+        forget(replica(index));
+        replicas.remove(index);
+      }
+    }
+    indexes.forEach(index -> add(new Shard(index, shardCount)));
+  }
+
+  private void forget(Heard replica) {
+    tiers.remove(replica.voice);
+    replica.seats.closed();
   }
 
   void tellAwaited(long group) {
@@ -292,10 +309,7 @@ public final class ChassisLink implements LinkHandler {
 
   @Override
   public void closed(String reason) {
-    for (Heard replica : replicas.values()) {
-      tiers.remove(replica.voice);
-      replica.seats.closed();
-    }
+    replicas.values().forEach(this::forget);
     adoptions.links.remove(this);
     demand.remove(this);
   }

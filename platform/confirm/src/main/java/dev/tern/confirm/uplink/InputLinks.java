@@ -54,7 +54,6 @@ public final class InputLinks {
 
   /** What the links need from a replica. */
   public interface Reporter {
-    int rulesVersion();
 
     Progress progress();
 
@@ -76,13 +75,14 @@ public final class InputLinks {
   private final Loop loop;
   private final String node;
   private final int shardCount;
-  private final List<String> tier;
+  private final int rulesVersion;
   private final SequencedMap<Integer, Reporter> reporters = new LinkedHashMap<>();
   private final List<ToInput> open = new ArrayList<>();
   private final Map<Endpoint, Loop.Handle> dialed = new LinkedHashMap<>();
   private final Map<Integer, SeatReport> seats = new LinkedHashMap<>();
   private final Map<Stamp, StampQuestion> uncleared = new LinkedHashMap<>();
   private List<Endpoint> listed = List.of();
+  private int tier;
   private volatile boolean everHeard;
 
   // Questions about the commit point are numbered, and one is open at a time.
@@ -92,24 +92,42 @@ public final class InputLinks {
   private long wanted;
   private @Nullable CommitPoint lastAnswer;
 
-  /** For a node that does not name its tier. */
-  public InputLinks(Loop loop, String node, int shardCount) {
-    this(loop, node, shardCount, List.of());
-  }
-
-  /**
-   * @param tier the names of all chassis controllers in the node's cluster file
-   */
-  public InputLinks(Loop loop, String node, int shardCount, List<String> tier) {
-    this.tier = tier;
+  public InputLinks(Loop loop, String node, int shardCount, int rulesVersion) {
+    this.rulesVersion = rulesVersion;
     this.loop = loop;
     this.node = node;
     this.shardCount = shardCount;
   }
 
-  /** Adds the node's replica of a shard, before the start. */
+  /** Names all chassis controllers of the node's map. */
+  public void tierIs(List<String> names) {
+    int before = tier;
+    tier = String.join(" ", names).hashCode();
+    if (tier != before) {
+      open.forEach(ToInput::nameShards);
+    }
+  }
+
+  /** Adds the node's replica of a shard. It confirms nothing before its first report. */
   public void add(int shard, Reporter reporter) {
     reporters.put(shard, reporter);
+    for (ToInput input : open) {
+      input.writers.put(shard, new ReportWriter(reporter.lagging()));
+      input.nameShards();
+    }
+  }
+
+  /**
+   * To the input controllers, it is as if the replica's link had closed. It must have no word on
+   * seats left.
+   */
+  public void remove(int shard) {
+    reporters.remove(shard);
+    for (ToInput input : open) {
+      input.writers.remove(shard);
+      input.seatsOwed.removeIf(switchKey -> Shard.of(switchKey, shardCount) == shard);
+      input.nameShards();
+    }
   }
 
   public void start(List<Endpoint> inputs) {
@@ -197,12 +215,9 @@ public final class InputLinks {
     return progress;
   }
 
-  private Reporter reporterOf(int switchKey) {
-    Reporter reporter = reporters.get(Shard.of(switchKey, shardCount));
-    if (reporter == null) {
-      throw new ProtocolException("switch " + switchKey + " is in no shard of " + node);
-    }
-    return reporter;
+  /** A question may have crossed the word that the shard has left. */
+  private Optional<Reporter> reporterOf(int switchKey) {
+    return Optional.ofNullable(reporters.get(Shard.of(switchKey, shardCount)));
   }
 
   /**
@@ -290,7 +305,8 @@ public final class InputLinks {
     public void opened(Link link) {
       this.link = link;
       reporters.forEach((shard, each) -> writers.put(shard, new ReportWriter(each.lagging())));
-      List<Integer> shards = List.copyOf(reporters.keySet());
+      // A hello must name a shard. A node that has none takes it back before any report.
+      List<Integer> shards = reporters.isEmpty() ? List.of(0) : List.copyOf(reporters.keySet());
       Wire.send(
           link,
           Frames.HELLO,
@@ -300,15 +316,26 @@ public final class InputLinks {
             Wire.writeVarLong(out, shardCount);
             Wire.writeString(out, node);
             Wire.writeVarLong(out, Frames.STAMP);
-            Wire.writeVarLong(out, reporters.firstEntry().getValue().rulesVersion());
+            Wire.writeVarLong(out, rulesVersion);
             Wire.writeList(
                 out, shards.subList(1, shards.size()), (to, shard) -> Wire.writeVarLong(to, shard));
-            out.writeInt(String.join(" ", tier).hashCode());
+            out.writeInt(tier);
           });
+      if (reporters.isEmpty()) {
+        nameShards();
+      }
       seatsOwed.addAll(seats.keySet());
       open.add(this);
       writable();
       ask();
+    }
+
+    void nameShards() {
+      Wire.send(
+          link,
+          Frames.SHARDS,
+          out ->
+              Wire.<Integer>writeList(out.writeInt(tier), reporters.keySet(), Wire::writeVarLong));
     }
 
     ReportWriter writer(int shard) {
@@ -419,7 +446,7 @@ public final class InputLinks {
         case Frames.ASK_ADOPTION -> {
           asksAboutAdoptions = true;
           Adoption question = Adoption.read(frame);
-          reporterOf(question.switchKey()).consider(question);
+          reporterOf(question.switchKey()).ifPresent(reporter -> reporter.consider(question));
         }
         case Frames.ASK_RULES -> {
           if (answeringRules) {
@@ -427,7 +454,10 @@ public final class InputLinks {
           }
           answeringRules = true;
           int switchKey = Wire.readVarInt(frame);
-          reporterOf(switchKey).rules(switchKey, this::sendRules);
+          reporterOf(switchKey)
+              .ifPresentOrElse(
+                  reporter -> reporter.rules(switchKey, this::sendRules),
+                  () -> sendRules(Optional.empty()));
         }
         default -> throw new ProtocolException("unknown frame type " + type);
       }

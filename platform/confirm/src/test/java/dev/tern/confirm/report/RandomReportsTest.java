@@ -106,11 +106,6 @@ class RandomReportsTest {
     }
 
     @Override
-    public int rulesVersion() {
-      return 1;
-    }
-
-    @Override
     public Progress progress() {
       return progress;
     }
@@ -136,7 +131,7 @@ class RandomReportsTest {
   }
 
   private final class NewNode extends Node {
-    private final InputLinks links = new InputLinks(loop, "new", SHARDS);
+    private final InputLinks links = new InputLinks(loop, "new", SHARDS, 1);
 
     NewNode(int first) {
       replicas.add(new Replica(first));

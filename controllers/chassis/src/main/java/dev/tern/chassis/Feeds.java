@@ -1,0 +1,270 @@
+package dev.tern.chassis;
+
+import dev.tern.node.Endpoint;
+import dev.tern.node.Loop;
+import dev.tern.node.Shards;
+import dev.tern.node.Tuning;
+import io.prometheus.metrics.core.metrics.Counter;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The feed that serves a node's switches, and the one that is to replace it when the node's shards
+ * change. The second loads beside the first. Once both stand at one group with no part held, each
+ * switch has the same table in both, so the stores change places under the live {@link Fleets}.
+ */
+final class Feeds implements Intake.Owner {
+  /** The node. */
+  interface Listener {
+    /** The switches are served from a store that owes nothing to any earlier one. */
+    void loaded(Fleets fleets);
+
+    /** The fleets have been closed. */
+    void unloaded();
+
+    /** The serving feed stands between two groups. */
+    void idle();
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Feeds.class);
+  private static final Counter SWAPS =
+      Counter.builder()
+          .name("tern_chassis_feed_swaps_total")
+          .help("Times that a feed replaced another, by whether their tables agreed")
+          .labelNames("tables")
+          .withoutExemplars()
+          .register();
+
+  /**
+   * A feed with shards to spare is kept for one to two times this, so that nodes do not all load at
+   * once.
+   */
+  private static final int SPARE_TICKS = 500;
+
+  /** A sender that gives nothing for this long, while others get groups, is of no use. */
+  private static final int STARVED_TICKS = 200;
+
+  private final Fleets.Context context;
+  private final Loop background;
+  private final Tuning tuning;
+  private final Listener listener;
+  private final Lulls lulls = new Lulls();
+  private volatile List<List<Endpoint>> senders = List.of();
+  private Shards wanted = Shards.NONE;
+  private int ticksToShrink;
+  private volatile @Nullable Intake serving;
+  private @Nullable Intake next;
+  private @Nullable Fleets fleets;
+  private int ticksLeftBehind;
+  private long progress;
+  private volatile boolean starved;
+
+  Feeds(Fleets.Context context, Loop background, Tuning tuning, Listener listener) {
+    this.context = context;
+    this.background = background;
+    this.tuning = tuning;
+    this.listener = listener;
+    SWAPS.initLabelValues("differed");
+  }
+
+  /** Null unless a feed is loaded. */
+  @Nullable Fleets fleets() {
+    return fleets;
+  }
+
+  /** Whether the store that serves has the shard. */
+  boolean has(int shard) {
+    Intake current = serving;
+    return fleets != null && current != null && current.shards.own(shard);
+  }
+
+  void want(Shards shards, List<List<Endpoint>> sendersByStream) {
+    senders = sendersByStream;
+    eachIntake(intake -> intake.receiver.sendersAre(sendersByStream));
+    if (!shards.equals(wanted)) {
+      wanted = shards;
+      ticksToShrink =
+          SPARE_TICKS + Math.floorMod(HashCommon.mix(context.name().hashCode()), SPARE_TICKS);
+    }
+    plan();
+  }
+
+  private void eachIntake(Consumer<Intake> action) {
+    Stream.of(serving, next).flatMap(Stream::ofNullable).forEach(action);
+  }
+
+  /** Stops the feeds that are of no use, and starts the one that is missing. */
+  private void plan() {
+    if (next != null && !next.shards.equals(wanted) && (suffices(serving) || !suffices(next))) {
+      next.stop();
+      next = null;
+    }
+    Intake current = serving;
+    if (current != null
+        && (!current.shards.meet(wanted)
+            || (fleets == null && (next != null || !suffices(current))))) {
+      unload();
+      promote(current);
+    }
+    current = serving;
+    if (current == null) {
+      serving = wanted.isEmpty() ? null : open();
+    } else if (next == null
+        && fleets != null
+        && !current.shards.equals(wanted)
+        && (ticksToShrink == 0 || !suffices(current))) {
+      next = open();
+    }
+  }
+
+  private boolean suffices(@Nullable Intake intake) {
+    return intake != null && intake.shards.include(wanted);
+  }
+
+  private Intake open() {
+    return new Intake(
+        context.loop(), background, wanted, senders, tuning, context.rulesVersion(), this);
+  }
+
+  private void unload() {
+    if (fleets != null) {
+      fleets.close();
+      fleets = null;
+      listener.unloaded();
+    }
+  }
+
+  /** Ends the serving feed. The next, if there is one, takes its place. */
+  private void promote(Intake current) {
+    current.stop();
+    Intake heir = next;
+    serving = heir;
+    next = null;
+    endLull();
+    if (heir != null && heir.loaded()) {
+      serveFrom(heir);
+    }
+  }
+
+  private void serveFrom(Intake intake) {
+    if (fleets == null) {
+      fleets = new Fleets(context, intake.shards.count(), intake.store(), intake.position());
+      intake.serve(fleets);
+      listener.loaded(fleets);
+    } else {
+      fleets.replaceStore(intake.store());
+      intake.serve(fleets);
+    }
+    LOG.info("shards {} are loaded at group {}", intake.shards, intake.position().group());
+  }
+
+  @Override
+  public boolean admits(Intake intake) {
+    Intake other = intake.equals(next) ? serving : next;
+    return !lulls.now()
+        || (other != null
+            && other.loaded()
+            && intake.position().group() < other.position().group());
+  }
+
+  @Override
+  public void paused(Intake intake) {
+    if (intake.equals(serving)) {
+      if (!intake.loaded()) {
+        unload();
+      } else if (fleets == null) {
+        serveFrom(intake);
+      }
+      listener.idle();
+    }
+    if (next != null && next.loaded()) {
+      context.loop().execute(this::swapIfLevel);
+    }
+  }
+
+  private void swapIfLevel() {
+    Intake current = serving;
+    if (current == null || next == null || !current.loaded() || !next.loaded()) {
+      return;
+    }
+    if (!current.position().equals(next.position())) {
+      eachIntake(intake -> intake.receiver.queueDrain()); // In a lull, the one behind goes on.
+    } else if (current.whole() && next.whole()) {
+      OptionalInt differing = current.store().differenceFrom(next.store());
+      SWAPS.labelValues(differing.isEmpty() ? "agreed" : "differed").inc();
+      if (differing.isPresent()) {
+        LOG.error(
+            "two feeds differ on switch {} at group {}; checking every switch against the newer",
+            differing.getAsInt(),
+            current.position().group());
+        unload();
+      }
+      promote(current);
+      listener.idle();
+    }
+  }
+
+  /**
+   * @param wantsLull whether a replica waits for a moment at which no part is held
+   */
+  void tick(boolean wantsLull) {
+    ticksToShrink = Math.max(0, ticksToShrink - 1);
+    plan();
+    Intake current = serving;
+    Intake ripe = next != null && next.loaded() ? next : wantsLull ? current : null;
+    if (current == null || fleets == null || ripe == null) {
+      endLull();
+    } else {
+      lulls.tick(current.position().group(), ripe.position().group());
+      eachIntake(intake -> intake.receiver.queueDrain());
+    }
+    ticksLeftBehind =
+        current != null && leftBehind(current) ? Math.min(ticksLeftBehind + 1, STARVED_TICKS) : 0;
+    starved = ticksLeftBehind == STARVED_TICKS;
+  }
+
+  private void endLull() {
+    if (lulls.now()) {
+      eachIntake(intake -> intake.receiver.queueDrain());
+    }
+    lulls.forget();
+  }
+
+  /**
+   * Only a twin that is ahead proves that the logical layer is neither idle nor slow as a whole.
+   */
+  private boolean leftBehind(Intake current) {
+    long before = progress;
+    progress = current.receiver.slowestGains() + (fleets == null ? 0 : fleets.head());
+    return fleets != null && progress == before && current.takesGroups() && fleets.anyTwinAhead();
+  }
+
+  /** A logical shard to none of whose replicas there is a link. Any thread may call this. */
+  OptionalInt unheardStream() {
+    List<Integer> links = links();
+    return IntStream.range(0, links.size()).filter(stream -> links.get(stream) == 0).findFirst();
+  }
+
+  /**
+   * A logical shard to only some of whose replicas there is a link, while this node gets no group
+   * and a twin does. Those may be cut off themselves. Any thread may call this.
+   */
+  OptionalInt starvedStream() {
+    List<Integer> links = starved ? links() : List.of();
+    return IntStream.range(0, links.size())
+        .filter(stream -> links.get(stream) < senders.get(stream).size())
+        .findFirst();
+  }
+
+  private List<Integer> links() {
+    Intake current = serving;
+    return current == null ? List.of() : current.receiver.status().sendersConnected();
+  }
+}
