@@ -133,26 +133,30 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   @Override
   public void put(SwitchPut record, DesiredTable table) {
-    if (of(record.key()) instanceof Fleet fleet) {
+    Fleet fleet = of(record.key());
+    if (fleet != null) {
       fleet.put(record, table);
     }
   }
 
   @Override
   public void dropped(int switchKey) {
-    if (of(switchKey) instanceof Fleet fleet) {
+    Fleet fleet = of(switchKey);
+    if (fleet != null) {
       fleet.dropped(switchKey);
     }
   }
 
   @Override
   public void updated(int switchKey, Update update) {
-    queuedWrites |= of(switchKey) instanceof Fleet fleet && fleet.updated(switchKey, update);
+    Fleet fleet = of(switchKey);
+    queuedWrites |= fleet != null && fleet.updated(switchKey, update);
   }
 
   @Override
   public void frontier(int switchKey, long group) {
-    if (of(switchKey) instanceof Fleet fleet) {
+    Fleet fleet = of(switchKey);
+    if (fleet != null) {
       fleet.frontier(switchKey, group);
     }
   }

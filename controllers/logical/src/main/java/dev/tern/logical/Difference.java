@@ -73,7 +73,7 @@ final class Difference implements Part {
     }
   }
 
-  void edit(SecurityGroup was, SecurityGroup now, Shards enforced, Reach hosts) {
+  void edit(SecurityGroup was, SecurityGroup now, Shards enforced, SwitchTally hosts) {
     Shards enforce = hosts.shards();
     if (!enforced.isEmpty() && !enforce.isEmpty()) {
       edits.add(

@@ -36,7 +36,7 @@ final class IncrementalCompiler {
   private final Shards nowhere;
   private final int promptRules;
   private final CompiledGroups groups = new CompiledGroups();
-  private final Recent<CatchUp, Routed> builtCatchUps =
+  private final Recent<WholeTenant, Routed> builtCatchUps =
       new Recent<>(REMEMBERED_CATCH_UP_BYTES, Routed::bytes);
   private final SystemTenant system = new SystemTenant();
   private final Int2ObjectSortedMap<TenantState> tenants = new Int2ObjectAVLTreeMap<>();
@@ -70,7 +70,7 @@ final class IncrementalCompiler {
       }
     }
     List<Difference> differences = new ArrayList<>(byTenant.size());
-    List<CatchUp> catchUps = new ArrayList<>();
+    List<WholeTenant> catchUps = new ArrayList<>();
     byTenant.forEach(
         (key, own) -> {
           TenantState state = tenant(key);
@@ -87,7 +87,7 @@ final class IncrementalCompiler {
     for (Difference part : cheapest(differences, held)) {
       out.add(part::concerns, part.build(groups));
     }
-    for (CatchUp part : cheapest(catchUps, held)) {
+    for (WholeTenant part : cheapest(catchUps, held)) {
       out.addUnbuilt(part::concerns, () -> recordsOf(part), part.bytes());
     }
     return new Compiled(out, held.isEmpty() ? null : new HeldParts(held, groups, out));
@@ -113,7 +113,7 @@ final class IncrementalCompiler {
   }
 
   /** Many are never asked for, since the nodes of the new shard have the tenant through another. */
-  private Routed recordsOf(CatchUp part) {
+  private Routed recordsOf(WholeTenant part) {
     Routed records = builtCatchUps.get(part);
     if (records == null) {
       records = part.build(groups);

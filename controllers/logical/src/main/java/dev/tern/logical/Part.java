@@ -9,7 +9,7 @@ import java.util.function.Supplier;
  * one part of a tenant and group. A part refers only to things that never change, so any thread can
  * turn it into records, at any time and any number of times.
  */
-sealed interface Part permits Difference, CatchUp {
+sealed interface Part permits Difference, WholeTenant {
   int tenant();
 
   /** Whether it is the part for a feed of these chassis shards. */

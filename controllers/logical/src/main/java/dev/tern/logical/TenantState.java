@@ -36,15 +36,15 @@ final class TenantState implements Facts {
   private final Shards nowhere;
   private final Long2ObjectMap<Resource> resources = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<LongSet> readers = new Long2ObjectOpenHashMap<>(2);
-  private final Int2ObjectMap<Reach> hostsOfGroup = new Int2ObjectOpenHashMap<>(2);
-  private final Reach span;
+  private final Int2ObjectMap<SwitchTally> hostsOfGroup = new Int2ObjectOpenHashMap<>(2);
+  private final SwitchTally span;
   private long rules;
 
   /** Takes the empty set of chassis shards. */
   TenantState(int key, Shards nowhere) {
     this.key = key;
     this.nowhere = nowhere;
-    this.span = new Reach(nowhere);
+    this.span = new SwitchTally(nowhere);
   }
 
   int key() {
@@ -89,7 +89,7 @@ final class TenantState implements Facts {
       flips.span(home);
     }
     for (int group : site.enforced()) {
-      Reach hosts = hostsOfGroup.computeIfAbsent(group, _ -> new Reach(nowhere));
+      SwitchTally hosts = hostsOfGroup.computeIfAbsent(group, _ -> new SwitchTally(nowhere));
       Shards before = hosts.shards();
       if (hosts.add(home, step)) {
         flips.host(group, home, before);
@@ -120,12 +120,12 @@ final class TenantState implements Facts {
   }
 
   /** Where a security group is enforced. */
-  Reach hostsOf(int group) {
-    Reach hosts = hostsOfGroup.get(group);
-    return hosts == null ? new Reach(nowhere) : hosts;
+  SwitchTally hostsOf(int group) {
+    SwitchTally hosts = hostsOfGroup.get(group);
+    return hosts == null ? new SwitchTally(nowhere) : hosts;
   }
 
-  Reach span() {
+  SwitchTally span() {
     return span;
   }
 

@@ -27,13 +27,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies one group's records to one tenant, and works out its {@link Part}s without building a
  * rule. A feed that had the tenant gets the {@link Difference}, and one that the span first reaches
- * gets the {@link CatchUp}. Which it is follows from the log and the feed's shards, never from what
- * a receiver holds. Everything is visited in key order, so the result does not depend on how the
- * state came to be.
+ * gets the {@link WholeTenant}. Which it is follows from the log and the feed's shards, never from
+ * what a receiver holds. Everything is visited in key order, so the result does not depend on how
+ * the state came to be.
  */
 final class TenantUpdate implements TenantState.Flips {
   /** Either is null if no feed could need it. */
-  record Parts(@Nullable Difference difference, @Nullable CatchUp catchUp) {}
+  record Parts(@Nullable Difference difference, @Nullable WholeTenant catchUp) {}
 
   /** Where a security group was enforced, and where it gained its first member or lost its last. */
   private record GroupFlips(Shards before, IntSortedSet switches) {}
@@ -70,7 +70,7 @@ final class TenantUpdate implements TenantState.Flips {
         catchUp(reached));
   }
 
-  private @Nullable CatchUp catchUp(Shards reached) {
+  private @Nullable WholeTenant catchUp(Shards reached) {
     var pioneers = new IntArrayList(0);
     for (int switchKey : spanFlips) {
       if (!reached.own(switchKey)) {
@@ -79,7 +79,7 @@ final class TenantUpdate implements TenantState.Flips {
     }
     return pioneers.isEmpty()
         ? null
-        : new CatchUp(state.image(), state.rules(), reached, pioneers.toIntArray());
+        : new WholeTenant(state.image(), state.rules(), reached, pioneers.toIntArray());
   }
 
   private Difference withMemberships(Difference part) {
@@ -127,7 +127,7 @@ final class TenantUpdate implements TenantState.Flips {
   }
 
   private void compareGroup(int key, GroupFlips flips, Difference part) {
-    Reach hosts = state.hostsOf(key);
+    SwitchTally hosts = state.hostsOf(key);
     if (state.get(Source.id(Kind.SECURITY_GROUP, key)) instanceof SecurityGroup now) {
       part.introduce(now, flips.before, hosts.shards());
       if (groupsBefore.get(key) instanceof SecurityGroup before

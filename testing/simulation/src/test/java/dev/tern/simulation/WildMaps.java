@@ -26,7 +26,8 @@ final class WildMaps {
     Collections.shuffle(others, random);
     boolean first = random.nextBoolean();
     int choice = random.nextInt(others.isEmpty() ? 2 : 8);
-    if (copies.move() instanceof Copies.Move move && random.nextBoolean()) {
+    Copies.Move move = copies.move();
+    if (move != null && random.nextBoolean()) {
       return copies.with(move.first(), move.heir());
     } else if (choice == 0) {
       return new Copies(copies.second(), copies.first(), null);

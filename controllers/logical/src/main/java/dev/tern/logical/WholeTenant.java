@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A whole tenant, for the feeds that its span has just reached. */
-final class CatchUp implements Part {
+final class WholeTenant implements Part {
   private final TenantImage image;
   private final long cost;
   private final Shards before;
@@ -19,7 +19,7 @@ final class CatchUp implements Part {
    * @param before the chassis shards that the span reached before
    * @param pioneers its switches in any other
    */
-  CatchUp(TenantImage image, long cost, Shards before, int[] pioneers) {
+  WholeTenant(TenantImage image, long cost, Shards before, int[] pioneers) {
     this.image = image;
     this.cost = cost;
     this.before = before;

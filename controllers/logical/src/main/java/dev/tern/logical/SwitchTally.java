@@ -4,12 +4,12 @@ import dev.tern.node.Shard;
 import dev.tern.node.Shards;
 
 /** The switches that need something, counted by their reasons, and their chassis shards. */
-final class Reach {
+final class SwitchTally {
   private final Tally bySwitch = new Tally();
   private final Tally byShard = new Tally();
   private Shards shards;
 
-  Reach(Shards nowhere) {
+  SwitchTally(Shards nowhere) {
     shards = nowhere;
   }
 
