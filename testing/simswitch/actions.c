@@ -6,7 +6,7 @@ enum {
     METER = 29, EXTENSION = 0xffff
 };
 enum {
-    RESUBMIT = 14, OUTPUT_FIELD = 15, PUSH = 27, POP = 28,
+    NOTE = 8, RESUBMIT = 14, OUTPUT_FIELD = 15, PUSH = 27, POP = 28,
     CONJUNCTION = 34, CT = 35, NAT = 36, CONTROLLER = 37, CLONE = 42, CT_CLEAR = 43,
     CHECK_LENGTH = 49
 };
@@ -143,6 +143,14 @@ static enum error format_nat(struct buffer *out, const uint8_t *at, size_t lengt
     return OK;
 }
 
+static void put_dotted(struct buffer *out, const uint8_t *at, size_t length)
+{
+    static const char hex[] = "0123456789abcdef";
+    for (size_t i = 0; i < length; i++) {
+        put_string(out, (char[]) {hex[at[i] >> 4], hex[at[i] & 15], i + 1 < length ? '.' : 0, 0});
+    }
+}
+
 /* It must have an id and then a note, and nothing else. */
 static enum error format_controller(struct buffer *out, const uint8_t *at, size_t length)
 {
@@ -151,11 +159,8 @@ static enum error format_controller(struct buffer *out, const uint8_t *at, size_
         return ACTION_BAD_ARGUMENT;
     }
     put_labelled(out, "controller(id=", get16(at + 20));
-    put_string(out, ",userdata");
-    for (size_t i = 28; i < 24u + get16(at + 26); i++) {
-        static const char hex[] = "0123456789abcdef";
-        put_string(out, (char[]) {i == 28 ? '=' : '.', hex[at[i] >> 4], hex[at[i] & 15], 0});
-    }
+    put_string(out, ",userdata=");
+    put_dotted(out, at + 28, get16(at + 26) - 4u);
     put_string(out, ")");
     return OK;
 }
@@ -205,6 +210,10 @@ static enum error format_extension(struct context context, const uint8_t *at, si
         put_string(out, "clone(");
         TRY(format_list(context, at + 16, length - 16));
         put_string(out, ")");
+        return OK;
+    case NOTE:
+        put_string(out, "note:");
+        put_dotted(out, at + 10, length - 10);
         return OK;
     case CT_CLEAR:
         put_string(out, "ct_clear");

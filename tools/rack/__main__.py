@@ -173,7 +173,9 @@ class Rack:
         self._machines[name].switch_over()
 
     def start_program(self, name, words):
-        """It runs until its machine is removed. Returns its process id."""
+        """It runs until its machine is removed, or on a hypervisor until the end. Returns its process id."""
+        if name in self._hypervisors:
+            return self._hypervisors[name].start(os.devnull, *words).pid
         return self._machines[name].start_program(words)
 
     def start_pings(self, name, address, period):

@@ -29,9 +29,11 @@ class RulesVersionTest {
 
   /** A part of the output, and its digest. Blank lines let changes to neighbours merge. */
   enum Feature {
-    ADMISSION("11a503a2b74d4520", Table.ENTER, Table.ADMIT),
+    ADMISSION("7744f61abee9ea65", Table.ENTER, Table.ADMIT),
 
-    DHCP("f172f8d1abb36106", Table.LEASE, Table.DHCP, Table.MTU),
+    DHCP("6a330f345746151f", Table.LEASE, Table.DHCP, Table.MTU),
+
+    METADATA_AND_NAMES("9e5079fe54f8e57b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
         "d599cca08455dc19",

@@ -6,6 +6,7 @@ import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
 import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.services.ServiceKeeper;
 import dev.tern.agent.upkeep.TunnelProbe;
 import dev.tern.agent.upkeep.Upkeep;
 import dev.tern.agent.upkeep.Uplinks;
@@ -52,6 +53,7 @@ public final class Agent {
     start("zones", zones);
     start("upkeep", upkeep);
     start("answers", new Responder(ovs, uplinks::needed, binder::knowsGuests, database::onKernel));
+    start("services", new ServiceKeeper(ovs, database, complaints));
     start("tunnel", new TunnelProbe(ovs, database, binder::called, complaints));
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.openflow;
 
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -175,6 +176,25 @@ public sealed interface Action {
   record Controller(int id, String note) implements Action {
     public Controller {
       require(id > 0 && id >>> 16 == 0 && !note.isEmpty(), "a note is needed, and an id", id);
+    }
+  }
+
+  /**
+   * Does nothing. It holds bytes for whoever reads the rule.
+   *
+   * @param hex it gains the zeros that fill the action, since a switch cannot tell them apart
+   */
+  record Note(String hex) implements Action {
+    public Note {
+      hex += "00".repeat((6 - hex.length() / 2) & 7);
+    }
+
+    public static Note of(byte[] bytes) {
+      return new Note(HexFormat.of().formatHex(bytes));
+    }
+
+    public byte[] bytes() {
+      return HexFormat.of().parseHex(hex);
     }
   }
 

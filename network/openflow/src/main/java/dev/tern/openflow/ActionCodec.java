@@ -23,6 +23,7 @@ final class ActionCodec {
   static final int COPY_FIELD = 28;
   static final int EXTENSION = 0xffff;
 
+  static final int NOTE = 8;
   static final int RESUBMIT = 14;
   private static final int OUTPUT_FIELD = 15;
   private static final int PUSH = 27;
@@ -100,6 +101,7 @@ final class ActionCodec {
         extension(out, CONTROLLER).writeZero(6).writeInt(ID_PROPERTY).writeInt(id << 16);
         out.writeInt(NOTE_PROPERTY + note.length() / 2).writeBytes(HexFormat.of().parseHex(note));
       }
+      case Action.Note note -> extension(out, NOTE).writeBytes(note.bytes());
       case Action.DecTtl _ -> begin(out, DEC_TTL);
       case Action.CtClear _ -> extension(out, CT_CLEAR);
       case Action.Clone(List<Action> actions) -> write(extension(out, CLONE).writeZero(6), actions);
@@ -190,6 +192,7 @@ final class ActionCodec {
       case CT -> readCt(in, depth);
       case CLONE -> new Action.Clone(read(in.skipBytes(6), depth + 1));
       case CT_CLEAR -> Action.CT_CLEAR;
+      case NOTE -> new Action.Note(ByteBufUtil.hexDump(in));
       case NAT -> readNat(in);
       case CHECK_LENGTH -> {
         int bytes = in.readUnsignedShort();

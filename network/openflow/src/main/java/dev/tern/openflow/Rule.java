@@ -1,6 +1,9 @@
 package dev.tern.openflow;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One flow table entry. Equal rules have equal bytes ({@link #encode}) and equal text.
@@ -42,6 +45,14 @@ public record Rule(int table, int priority, Match match, List<Action> actions, l
 
   public Rule withCookie(long cookie) {
     return new Rule(table, priority, match, actions, cookie);
+  }
+
+  /** The bytes of its first {@link Action.Note}, if it has one. */
+  public Optional<ByteBuf> note() {
+    return actions.stream()
+        .filter(Action.Note.class::isInstance)
+        .findFirst()
+        .map(note -> Unpooled.wrappedBuffer(((Action.Note) note).bytes()));
   }
 
   public Key key() {

@@ -70,6 +70,8 @@ final class RuleText {
                   out.append("controller(id=").append(id).append(",userdata="),
                   HexFormat.of().parseHex(note))
               .append(')');
+      case Action.Note note ->
+          HexFormat.ofDelimiter(".").formatHex(out.append("note:"), note.bytes());
       case Action.DecTtl _ -> out.append("dec_ttl");
       case Action.CtClear _ -> out.append("ct_clear");
       case Action.Clone(List<Action> actions) -> actions(out.append("clone("), actions).append(')');

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sorts rules by what Open vSwitch looks at before it takes one into a bundle. A rule's shape is
  * its bytes without the cookie, the priority, and the values that are never checked: those of
- * registers and addresses, ordinary port numbers, and notes for a controller. So one running switch
- * accepts all rules of a shape, or none.
+ * registers and addresses, ordinary port numbers, and notes. So one running switch accepts all
+ * rules of a shape, or none.
  *
  * <p>A rule has no shape if it uses the connection tracker, whose features can be turned off while
  * the switch runs, or any action that is not listed here.
@@ -114,6 +114,10 @@ final class Shapes {
   }
 
   private static boolean blankNote(ByteBuffer rule, int at) {
+    if (rule.getChar(at + 8) == ActionCodec.NOTE && rule.getChar(at + 2) > 10) {
+      rule.put(at + 10, new byte[rule.getChar(at + 2) - 10]);
+      return true;
+    }
     if (rule.getChar(at + 8) != ActionCodec.CONTROLLER) {
       return false;
     }

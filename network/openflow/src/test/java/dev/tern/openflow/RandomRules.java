@@ -223,7 +223,10 @@ public final class RandomRules {
       case 9 -> Action.DEC_TTL;
       case 10 -> Action.track(slice(REG5, 16), random.nextInt(254));
       case 11 -> commit();
-      case 12 -> new Action.Controller(1 + random.nextInt(9), "0a".repeat(1 + random.nextInt(20)));
+      case 12 ->
+          random.nextBoolean()
+              ? new Action.Note("0b".repeat(random.nextInt(20)))
+              : new Action.Controller(1 + random.nextInt(9), "0a".repeat(1 + random.nextInt(20)));
       case 13 -> new Action.CheckLength(random.nextInt(10_000), slice(REG9, 1));
       case 14 ->
           Action.commit(

@@ -3,6 +3,7 @@ package dev.tern.pipeline;
 import dev.tern.model.Network;
 import dev.tern.model.Port;
 import dev.tern.model.Router;
+import dev.tern.model.Subnet;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
@@ -10,6 +11,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.universal.Lease;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * DHCP requests go to the agent, with the answer. A request may have any source IP, so a guest
@@ -48,14 +50,28 @@ final class Dhcp {
           new Lease.Route(
               route.destination().base(), route.destination().prefix(), route.nexthop()));
     }
+    Subnet.Services services = subnet.services();
+    List<Integer> dnsServers = subnet.dhcp().dnsServers();
+    int serviceIp = services.ipOrDefault();
+    if (services.any()
+        && routes.stream()
+            .noneMatch(route -> route.base() == serviceIp && route.prefix() == Integer.SIZE)) {
+      routes.addFirst(
+          new Lease.Route(serviceIp, Integer.SIZE, 0)); // On the link, so it needs no router.
+    }
+    if (services.names()) {
+      dnsServers = Stream.concat(Stream.of(serviceIp), dnsServers.stream()).distinct().toList();
+    }
     var lease =
         new Lease(
             port.ip(),
             subnet.cidr().prefix(),
             subnet.gatewayIp(),
             subnet.routed(),
-            subnet.dhcp().dnsServers(),
-            routes);
+            dnsServers,
+            routes,
+            port.instance().hostname(),
+            services.domain());
     return Table.DHCP.rule(
         AntiSpoofing.from(port, binding, port.mac()),
         Register.NETWORK.set(subnet.network()),

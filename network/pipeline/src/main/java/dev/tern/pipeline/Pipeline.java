@@ -45,6 +45,7 @@ public final class Pipeline {
                   Comparison.base(),
                   Asking.base(),
                   Dhcp.base(),
+                  GuestServices.base(),
                   SharedAddresses.base(),
                   Migration.base(),
                   Sizes.base(),

@@ -42,7 +42,19 @@ public final class RuleCensus {
     var subnet = new Subnet(KEY, KEY, "", 0, KEY, RANGE, RANGE.base() + 1, KEY);
     var router = new Router(KEY, KEY, "", 0, List.of(new Router.Route(RANGE, 1)));
     Recipe port = Pipeline.recipe(PORT);
-    List<Recipe.Fact> facts = Facts.among(List.of(subnet)).readBy(port);
+    var serving =
+        new Subnet(
+            KEY,
+            KEY,
+            "",
+            0,
+            KEY,
+            RANGE,
+            RANGE.base() + 1,
+            KEY,
+            null,
+            new Subnet.Services(true, "", 0));
+    List<Recipe.Fact> facts = Facts.among(List.of(serving)).readBy(port);
     int onePort = compile(Protocol.TCP, 1, 1);
     return new RuleCounts(
         Pipeline.BASE.size(),

@@ -47,7 +47,12 @@ public final class EveryFeature {
           """
           [{'op':'patch','kind':'port','tenant':'t','name':'a','switch':'hv-2'},
            {'op':'patch','kind':'subnet','tenant':'t','name':'s','cidr':'10.0.1.0/24'},
-           {'op':'delete','kind':'switch','name':'hv-0','cascade':true}]""");
+           {'op':'delete','kind':'switch','name':'hv-0','cascade':true}]""",
+          """
+          [{'op':'patch','kind':'subnet','tenant':'t','name':'u','metadata':true,
+            'dns_domain':'shop.internal'},
+           {'op':'patch','kind':'port','tenant':'t','name':'c','hostname':'web',
+            'instance_id':'vm-1','project_id':'shop'}]""");
 
   private EveryFeature() {}
 }

@@ -62,7 +62,7 @@ class RegisterLifetimesTest {
           new Lifetime(Register.ERROR_FOR, "RESUME", "ROLE", "DIGITS VERDICT"),
           new Lifetime(
               Register.LABEL_MARK,
-              "FROM_INTERFACE DELIVER LOCATE",
+              "FROM_INTERFACE DELIVER LOCATE TO_SERVICES",
               "ADMIT FLOATING RESUME TO_INTERFACE",
               ""),
           new Lifetime(
@@ -72,7 +72,7 @@ class RegisterLifetimesTest {
               "FILTER FORWARD INWARD REWRITE SHARER SIZED TRACKED"),
           new Lifetime(
               Register.LEFT,
-              "ARP FORWARD SHARER TRACKED CONNECTION RECALL REMOTE ROLE COMPARE PEERS INWARD REWRITE NARROWER NOTE SIZED",
+              "ARP ASKER FORWARD SHARER TRACKED CONNECTION RECALL REMOTE ROLE COMPARE PEERS INWARD REWRITE NARROWER NOTE SIZED",
               "COMPARE NARROWER NOTE SIZED",
               ""));
 

@@ -30,16 +30,17 @@ class RuleBoundsTest {
         'security_groups':['g']}]""";
 
   private final Saved saved = new Saved();
-  private final List<Resource> resources;
 
   RuleBoundsTest() {
     saved.accept(Saved.putSwitches(2));
     saved.accept(TENANT);
-    resources = saved.resourcesOf("t");
   }
 
   @Test
   void anExtentCountsEveryRule() {
+    saved.accept(
+        "[{'op':'patch','kind':'subnet','tenant':'t','name':'s','metadata':true,'dns_domain':'t'}]");
+    List<Resource> resources = saved.resourcesOf("t");
     for (Resource resource : resources) {
       Recipe recipe = Pipeline.recipe(resource);
       List<Recipe.Fact> read = Facts.among(resources).readBy(recipe);
@@ -54,7 +55,7 @@ class RuleBoundsTest {
   /** Stored logs were accepted and refused by these figures. */
   @Test
   void theFrozenEstimateKeepsItsValues() {
-    RuleEstimate estimate = RuleEstimate.of(resources);
+    RuleEstimate estimate = RuleEstimate.of(saved.resourcesOf("t"));
 
     assertThat(estimate.perSwitch()).isEqualTo(52);
     assertThat(estimate.inAll()).isEqualTo(96);

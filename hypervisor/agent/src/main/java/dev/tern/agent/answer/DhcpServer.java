@@ -3,6 +3,7 @@ package dev.tern.agent.answer;
 import dev.tern.universal.Lease;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ final class DhcpServer {
   private static final int MAGIC = 0x6382_5363;
   private static final int LEAST_BYTES = 300;
 
+  /** The headers of IP, UDP and an option, and the last option. */
+  private static final int AROUND_A_NAME = 20 + UDP_BYTES + 2 + 1;
+
   // Offsets in a message.
   private static final int XID = 4;
   private static final int FLAGS = 10;
@@ -54,6 +58,8 @@ final class DhcpServer {
   private static final int NETMASK = 1;
   private static final int ROUTER = 3;
   private static final int DNS = 6;
+  private static final int HOSTNAME = 12;
+  private static final int DOMAIN = 15;
   private static final int MTU = 26;
   private static final int REQUESTED_IP = 50;
   private static final int LEASE_TIME = 51;
@@ -150,6 +156,15 @@ final class DhcpServer {
         write(routes, new Lease.Route(0, 0, lease.gateway()));
       }
       option(reply, ROUTES, routes.readableBytes()).writeBytes(routes);
+    }
+    name(reply, HOSTNAME, lease.hostname(), mtu);
+    name(reply, DOMAIN, lease.domain(), mtu);
+  }
+
+  /** A guest needs its address more than its name, so the name is left out if it does not fit. */
+  private static void name(ByteBuf reply, int code, String name, int mtu) {
+    if (!name.isEmpty() && reply.writerIndex() + name.length() + AROUND_A_NAME <= mtu) {
+      option(reply, code, name.length()).writeCharSequence(name, StandardCharsets.US_ASCII);
     }
   }
 

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 
 /** Guests choose the frames that the agent is asked about. */
 class ResponderTest {
-  private static final byte[] LEASE = new Lease(2, 24, 1, true, List.of(), List.of()).encode();
+  private static final byte[] LEASE =
+      new Lease(2, 24, 1, true, List.of(), List.of(), "web", "shop.internal").encode();
 
   private final ByteBuf out = Unpooled.buffer();
   private final Responder.Session session =

@@ -17,6 +17,7 @@ import dev.tern.universal.Association;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
+import dev.tern.universal.ServedPort;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,6 +46,7 @@ final class Interpreter {
   static final int UPLINK = Packets.TUNNEL_OFPORT - 1;
 
   static final int AGENT = Packets.TUNNEL_OFPORT - 2;
+  static final int SERVICES = Packets.TUNNEL_OFPORT - 3;
 
   /** Where and as what a packet left a switch. */
   record Exit(int switchKey, int seat, Packet packet) {}
@@ -105,6 +107,8 @@ final class Interpreter {
       packet.set(Question.MAC.field(), 2);
     } else if (table == Question.FLAGS) {
       packet.set(Association.UNREAD, 0);
+    } else if (table == InterfaceMap.TO && packet.get(InterfaceMap.MARK) == ServedPort.MARK) {
+      exit = new Exit(switchKey, SERVICES, packet.copy());
     } else if (table == InterfaceMap.TO && packet.get(Register.LEAVING) == 1) {
       exit = new Exit(switchKey, UPLINK, packet.copy());
     }
@@ -150,6 +154,7 @@ final class Interpreter {
         actions.forEach(each -> run(switchKey, each, copy));
       }
       case Action.Controller _ -> exit = new Exit(switchKey, AGENT, packet.copy());
+      case Action.Note _ -> {}
       case Action.CheckLength _ -> {} // A traced packet is small.
       default -> throw new IllegalStateException("trace cannot follow the action " + action);
     }

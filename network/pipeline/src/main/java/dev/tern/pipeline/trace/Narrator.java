@@ -48,6 +48,7 @@ record Narrator(Names names, Port sender) {
           sender.enabled() && packet.get(MatchField.ETH_SRC) == sender.mac()
               ? Names.of(names.subnetOf(sender)) + " has DHCP off"
               : notAdmitted();
+      case TO_SERVICES -> "metadata and names are served only to a port's own address";
       case GATEWAY, PING -> router(packet) + " answers only pings";
       case NEXT_HOP -> "the next hop " + address(packet) + " is on no subnet of " + router(packet);
       case ADDRESSES -> resolving(packet) ? NOBODY + address(packet) + on(packet) : null;

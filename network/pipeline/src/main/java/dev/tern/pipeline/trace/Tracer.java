@@ -16,6 +16,7 @@ import dev.tern.pipeline.trace.Interpreter.Walk;
 import dev.tern.pipeline.trace.Trace.Step;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
+import dev.tern.universal.ServedPort;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -85,6 +86,12 @@ public final class Tracer {
   private static int nextHop(Subnet subnet, int target) {
     Subnet.Dhcp dhcp = subnet.dhcpOrDefault();
     boolean near = subnet.cidr().contains(target);
+    if (subnet.services().any()
+        && target == subnet.services().ipOrDefault()
+        && dhcp.hostRoutes().stream()
+            .noneMatch(route -> route.destination().equals(new Cidr(target, Integer.SIZE)))) {
+      return target;
+    }
     return dhcp.hostRoutes().stream()
         .filter(route -> dhcp.on() && route.destination().contains(target))
         .filter(route -> !near || route.destination().prefix() > subnet.cidr().prefix())
@@ -122,6 +129,12 @@ public final class Tracer {
                 : "it announces a shared address",
             steps,
             null);
+      }
+      if (exit.seat() == Interpreter.SERVICES) {
+        String service =
+            packet.get(Packet.DESTINATION_PORT) == ServedPort.DNS ? "name" : "metadata";
+        return new Trace(
+            Trace.ANSWERED, null, "the hypervisor's " + service + " service answers", steps, null);
       }
       if (exit.seat() == Interpreter.UPLINK) {
         return left(exit, new Story().replyFromOutside(from, exit));

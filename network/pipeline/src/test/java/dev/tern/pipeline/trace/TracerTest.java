@@ -92,6 +92,26 @@ class TracerTest {
   }
 
   @Test
+  void metadataAndNamesAreAtTheUsualAddressUnlessTheSubnetSaysOtherwise() {
+    String usual = "169.254.169.254";
+    String patch = "[{'op':'patch','kind':'subnet','tenant':'t','name':%s}]";
+    saved.accept(patch.formatted("'one','metadata':true"));
+    saved.accept(patch.formatted("'island','dns_domain':'t.test','service_ip':'192.0.2.254'"));
+
+    assertThat(trace("closed", Probe.Protocol.TCP, usual, 80, 64).reason())
+        .isEqualTo("the hypervisor's metadata service answers");
+    for (Probe.Protocol protocol : List.of(Probe.Protocol.TCP, Probe.Protocol.UDP)) {
+      assertThat(trace("alone", protocol, "192.0.2.254", 53, 64).reason())
+          .isEqualTo("the hypervisor's name service answers");
+      assertThat(trace("a", protocol, usual, 53, 64).reason())
+          .isEqualTo("router r has no route to " + usual);
+    }
+    assertThat(trace("b", Probe.Protocol.TCP, usual, 80, 64).verdict()).isEqualTo(Trace.DROPPED);
+    assertThat(trace("alone", Probe.Protocol.TCP, "192.0.2.254", 80, 64).verdict())
+        .isEqualTo(Trace.DROPPED);
+  }
+
+  @Test
   void addressesAFrameAsAGuestWould() {
     saved.accept(
         """

@@ -1,0 +1,177 @@
+package dev.tern.agent.services;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.ovs.SwitchLink;
+import dev.tern.agent.services.NameServer.Host;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.FlowCommand;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Messages;
+import dev.tern.openflow.Reply;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.NameNotes;
+import dev.tern.universal.Question;
+import dev.tern.universal.ServedPort;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads who asks, and names, from the switch's rules. It keeps nothing, so an installed change
+ * holds for the next request. Threads take turns, so the switch never has more than one question to
+ * answer.
+ */
+final class SwitchBook {
+  private static final int XID = 1;
+  private static final long WHOLE = -1;
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(10);
+  private static final int MOST_RULES = 256;
+
+  /** Reading so many rules counts as a request. */
+  private static final int RULES_PER_REQUEST = 16;
+
+  /** In requests, what it costs that the switch goes through all its addresses. */
+  private static final int SEARCH = 4;
+
+  private final LocalSwitch ovs;
+  private final Lock turn = new ReentrantLock(true);
+  private @Nullable SwitchLink link;
+
+  SwitchBook(LocalSwitch ovs) {
+    this.ovs = ovs;
+  }
+
+  /** It fails if the port has gone meanwhile. */
+  ServedPort behind(int alias) throws IOException {
+    return read(ServedPort.TABLE, Integer.toUnsignedLong(alias), WHOLE, Match.ANY, _ -> {}).stream()
+        .flatMap(rule -> rule.note().stream())
+        .map(ServedPort::read)
+        .findAny()
+        .orElseThrow(() -> new IOException("no port has that alias"));
+  }
+
+  /** The names of one tenant. {@code charge} is told of work beyond that of an ordinary request. */
+  NameServer.Names namesOf(int tenant, IntConsumer charge) {
+    return new NameServer.Names() {
+      @Override
+      public List<Host> called(String name) throws IOException {
+        return hosts(named(NameNotes.HOSTS, name));
+      }
+
+      @Override
+      public List<Host> at(int ip) throws IOException {
+        charge.accept(SEARCH);
+        Match address = Match.ANY.with(Question.ADDRESS, Integer.toUnsignedLong(ip));
+        return hosts(
+            read(NameNotes.HOSTS, NameNotes.cookie(tenant), NameNotes.TENANT, address, charge));
+      }
+
+      @Override
+      public boolean hasDomain(String name) throws IOException {
+        return !named(NameNotes.DOMAINS, name).isEmpty();
+      }
+
+      private List<Rule> named(int table, String name) throws IOException {
+        return read(table, NameNotes.cookie(tenant, name), WHOLE, Match.ANY, charge).stream()
+            .filter(rule -> NameNotes.in(rule).filter(name::equals).isPresent())
+            .toList();
+      }
+    };
+  }
+
+  private static List<Host> hosts(List<Rule> rules) {
+    return rules.stream()
+        .flatMap(
+            rule ->
+                NameNotes.in(rule)
+                    .map(
+                        name ->
+                            new Host(
+                                name,
+                                (int) rule.match().value(Question.NETWORK.field()),
+                                (int) rule.match().value(Question.ADDRESS.field())))
+                    .stream())
+        .toList();
+  }
+
+  /** Has the switch drop what the port sends to the services, for a second or two. */
+  void hush(ServedPort port) throws IOException {
+    Match asker = Match.ANY.with(Question.ASKER, port.zone()).with(Question.CODE, ServedPort.CODE);
+    Rule rule = Rule.of(Question.QUIET, 0, asker, Action.set(Question.HUSHED, 1));
+    ask(
+        out ->
+            Messages.barrier(
+                Messages.flowMod(out, XID, FlowCommand.ADD, rule.encode().expiring(0, 1)), XID),
+        _ -> {});
+  }
+
+  private List<Rule> read(int table, long cookie, long mask, Match match, IntConsumer charge)
+      throws IOException {
+    return ask(out -> Messages.dumpFlows(out, XID, table, cookie, mask, match), charge);
+  }
+
+  private List<Rule> ask(Consumer<ByteBuf> question, IntConsumer charge) throws IOException {
+    long deadline = System.nanoTime() + PATIENCE_NANOS;
+    turn.lock();
+    try {
+      while (true) {
+        SwitchLink kept = link;
+        link = null;
+        checkTime(deadline);
+        SwitchLink used = kept == null ? ovs.openFlow() : kept;
+        try {
+          question.accept(used.out());
+          List<Rule> rules = answer(used, deadline, charge);
+          link = used;
+          return rules;
+        } catch (IOException e) {
+          used.close();
+          if (kept
+              == null) { // Otherwise the switch may only have restarted since the last question.
+            throw e;
+          }
+        }
+      }
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  private static List<Rule> answer(SwitchLink link, long deadline, IntConsumer charge)
+      throws IOException {
+    List<Rule> rules = new ArrayList<>();
+    while (true) {
+      switch (link.receive(1000)) {
+        case Reply.Flows part -> {
+          charge.accept(part.asListed().size() / RULES_PER_REQUEST);
+          part.asListed().stream()
+              .limit(MOST_RULES - rules.size())
+              .forEach(rule -> rule.decode().ifPresent(rules::add));
+          if (!part.more()) {
+            return rules;
+          }
+        }
+        case Reply.Barrier _ -> {
+          return rules;
+        }
+        case Reply.Failure failure ->
+            throw new IOException("the switch refuses: " + failure.error());
+        case null, default -> checkTime(deadline);
+      }
+    }
+  }
+
+  private static void checkTime(long deadline) throws IOException {
+    if (System.nanoTime() - deadline > 0) {
+      throw new IOException("the switch does not answer");
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tern.agent.services;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.agent.services.NameServer.Host;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.CookieOption;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Name;
+import org.xbill.DNS.OPTRecord;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Record;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.TXTRecord;
+import org.xbill.DNS.Type;
+
+class NameServerTest implements NameServer.Names {
+  private static final int NETWORK = 1;
+
+  private final List<Host> hosts =
+      new ArrayList<>(
+          List.of(
+              new Host("web.shop.test", NETWORK, 0x0a00_0102),
+              new Host("web.shop.test", 2, 0x0a00_0202),
+              new Host("db.shop.test", 2, 0x0a00_0102)));
+  private final List<Message> forwarded = new ArrayList<>();
+  private NameServer server = new NameServer(this::upstream);
+
+  @Test
+  void hostsOnTheAskersNetworkComeBeforeOthers() throws IOException {
+    assertThat(answers("web.shop.test.", Type.A)).isEqualTo("NOERROR [10.0.1.2]");
+    assertThat(answers("db.shop.test.", Type.A)).isEqualTo("NOERROR [10.0.1.2]");
+    assertThat(answers("2.1.0.10.IN-ADDR.arpa.", Type.PTR)).isEqualTo("NOERROR [web.shop.test.]");
+    assertThat(ask(query("WeB.Shop.test.", Type.A), false).getSection(Section.ANSWER).toString())
+        .contains("WeB.Shop.test.");
+  }
+
+  @Test
+  void whatATenantLacksIsNeverAskedUpstream() throws IOException {
+    assertThat(answers("web.shop.test.", Type.AAAA)).isEqualTo("NOERROR []");
+    assertThat(answers("gone.shop.test.", Type.A)).isEqualTo("NXDOMAIN []");
+    assertThat(answers("9.9.168.192.in-addr.arpa.", Type.PTR)).isEqualTo("NXDOMAIN []");
+    assertThat(answers("example.com.", Type.AXFR)).isEqualTo("REFUSED []");
+    assertThat(forwarded).isEmpty();
+  }
+
+  @Test
+  void otherNamesGoUpstreamWithoutTheGuestsOptions() throws IOException {
+    for (String name :
+        List.of(
+            ".", "shop.test.", "a.b.shop.test.", "web\\.shop.test.", "1.2.0.192.in-addr.arpa.")) {
+      assertThat(answers(name, Type.TXT)).isEqualTo("NOERROR [upstream]");
+    }
+    assertThat(forwarded).allMatch(sent -> sent.getOPT().getOptions().isEmpty());
+    server =
+        new NameServer(
+            _ -> {
+              throw new IOException("no answer");
+            });
+    assertThat(answers("example.com.", Type.A)).isEqualTo("SERVFAIL []");
+    server = new NameServer(null);
+    assertThat(answers("example.com.", Type.A)).isEqualTo("REFUSED []");
+  }
+
+  @Test
+  void anAnswerTooLongForADatagramIsMarkedAndComesWholeByTcp() throws IOException {
+    IntStream.range(0, 200).forEach(i -> hosts.add(new Host("many.shop.test", NETWORK, i)));
+    byte[] query = query("many.shop.test.", Type.A);
+    assertThat(ask(query, false).getHeader().getFlag(Flags.TC)).isTrue();
+    assertThat(ask(query, false).numBytes()).isLessThanOrEqualTo(NameServer.MOST_BYTES);
+    assertThat(ask(query, true).getSection(Section.ANSWER)).hasSize(200);
+  }
+
+  @Test
+  void anySpoiledQueryGetsAWellFormedAnswerOrNone() throws IOException {
+    var random = new Random(Long.getLong("tern.seed", 1));
+    var sound = List.of(query("web.shop.test.", Type.A), query("2.1.0.10.in-addr.arpa.", Type.PTR));
+    Set<String> codes = new TreeSet<>();
+    for (int i = 0; i < 50_000 * Integer.getInteger("tern.seeds", 1); i++) {
+      byte[] query = Mutations.of(sound.get(i % 2), random);
+      byte[] reply = server.answer(query, this, NETWORK, false);
+      if (reply != null) {
+        assertThat(reply).startsWith(query[0], query[1]);
+        codes.add(Rcode.string(new Message(reply).getRcode()));
+      }
+      forwarded.clear();
+    }
+    assertThat(codes)
+        .containsExactly("BADVERS", "FORMERR", "NOERROR", "NOTIMP", "NXDOMAIN", "REFUSED");
+  }
+
+  private String answers(String name, int type) throws IOException {
+    Message reply = ask(query(name, type), false);
+    return Rcode.string(reply.getRcode())
+        + " "
+        + reply.getSection(Section.ANSWER).stream().map(Record::rdataToString).toList();
+  }
+
+  private Message ask(byte[] query, boolean stream) throws IOException {
+    return new Message(server.answer(query, this, NETWORK, stream));
+  }
+
+  private static byte[] query(String name, int type) throws IOException {
+    Message query = Message.newQuery(Record.newRecord(Name.fromString(name), type, DClass.IN));
+    query.getHeader().setID(7);
+    query.addRecord(
+        new OPTRecord(4096, 0, 0, 0, new CookieOption(new byte[8])), Section.ADDITIONAL);
+    return query.toWire();
+  }
+
+  private Message upstream(Message query) {
+    forwarded.add(query);
+    var reply = new Message();
+    reply.addRecord(
+        new TXTRecord(query.getQuestion().getName(), DClass.IN, 60, "upstream"), Section.ANSWER);
+    return reply;
+  }
+
+  @Override
+  public List<Host> called(String name) {
+    return hosts.stream().filter(host -> host.name().equals(name)).toList();
+  }
+
+  @Override
+  public List<Host> at(int ip) {
+    return hosts.stream().filter(host -> host.ip() == ip).toList();
+  }
+
+  @Override
+  public boolean hasDomain(String name) {
+    return name.equals("shop.test");
+  }
+}

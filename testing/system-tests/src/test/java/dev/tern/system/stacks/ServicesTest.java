@@ -1,0 +1,236 @@
+package dev.tern.system.stacks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.node.Json;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
+
+/** Metadata and names, for real clients. hv-0 and hv-1 have mocks behind them, and hv-2 nothing. */
+@RealStacks
+class ServicesTest {
+  private static final String SERVICE = "192.0.2.254";
+  private static final String MOCKS =
+      System.getProperty("tern.root") + "/testing/hypervisor/mocks.py";
+
+  @RegisterExtension static final Site site = new Site();
+
+  @BeforeAll
+  static void attach() {
+    for (String host : List.of("hv-0", "hv-1")) {
+      String secret =
+          site.shell(host, "cd $OVS_RUNDIR; echo sesame >secret; realpath secret").strip();
+      site.rack()
+          .call(
+              "start_program",
+              host,
+              List.of("python3", MOCKS, "127.0.0.1", "8775", "5353", secret));
+      site.rack()
+          .attachWith(
+              host,
+              "--limits-only",
+              "--metadata",
+              "http://127.0.0.1:8775/",
+              "--metadata-secret",
+              secret,
+              "--resolvers",
+              "127.0.0.1:5353");
+      Site.await("the mocks listen", () -> site.shell(host, "ss -Hltn").contains(":8775"));
+    }
+  }
+
+  @BeforeEach
+  void makeTenants() {
+    for (String tenant : List.of("red", "blue")) {
+      site.tenant(tenant);
+      patchSubnet(
+          tenant,
+          "a",
+          "'metadata':true,'dns_domain':'Shop.Internal.','service_ip':'" + SERVICE + "'");
+    }
+  }
+
+  @Test
+  void twinsOfTwoTenantsEachGetTheirOwnWithEveryControllerDown() {
+    Vm red = guest("red", "web", "10.0.1.2", "hv-0");
+    assertThat(instanceOf(red)).as("the first request after up").isEqualTo("red-web");
+    Vm blue = guest("blue", "web", "10.0.1.2", "hv-0");
+    patchSubnet("red", "b", "'dns_domain':'back.internal','service_ip':'" + SERVICE + "'");
+    site.port("red", "db", "10.0.2.7").patch("'switch':'hv-1','hostname':'DB'");
+    site.port("blue", "db", "10.0.1.8").patch("'switch':'hv-1','hostname':'db'");
+    site.killControllers();
+
+    JsonNode seen =
+        Json.MAPPER.readTree(
+            curl(
+                blue,
+                "-d password -H X-Instance-ID:red-web -H X-Metadata-Provider:x -H X-Forwarded-For:10.9.9.9"));
+    assertThat(seen.toString())
+        .contains(
+            "\"POST /openstack/latest?a=1\"",
+            "\"password\"",
+            "\"X-Instance-ID\":\"blue-web\"",
+            "\"X-Tenant-ID\":\"blue\"",
+            "\"X-Forwarded-For\":\"10.0.1.2\"")
+        .doesNotContain("red-web", "Provider");
+    for (String transport : List.of("+notcp", "+tcp")) {
+      assertThat(dig(red, transport + " +short dB.back.internal")).isEqualTo("10.0.2.7");
+      assertThat(dig(red, transport + " +short -x 10.0.2.7")).isEqualTo("db.back.internal.");
+      assertThat(dig(blue, transport + " +short db.shop.internal")).isEqualTo("10.0.1.8");
+      assertThat(dig(red, transport + " db.shop.internal")).contains("NXDOMAIN");
+      assertThat(dig(blue, transport + " -x 10.0.2.7")).contains("NXDOMAIN");
+      assertThat(dig(blue, transport + " +short db.back.internal")).isEqualTo("203.0.113.99");
+    }
+    assertThat(
+            shell(
+                    red,
+                    "f=$(mktemp); printf '#!/bin/sh\\nenv >&2' >$f; chmod +x $f; udhcpc -i eth0 -fnq -t 20 -O staticroutes -s $f; rm $f")
+                .lines())
+        .contains(
+            "hostname=web",
+            "domain=shop.internal",
+            "dns=" + SERVICE,
+            "staticroutes=" + SERVICE + "/32 0.0.0.0 0.0.0.0/0 10.0.1.1");
+  }
+
+  @Test
+  void anInstalledChangeHoldsForTheNextRequestAlsoAfterAMigration() {
+    Vm vm = guest("red", "web", "10.0.1.2", "hv-0");
+    patchSubnet("red", "a", "'router':null,'dns_domain':'new.internal'");
+    vm.run("ip route add " + SERVICE + " dev eth0");
+    vm.port().patch("'hostname':'www','instance_id':'rebuilt'");
+    assertThat(dig(vm, "+short -x 10.0.1.2")).isEqualTo("www.new.internal.");
+    vm.migrate("hv-1");
+    assertThat(instanceOf(vm)).isEqualTo("rebuilt");
+    site.restart("hv-1");
+    assertThat(dig(vm, "+short www.new.internal")).isEqualTo("10.0.1.2");
+    vm.port().patch("'instance_id':null");
+    assertThat(curl(vm, "-i")).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void aHypervisorWithNoSettingsServesNamesAndSaysWhatItLacks() {
+    Vm vm = guest("red", "web", "10.0.1.2", "hv-2");
+    assertThat(dig(vm, "+short web.shop.internal")).isEqualTo("10.0.1.2");
+    assertThat(dig(vm, "www.example.com")).contains("REFUSED");
+    assertThat(curl(vm, "-i")).startsWith("HTTP/1.1 503");
+    Site.await("the status says so", () -> site.troubles().contains("given no --metadata"));
+    assertThatThrownBy(
+            () ->
+                site.rack()
+                    .attachWith("hv-2", "--limits-only", "--metadata", "http://127.0.0.1:8775"))
+        .hasMessageContaining("give --metadata-secret too");
+    assertThatThrownBy(
+            () -> site.rack().attachWith("hv-2", "--limits-only", "--resolvers", "192.0.2.256"))
+        .hasMessageContaining("is not a list of IPv4 addresses");
+  }
+
+  @Test
+  void theServicesOutliveTheirOwnDeathAndTheAgents() {
+    Vm vm = guest("red", "web", "10.0.1.2", "hv-1");
+    assertThat(instanceOf(vm)).isEqualTo("red-web");
+    ProcessHandle agent = agentOf("hv-1");
+    ProcessHandle first = servicesOf(agent);
+    first.destroyForcibly();
+    Site.await("it has ended", () -> !first.isAlive());
+    assertThat(curl(vm, "-f --retry 100 --retry-delay 1 --retry-all-errors")).contains("red-web");
+    assertThat(servicesOf(agent)).isNotEqualTo(first);
+    site.withoutAgent(
+        "hv-1",
+        () ->
+            Site.await(
+                "they end with the agent",
+                () ->
+                    !shell(vm, "dig +tries=1 +time=1 @" + SERVICE + " a.test || true")
+                        .contains("status:")));
+    assertThat(dig(vm, "+short web.shop.internal")).isEqualTo("10.0.1.2");
+  }
+
+  @Test
+  void aGuestThatFloodsAndHoardsKeepsNobodyFromAnAnswer() {
+    Vm noisy = guest("red", "noisy", "10.0.1.2", "hv-0");
+    Vm quiet = guest("blue", "quiet", "10.0.1.3", "hv-0");
+    String hoard =
+        "import socket, time\nheld = []\nwhile True:\n held = held[-500:] + [socket.socket()]\n held[-1].setblocking(False)\n held[-1].connect_ex(('%s', 80))\n time.sleep(0.02)";
+    site.rack()
+        .call("start_program", noisy.device(), List.of("python3", "-c", hoard.formatted(SERVICE)));
+    Site.await(
+        "it holds its share", () -> noisy.run("ss -Htn state established").lines().count() >= 16);
+    byte[] query =
+        HexFormat.of()
+            .parseHex(
+                "027472000000"
+                    + noisy.port().mac().replace(":", "")
+                    + "0800"
+                    + "4500002f000000004011acbe0a000102c00002fe"
+                    + "10000035001b0000"
+                    + "00010100000100000000000001610000010001");
+    noisy.floodDuring(
+        List.of(query),
+        () -> {
+          Site.await(
+              "it is shut out",
+              () ->
+                  site.rack()
+                      .appctl("hv-0", "bridge/dump-flows", "br-int")
+                      .contains("table_id=245"));
+          assertThat(instanceOf(quiet)).isEqualTo("blue-quiet");
+          assertThat(dig(quiet, "+short quiet.shop.internal")).isEqualTo("10.0.1.3");
+        });
+  }
+
+  private static void patchSubnet(String tenant, String name, String fields) {
+    site.install(
+        "{'op':'patch','kind':'subnet','tenant':'%s','name':'%s',%s}"
+            .formatted(tenant, name, fields));
+  }
+
+  /** Its security group allows nothing. */
+  private static Vm guest(String tenant, String name, String ip, String host) {
+    String fields = "'switch':'%s','hostname':'%s','instance_id':'%s-%2$s','project_id':'%3$s'";
+    return site.boot(site.port(tenant, name, ip).patch(fields.formatted(host, name, tenant)));
+  }
+
+  private static ProcessHandle agentOf(String host) {
+    String pid = site.shell(host, "cat $OVS_RUNDIR/tern-agent-br-int.pid");
+    return ProcessHandle.of(Long.parseLong(pid.strip())).orElseThrow();
+  }
+
+  private static ProcessHandle servicesOf(ProcessHandle agent) {
+    return agent
+        .children()
+        .filter(child -> child.info().command().orElse("").endsWith("/java"))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static String instanceOf(Vm vm) {
+    return Json.MAPPER.readTree(curl(vm, "-f")).get("X-Instance-ID").asString();
+  }
+
+  private static String curl(Vm vm, String options) {
+    return vm.run(
+        "curl -q -sS --noproxy * -m 100 "
+            + options
+            + " http://"
+            + SERVICE
+            + "/openstack/latest?a=1");
+  }
+
+  /** Leaves out what it says of each try that gets no answer. */
+  private static String dig(Vm vm, String question) {
+    return vm.run("dig -r +tries=30 +time=3 @" + SERVICE + " " + question)
+        .replaceAll(";; communications error.*", "")
+        .strip();
+  }
+
+  private static String shell(Vm vm, String script) {
+    return site.rack().run(vm.device(), List.of("sh", "-ec", script));
+  }
+}
