@@ -1,0 +1,26 @@
+# Metadata and names
+
+**Problem.** A Debian cloud image booted on 0.5.0 got an address and nothing else: no key, no user data, no hostname, no neighbour by name.
+Whatever serves those must work with no controller, must tell apart two tenants' guests with one address, and reads bytes that a hostile guest chose.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| How a request gets there | packet-ins, as DHCP; a device and the kernel's sockets | The device. Both services need TCP, which packet-ins would have to implement |
+| Who asks | source NAT in the tracker; a namespace for each network; an alias made of the seat and 12 bits of the port's key | The alias. One path already uses all six tracker visits that user space allows, and an alias costs one rule for each port |
+| Where the service address is set | on the hypervisor, in a table of the agent's; on the subnet | The subnet. A guest keeps it through a migration, a trace knows it, and the agent needs no new table, which 0.5.0's controllers would remove as strays during an upgrade |
+| Where names live | a rule for each name; a note on the port's address rule | The note. A named port keeps 2 rules on the span, and not 3 |
+| What the note holds | the hostname and the subnet's key; the whole name | The whole name. A query is one look-up in one version of the table. In return, another domain rewrites every named port's rule, which the estimate counts |
+| A copy of the names in the process | a monitor and a copy; a look-up for each query | The look-up. `installed` then covers the next query, and there is nothing to get out of step. A reverse query has no index, so it costs a guest five times as much |
+| Who keeps the process running | a second systemd unit; the agent | The agent. It is the same with and without systemd, its complaints already reach `tern status`, and a hypervisor that serves nobody pays for no second JVM. In return, the services stop while the agent does |
+| The namespace | a named one that `tern-attach` makes; one with no name, held by the sockets | No name. Nothing has to be made again after a boot, or removed |
+| The HTTP client | `java.net.http`; `HttpURLConnection` | The latter, which is in the release's runtime already, and streams on a virtual thread |
+| An unknown name in a tenant's domain | upstream; NXDOMAIN | NXDOMAIN with no SOA. Upstream's would be cached for hours, although the port may come in a second, and a deleted port's name would fall to whoever owns the public domain |
+
+## Wrong guesses
+
+- The estimates count rules by resource, and a port does not know its subnet's services. Copying a flag to each port would have given every port an event.
+  Instead a tenant with any serving subnet counts one more rule for each seat.
+- A rate in the process does not protect others from a flood: all guests share the socket's queue. So a flood is handed back to the switch, in the table that already hushes DHCP.
+- A killed process seemed to cost only a retransmission. Its namespace lingers while connections close, and meanwhile answers with resets. The next process deletes that device.
