@@ -38,7 +38,7 @@ hypervisor() {
 cd /run/$name
 ovsdb-tool create db
 ovsdb-server db --remote=punix:db.sock --pidfile --detach -vconsole:off
-ovs-vswitchd --pidfile --detach --log-file -vconsole:off --disable-system-route
+ovs-vswitchd --pidfile --detach -vconsole:off --log-file --disable-system-route
 ovs-vsctl add-br br-phy -- set bridge br-phy datapath_type=netdev -- add-port br-phy eth1
 ip link set eth1 arp off
 for device in lo eth0 eth1 br-phy; do ip link set \$device up; done

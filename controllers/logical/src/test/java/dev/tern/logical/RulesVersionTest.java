@@ -36,7 +36,7 @@ class RulesVersionTest {
     METADATA_AND_NAMES("9e5079fe54f8e57b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "d599cca08455dc19",
+        "e72fa6d9ffce5362",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,

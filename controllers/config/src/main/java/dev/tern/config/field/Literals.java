@@ -29,8 +29,9 @@ public final class Literals {
       Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.:-]{0," + (Limits.NAME_LENGTH - 1) + "}");
 
   static final String LABEL = "[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?";
+  static final String LABELS = LABEL + "([.]" + LABEL + ")*";
   private static final Pattern HOSTNAME = Pattern.compile(LABEL);
-  private static final Pattern DOMAIN = Pattern.compile(LABEL + "([.]" + LABEL + ")*");
+  private static final Pattern DOMAIN = Pattern.compile(LABELS);
 
   private static final int MARKED_NAME_LENGTH = 3 * Limits.NAME_LENGTH;
 

@@ -57,7 +57,8 @@ public record ValueType<T>(
           .with("pattern", "^" + Literals.LABEL + "$");
   public static final ValueType<String> DOMAIN =
       text(Literals::domain, name -> name, Wire::writeString, Wire::readString)
-          .with("pattern", "^[A-Za-z0-9.-]{1," + Limits.DOMAIN_LENGTH + "}[.]?$");
+          .described(_ -> keyword("type", "string").put("maxLength", Limits.DOMAIN_LENGTH))
+          .with("pattern", "^" + Literals.LABELS + "[.]?$");
   public static final ValueType<String> DESCRIPTION =
       text(Literals::description, text -> text, Wire::writeString, Wire::readString)
           .described(_ -> keyword("type", "string").put("maxLength", Limits.DESCRIPTION_LENGTH));

@@ -29,6 +29,7 @@ record ServiceDevice(ServerSocket metadata, ServerSocket nameStreams, DatagramSo
   static final String NAME = "tern-services";
 
   private static final int CLONE_NEWNET = 0x4000_0000;
+  private static final String IP = NetUtil.intToIpAddress(ServedPort.DEVICE_IP);
   private static final int BACKLOG = 1024;
 
   /** The row is made anew, since the agent holds back a device that comes after its label. */
@@ -70,7 +71,6 @@ record ServiceDevice(ServerSocket metadata, ServerSocket nameStreams, DatagramSo
     if (unshare.applyAsInt(CLONE_NEWNET) != 0) {
       throw new IOException("it may not make a network namespace");
     }
-    String ip = NetUtil.intToIpAddress(ServedPort.DEVICE_IP);
     String mac =
         HexFormat.ofDelimiter(":")
             .formatHex(
@@ -82,9 +82,9 @@ record ServiceDevice(ServerSocket metadata, ServerSocket nameStreams, DatagramSo
             .formatted(mac, NAME, ProcessHandle.current().pid()));
     run("ethtool -K guests tx off"); // The user-space datapath finishes no checksum.
     run("ip link set guests arp off up");
-    run("ip address add " + ip + " dev guests");
+    run("ip address add " + IP + " dev guests");
     run("ip route add " + NetUtil.intToIpAddress((int) ServedPort.ALIASES) + "/4 dev guests");
-    InetAddress own = InetAddress.ofLiteral(ip);
+    InetAddress own = InetAddress.ofLiteral(IP);
     var names = new DatagramSocket(ServedPort.DNS, own);
     names.setReceiveBufferSize(4 << 20);
     return new ServiceDevice(

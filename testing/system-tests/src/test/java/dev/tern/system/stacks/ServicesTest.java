@@ -157,9 +157,17 @@ class ServicesTest {
     Vm noisy = guest("red", "noisy", "10.0.1.2", "hv-0");
     Vm quiet = guest("blue", "quiet", "10.0.1.3", "hv-0");
     String hoard =
-        "import socket, time\nheld = []\nwhile True:\n held = held[-500:] + [socket.socket()]\n held[-1].setblocking(False)\n held[-1].connect_ex(('%s', 80))\n time.sleep(0.02)";
-    site.rack()
-        .call("start_program", noisy.device(), List.of("python3", "-c", hoard.formatted(SERVICE)));
+        """
+        import socket, time
+        held = []
+        while True:
+            held = held[-500:] + [socket.socket()]
+            held[-1].setblocking(False)
+            held[-1].connect_ex(('%s', 80))
+            time.sleep(0.02)
+        """
+            .formatted(SERVICE);
+    site.rack().call("start_program", noisy.device(), List.of("python3", "-c", hoard));
     Site.await(
         "it holds its share", () -> noisy.run("ss -Htn state established").lines().count() >= 16);
     byte[] query =
@@ -193,8 +201,10 @@ class ServicesTest {
 
   /** Its security group allows nothing. */
   private static Vm guest(String tenant, String name, String ip, String host) {
-    String fields = "'switch':'%s','hostname':'%s','instance_id':'%s-%2$s','project_id':'%3$s'";
-    return site.boot(site.port(tenant, name, ip).patch(fields.formatted(host, name, tenant)));
+    String fields =
+        "'switch':'%s','hostname':'%s','instance_id':'%s-%2$s','project_id':'%3$s'"
+            .formatted(host, name, tenant);
+    return site.boot(site.port(tenant, name, ip).patch(fields));
   }
 
   private static ProcessHandle agentOf(String host) {
