@@ -79,8 +79,7 @@ The claim is that an entry with a receipt from before a rollback is never replac
 
 - No witness has the receipt: all have restarted since the members that knew went down, none can be reached, or the change was saved in those members' last 10 ms (100 ms, if the four prompt witnesses are gone too).
   The chassis layer's evidence and the switches' then stop the cluster a little later, as before. A witness that comes within reach later still stops the leader.
-- A machine that goes back also forgets its votes and terms. So two members can lead one term afterwards, which only the asking in turn notices.
-- A leader that resumes may [append two entries to its own log](bugs/resumed-leader-appends-to-its-own-log.md) before it steps down, under numbers that the true log has used in the same term. Raft cannot tell those apart, so such a machine must still be rebooted first.
+- A machine that goes back also forgets its votes and terms. So two members can lead one term afterwards, or one leader use an index twice. Followers [tell such entries apart](bugs/resumed-leader-appends-to-its-own-log.md) by their marks.
 - A sole voter that resumes with its memory serves until its links have been made again. So does a leader whose link to a follower outlives the rollback, which takes a cut of under 3 s.
 - Old images of most present members, running beside the real ones, give receipts that count. They have saved changes that the real log lacks, so the stop is right.
 - Only the lower controllers in an input controller's cluster file are its witnesses. A candidate of 0.5.0 holds no hearing, and a lower controller of 0.5.0 refuses the dial.

@@ -23,7 +23,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [repeated-revocation-needs-room](repeated-revocation-needs-room.md): With no room for answers, a repeated revocation gets a 429
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
-- [resumed-leader-appends-to-its-own-log](resumed-leader-appends-to-its-own-log.md): A leader that resumes from its memory can append entries that conflict with the true log
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
@@ -302,6 +301,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [restore-in-mid-upgrade-raises-level](restore-in-mid-upgrade-raises-level.md): A restore in the middle of an upgrade ended the older members for good
 - [restore-on-other-machines-fails-tls](restore-on-other-machines-fails-tls.md): A restore onto other machines never started with TLS
 - [resumed-gateway-draws-traffic-it-drops](resumed-gateway-draws-traffic-it-drops.md): A gateway that woke from a pause drew its former tenants' traffic
+- [resumed-leader-appends-to-its-own-log](resumed-leader-appends-to-its-own-log.md): A leader that resumed from its memory kept entries that conflicted with the true log
 - [retired-gateway-escapes-the-upgrade](retired-gateway-escapes-the-upgrade.md): An outside address passed to another tenant if its hung gateway was retired before the upgrade ended
 - [retried-answers-fill-heap](retried-answers-fill-heap.md): Clients that timed out and retried ran an input controller out of memory
 - [retry-after-upgrade-is-key-reused](retry-after-upgrade-is-key-reused.md): A retry across the rise of the feature level got 409 `key-reused`

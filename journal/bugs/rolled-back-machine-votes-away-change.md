@@ -16,6 +16,9 @@ What is left is a change for which no receipt can be had, as when the lower laye
 holds the same bytes in both runs. In the second they must elect a leader, so they do in the first. A switch may know, but it is read only once a leader has loaded the layers below.
 [The cluster then stops and says so](old-disks-say-installed.md), and no member takes entries, so the operator can go on from input-0's disk unless that has returned before.
 
+If input-0 was only cut off, it [stops the others](resumed-leader-appends-to-its-own-log.md) when it hears them, and keeps its log.
+
+Receipts on the lower layers' disks would narrow this and not close it: those controllers may be out of reach or come back empty, and a dead layer must not block an election.
 Only the machine's host could tell the runs apart. Where both it and the kernel are new enough, `/dev/vmclock0` has a `vm_generation_counter` that
 changes at a restore. That was not built: the test machine has no such device.
 

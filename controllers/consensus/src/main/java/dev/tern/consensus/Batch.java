@@ -1,5 +1,7 @@
 package dev.tern.consensus;
 
+import dev.tern.consensus.jraft.LogMarks;
+import dev.tern.node.Digests;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -11,21 +13,26 @@ import java.util.List;
  *
  * @param offeredId in such a batch, the id that the cluster takes if it has none yet; else 0
  * @param offeredLevel in such a batch, the feature level at which the cluster begins if this is its
- *     first entry. It comes last, where releases up to 0.2.0 neither write nor read it; else 0
+ *     first entry. Releases up to 0.2.0 end the entry before it; else 0
  */
 record Batch(long timeMillis, long offeredId, List<ProposedCommand> commands, int offeredLevel) {
   private static final int VERSION = 1;
 
-  ByteBuffer encode() {
-    return ByteBuffer.wrap(
+  /**
+   * The entry ends with its {@link LogMarks mark}, which no release reads as part of the batch.
+   *
+   * @param markBefore that of the leader's last batch
+   */
+  ByteBuffer encode(long markBefore) {
+    byte[] entry =
         Wire.toBytes(
             out -> {
               Wire.writeVarLong(out.writeByte(VERSION).writeLong(timeMillis), offeredId);
               Wire.writeList(out, commands, ProposedCommand::write);
-              if (offeredLevel != 0) {
-                Wire.writeVarLong(out, offeredLevel);
-              }
-            }));
+              Wire.writeVarLong(out, offeredLevel);
+              out.writeLong(markBefore);
+            });
+    return ByteBuffer.wrap(entry).putLong(entry.length - Long.BYTES, Digests.of(entry));
   }
 
   static Batch decode(ByteBuffer entry) {

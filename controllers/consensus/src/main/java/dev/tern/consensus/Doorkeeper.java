@@ -113,6 +113,9 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
       return lossOfMost(lackOfMost);
     } else if (gate.state() != Gate.State.OPEN) {
       return gate.waitingFor();
+    } else if (scrutiny.stranger() != null) {
+      return "the lower layers' cluster files name %s, of which the data folder of %s knows nothing; if the cluster has grown, move that folder away, and otherwise correct those files and restart all controllers"
+          .formatted(scrutiny.stranger(), self);
     }
     return scrutiny.awaitsFirstHearing()
         ? self + " is asking the lower layers whether its disk is old"

@@ -2,6 +2,7 @@ package dev.tern.consensus;
 
 import dev.tern.consensus.Rejection.Kind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -128,12 +129,16 @@ final class Proposer<R> {
 
   /** Called on the apply thread, for every command. */
   void applied(ProposedCommand command, R result) {
-    if (command.process() == process) {
-      Proposal<R> proposal = remove(command.number());
-      if (proposal != null) {
-        appliedLately.incrementAndGet();
-        finish(proposal, new Outcome.Applied<>(result));
-      }
+    if (command.process() != process) {
+      return;
+    }
+    Proposal<R> proposal = pending.get(command.number());
+    if (proposal == null || !Arrays.equals(proposal.bytes, command.bytes())) {
+      // This machine may have been rolled back with its memory, and have forgotten the number.
+      loop.execute(() -> lastNumber = Math.max(lastNumber, command.number()));
+    } else if (remove(command.number()) != null) {
+      appliedLately.incrementAndGet();
+      finish(proposal, new Outcome.Applied<>(result));
     }
   }
 

@@ -24,6 +24,7 @@ import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.Gate;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.jraft.Forgeries;
+import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.consensus.jraft.PreVoteOrder;
 import dev.tern.consensus.jraft.Repeats;
 import dev.tern.consensus.jraft.Replies;
@@ -38,9 +39,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every Raft message to and from JRaft passes here, on the loop, and this is where the {@link Gate}
- * and the {@link Scrutiny} are enforced. It also tells followers of each commit at once, which
- * JRaft leaves to the next heartbeat.
+ * Every Raft message to and from JRaft passes here, on the loop, and this is where the {@link
+ * Gate}, the {@link Scrutiny} and the {@link LogMatching} are enforced. It also tells followers of
+ * each commit at once, which JRaft leaves to the next heartbeat.
  */
 final class RaftCalls {
   private static final PingRequest PING = PingRequest.newBuilder().setSendTimestamp(0).build();
@@ -50,6 +51,7 @@ final class RaftCalls {
   private final Peers peers;
   private final Gate gate;
   private final Scrutiny scrutiny;
+  private final LogMatching matching;
   private final PreVoteOrder preVotes;
   private final Supplier<LogEnd> snapshotEnd;
   private final Ballot ballot = new Ballot();
@@ -60,6 +62,8 @@ final class RaftCalls {
   /** News of a commit whose entry has not come yet, as a heartbeat from the leader. */
   private @Nullable AppendEntriesRequest earlyCommit;
 
+  private long earlyMark;
+
   /** Who last sent entries or a heartbeat, and as leader of which term. */
   private @Nullable Leader lastLeader;
 
@@ -69,6 +73,7 @@ final class RaftCalls {
       Peers peers,
       Gate gate,
       Scrutiny scrutiny,
+      LogMatching matching,
       PreVoteOrder preVotes,
       Supplier<LogEnd> snapshotEnd) {
     this.snapshotEnd = snapshotEnd;
@@ -78,6 +83,7 @@ final class RaftCalls {
     this.peers = peers;
     this.gate = gate;
     this.scrutiny = scrutiny;
+    this.matching = matching;
   }
 
   void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
@@ -92,16 +98,30 @@ final class RaftCalls {
       } else {
         askVote(link, vote, timeoutMillis, ifCleared(link, callback));
       }
-    } else if ((request instanceof AppendEntriesRequest
-            || request instanceof InstallSnapshotRequest)
-        && !scrutiny.clears(link)) {
-      callback.complete(null, new RemotingException("the witnesses have not cleared this member"));
+    } else if (request instanceof AppendEntriesRequest append) {
+      if (mayLead(link, append.getTerm(), callback)) {
+        link.call(matching.stamp(append, append.getPrevLogIndex()), timeoutMillis, callback);
+      }
+    } else if (request instanceof InstallSnapshotRequest install) {
+      if (mayLead(link, install.getTerm(), callback)) {
+        long index = install.getMeta().getLastIncludedIndex();
+        link.call(matching.stamp(install, index), timeoutMillis, callback);
+      }
     } else if (request instanceof GetFileRequest) {
       link.call(
           request, timeoutMillis, (reply, error) -> offLoop(() -> callback.complete(reply, error)));
     } else {
       link.call(request, timeoutMillis, callback);
     }
+  }
+
+  /** In a later term, the log may no longer be that from which the request was made. */
+  private boolean mayLead(PeerLink link, long term, InvokeCallback refused) {
+    boolean may = scrutiny.clears(link) && term == folder.promises().term();
+    if (!may) {
+      refused.complete(null, new RemotingException("this member is not cleared to lead"));
+    }
+    return may;
   }
 
   /** A refusal is passed on in any case, since a member may learn the term from nothing else. */
@@ -172,7 +192,7 @@ final class RaftCalls {
         long term = folder.promises().term();
         done.sendResponse(RequestVoteResponse.newBuilder().setTerm(term).setGranted(false).build());
       } else {
-        done.run(new Status(RaftError.EBUSY, "the restart gate is not open"));
+        done.run(new Status(RaftError.EBUSY, "this member may not follow"));
       }
       return;
     }
@@ -216,9 +236,11 @@ final class RaftCalls {
   private boolean admits(Message request) {
     return switch (request) {
       case RequestVoteRequest vote -> gate.mayVote(vote.getTerm(), logOf(vote));
-      case AppendEntriesRequest append when append.getEntriesCount() > 0 ->
-          takesLogOf(append.getTerm());
-      case InstallSnapshotRequest install -> takesLogOf(install.getTerm());
+      case AppendEntriesRequest append ->
+          (append.getEntriesCount() > 0 ? takesLogOf(append.getTerm()) : gate.mayFollow())
+              && matching.admits(append);
+      case InstallSnapshotRequest install ->
+          takesLogOf(install.getTerm()) && matching.admits(install);
       case TimeoutNowRequest _ ->
           gate.mayCampaign(folder.promises().log()) && !preVotes.othersFirst(System.nanoTime());
       default -> gate.mayFollow();
@@ -283,9 +305,10 @@ final class RaftCalls {
 
   /** As leader of this term, tells the followers that its entry is committed. */
   void announceCommit(long term, long index) {
+    long mark = matching.markAt(index);
     for (PeerLink link : peers.links()) {
       if (link.hasRoom()) {
-        link.send(FrameType.COMMITTED, out -> out.writeLong(term).writeLong(index));
+        link.send(FrameType.COMMITTED, out -> out.writeLong(term).writeLong(index).writeLong(mark));
       }
     }
   }
@@ -296,6 +319,7 @@ final class RaftCalls {
     long index = in.readLong();
     if (gate.mayFollow() && term == folder.promises().term()) {
       earlyCommit = Forgeries.heartbeat(node, from.name(), term, new LogEnd(term, index));
+      earlyMark = in.isReadable() ? in.readLong() : LogMarks.UNKNOWN;
       applyCommit();
     }
     return index;
@@ -314,7 +338,9 @@ final class RaftCalls {
 
   private void applyCommit() {
     if (earlyCommit != null && earlyCommit.getPrevLogIndex() <= node.getLastLogIndex()) {
-      Forgeries.deliver(node, earlyCommit);
+      if (!LogMarks.differ(earlyMark, matching.markAt(earlyCommit.getPrevLogIndex()))) {
+        Forgeries.deliver(node, earlyCommit);
+      }
       earlyCommit = null;
     }
   }

@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.rpc.CliRequests.ChangePeersRequest;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
 import dev.tern.consensus.Rejection.Kind;
@@ -16,6 +15,7 @@ import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.jraft.DirectAppends;
 import dev.tern.consensus.jraft.DroppedOffers;
 import dev.tern.consensus.jraft.Internals;
+import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.consensus.jraft.PreVoteOrder;
 import dev.tern.consensus.jraft.RaftNodes;
 import dev.tern.consensus.jraft.Replies;
@@ -128,10 +128,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     try {
       schedule =
           new SnapshotSchedule(settings.snapshotAfterBytes(), new Random(), System.nanoTime());
-      applier = new Applier<>(self, machine, folder, schedule, new Applied());
+      node = RaftNodes.create(self);
+      var marks = new LogMarks(node);
+      applier = new Applier<>(self, machine, folder, marks, schedule, new Applied());
       applier.start();
       laggards = new Laggards(loop::nanoTime, () -> applier.snapshotEnd().index());
-      node = RaftNodes.create(self);
       appends = new DirectAppends(node);
       Loop tasks = host.newLoop("raft-tasks");
       applyThread = task -> tasks.execute(() -> applier.inTurn(task));
@@ -163,9 +164,17 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           new CatchUp(barriers::add, loop::nanoTime, settings.electionTimeoutMillis() * 1_000_000L);
       availability = new Availability(self, doorkeeper, peers, catchUp, handover, folder, settings);
       var preVotes = new PreVoteOrder(self, settings.tickNanos(), availability::joined);
+      var matching = new LogMatching(self, node, marks, folder, applier, doorkeeper);
       calls =
           new RaftCalls(
-              node, folder, peers, doorkeeper.gate, scrutiny, preVotes, applier::snapshotEnd);
+              node,
+              folder,
+              peers,
+              doorkeeper.gate,
+              scrutiny,
+              matching,
+              preVotes,
+              applier::snapshotEnd);
       built.complete(true);
     } finally {
       built.complete(false);
@@ -523,18 +532,6 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     public void called(PeerLink from, Message request, Consumer<Message> reply) {
       if (closed) {
         return;
-      }
-      // A deposed leader's log may differ too, and JRaft refuses it for its term.
-      long term = folder.promises().term();
-      if (request instanceof AppendEntriesRequest append && append.getTerm() >= term) {
-        long index = append.getPrevLogIndex();
-        applier.stopIfForked(index, append.getPrevLogTerm());
-        for (var entry : append.getEntriesList()) {
-          applier.stopIfForked(++index, entry.getTerm());
-        }
-      } else if (request instanceof InstallSnapshotRequest install && install.getTerm() >= term) {
-        var meta = install.getMeta();
-        applier.stopIfForked(meta.getLastIncludedIndex(), meta.getLastIncludedTerm());
       }
       if (request instanceof ChangePeersRequest change) {
         membership.step(change, Replies.closure(reply));

@@ -22,8 +22,6 @@ import dev.tern.node.receipt.WitnessLinks;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.core.metrics.Gauge;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -64,7 +62,15 @@ final class Scrutiny {
   private final int listed;
   private final Alibi alibi = new Alibi(this::has);
   private final Set<PeerLink> cleared = new HashSet<>();
-  private boolean heard;
+
+  /** The input controllers that this member's folder or cluster file names. */
+  private final Set<String> known;
+
+  /** The cluster is being founded or restored, so no other file can know better. */
+  private final boolean justBegun;
+
+  private volatile @Nullable String stranger;
+  private volatile boolean heard;
   private long answeredNanos = System.nanoTime();
   private volatile boolean witnessed = true;
   private @Nullable Receipt refutation;
@@ -101,7 +107,25 @@ final class Scrutiny {
             witnessesLoop,
             () -> lower,
             this::newest,
-            receipts -> loop.execute(() -> receipts.forEach(alibi::shown)));
+            (receipts, inputs) -> loop.execute(() -> shown(receipts, inputs)));
+    known = new HashSet<>(folder.livesAtStart().keySet());
+    cluster.inputs().forEach(member -> known.add(member.name()));
+    justBegun = folder.promises().log().index() <= 1;
+  }
+
+  /** A witness that has restarted has no receipt, but its cluster file may tell of a growth. */
+  private void shown(List<Receipt> receipts, List<String> inputs) {
+    receipts.forEach(alibi::shown);
+    long cluster = folder.promises().cluster();
+    if (awaitsFirstHearing()
+        && !justBegun
+        && inputs.contains(self)
+        && receipts.stream().noneMatch(receipt -> receipt.cluster() == cluster)) {
+      inputs.stream()
+          .filter(name -> !known.contains(name))
+          .findFirst()
+          .ifPresent(name -> stranger = name);
+    }
   }
 
   void start() {
@@ -137,7 +161,8 @@ final class Scrutiny {
 
   @SuppressWarnings("ReferenceEquality") // Equality would read the whole entry.
   private @Nullable Receipt newest() {
-    Change now = change;
+    // Its own receipt would pass for a sign that the witness has kept running.
+    Change now = awaitsFirstHearing() || stranger != null ? null : change;
     if (now != null && now != receipted) {
       receipted = now;
       LogEnd at = now.entry;
@@ -152,18 +177,8 @@ final class Scrutiny {
   }
 
   private boolean has(Receipt shown) {
-    // A leader's disk may be behind what it has committed.
-    if (node.isLeader(false)
-        && shown.term() == folder.promises().term()
-        && shown.index() <= Internals.committedIndex(node)) {
-      return true;
-    }
-    LogEntry entry;
-    try {
-      entry = folder.entry(shown.index());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
-    }
+    // Not from the disk: a leader's may be behind what it has committed.
+    LogEntry entry = Internals.log(node).getEntry(shown.index());
     if (entry == null) {
       LogEnd snapshot = applier.snapshotEnd();
       return shown.index() <= snapshot.index() && shown.term() <= snapshot.term();
@@ -224,6 +239,11 @@ final class Scrutiny {
   /** The term of the entry that it lacks, or 0. */
   long lackedTerm() {
     return refutation == null ? 0 : refutation.term();
+  }
+
+  /** If this member is alone, an input controller that only the lower layers know; or null. */
+  @Nullable String stranger() {
+    return stranger;
   }
 
   /** A sole voter elects itself and commits with no link. */

@@ -29,8 +29,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -182,18 +184,27 @@ final class Members implements AutoCloseable {
 
   /** Returns once a witness shows this member's receipt for all that it has applied. */
   void awaitReceipt(String name) {
-    Set<Receipt> shown = ConcurrentHashMap.newKeySet();
+    long group = machine(name).group();
+    awaitShown(all -> all.stream().anyMatch(it -> it.giver().equals(name) && it.group() == group));
+  }
+
+  void awaitWitness() {
+    awaitShown(_ -> true);
+  }
+
+  private void awaitShown(Predicate<List<Receipt>> wanted) {
+    var shown = new AtomicBoolean();
     var witness = cluster.endpoint(cluster.member("logical"), Member.Service.RECEIPTS);
     try (var asker = new NettyHost(null)) {
       var links =
           new WitnessLinks(
-              asker.newLoop("asker"), () -> List.of(witness), () -> null, shown::addAll);
+              asker.newLoop("asker"),
+              () -> List.of(witness),
+              () -> null,
+              (receipts, _) -> shown.compareAndSet(false, wanted.test(receipts)));
       links.keepAsking(true);
       links.hear(() -> {});
-      long group = machine(name).group();
-      await(
-          "a receipt",
-          () -> shown.stream().anyMatch(it -> it.giver().equals(name) && it.group() == group));
+      await("the witness", shown::get);
     }
   }
 

@@ -93,6 +93,26 @@ class OldFounderTest {
   }
 
   @Test
+  void itAnswersNobodyIfAWitnessHasRestartedWithTheNewFile() {
+    members.stopWitness("logical");
+    members.stop("b", "c");
+    members.cluster = newFile;
+    members.startWitness("logical");
+    members.awaitWitness();
+    members.describe("a");
+    for (int start = 0; start < 2; start++) {
+      members.start("a");
+      members.await(
+          "the evidence",
+          () -> {
+            assertThat(members.propose("a", "alone").join()).isInstanceOf(Outcome.Refused.class);
+            return String.valueOf(members.log("a").status().waitingFor()).contains("files name b");
+          });
+      members.stop("a");
+    }
+  }
+
+  @Test
   @KnownBug("old-founder-leads-alone")
   void itSavesNothingWhileTheOthersAreAway() {
     members.stopWitness("logical");

@@ -89,6 +89,16 @@ class ProposerTest {
     assertThat(outcomes).containsExactly(new Outcome.Applied<>("saved"));
   }
 
+  /** A machine that is rolled back with its memory counts again from where the image was taken. */
+  @Test
+  void anotherCommandUnderItsNumberIsNotTakenForIt() {
+    proposer.applied(new ProposedCommand(PROCESS, 1, new byte[2]), "forgotten");
+    proposer.applied(new ProposedCommand(PROCESS, 5, new byte[2]), "forgotten");
+    assertThat(outcomes).isEmpty();
+    proposer.propose(new byte[1], false, outcomes::add);
+    assertThat(sent).containsExactly("1 in term 1", "6 in term 1");
+  }
+
   @Test
   void aNewLinkGetsAllThatIsPendingInOrder() {
     linked = false;

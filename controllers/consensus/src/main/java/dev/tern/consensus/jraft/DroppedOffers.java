@@ -1,5 +1,8 @@
 package dev.tern.consensus.jraft;
 
+import static dev.tern.consensus.jraft.Internals.field;
+import static dev.tern.consensus.jraft.Internals.read;
+
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.core.ReplicatorGroupImpl;
@@ -49,24 +52,6 @@ public final class DroppedOffers {
       probeAndUnlock.invoke(replicator);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this version of JRaft probes a follower otherwise", e);
-    }
-  }
-
-  private static Field field(Class<?> owner, String name) {
-    try {
-      Field field = owner.getDeclaredField(name);
-      field.setAccessible(true);
-      return field;
-    } catch (NoSuchFieldException e) {
-      throw new LinkageError("this version of JRaft has no " + name, e);
-    }
-  }
-
-  private static Object read(Field field, Object owner) {
-    try {
-      return field.get(owner);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("cannot read " + field, e);
     }
   }
 }

@@ -4,11 +4,18 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.concurrent.locks.Lock;
 
 /** What can be reached only by reflection. See {@code JRaftQuirksTest}. */
 public final class Internals {
+  private static final Field CONF = field(NodeImpl.class, "conf");
+  private static final Field BALLOT_BOX = field(NodeImpl.class, "ballotBox");
+  private static final Field LOG = field(NodeImpl.class, "logManager");
+
   private Internals() {}
 
   /**
@@ -32,21 +39,54 @@ public final class Internals {
 
   /** The members before a change that is under way; else none. JRaft tells only a leader's. */
   public static Configuration formerMembers(NodeImpl node) {
-    return ((ConfigurationEntry) read(node, "conf")).getOldConf();
+    return ((ConfigurationEntry) read(CONF, node)).getOldConf();
   }
 
   /** The node's own call gives only what its apply thread has got round to. */
   public static long committedIndex(NodeImpl node) {
-    return ((BallotBox) read(node, "ballotBox")).getLastCommittedIndex();
+    return ((BallotBox) read(BALLOT_BOX, node)).getLastCommittedIndex();
   }
 
-  private static Object read(NodeImpl node, String name) {
+  public static LogManager log(NodeImpl node) {
+    return (LogManager) read(LOG, node);
+  }
+
+  /** Cuts a follower's log short, as JRaft does at a conflict of terms, and waits for the disk. */
+  public static void dropAfter(NodeImpl node, long index) {
+    LogManager log = log(node);
+    Lock lock = (Lock) read(field(LogManagerImpl.class, "writeLock"), log);
     try {
-      Field field = NodeImpl.class.getDeclaredField(name);
-      field.setAccessible(true);
-      return field.get(node);
+      Method cut =
+          LogManagerImpl.class.getDeclaredMethod("unsafeTruncateSuffix", long.class, Lock.class);
+      cut.setAccessible(true);
+      lock.lock();
+      try {
+        cut.invoke(log, index, lock);
+      } finally {
+        lock.unlock();
+      }
+      // Else it takes the next entries, whose numbers it has seen on disk, for saved already.
+      field(LogManagerImpl.class, "diskId").set(log, log.getLastLogId(true));
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of JRaft keeps its " + name + " elsewhere", e);
+      throw new LinkageError("this version of JRaft cuts its log otherwise", e);
+    }
+  }
+
+  static Field field(Class<?> owner, String name) {
+    try {
+      Field field = owner.getDeclaredField(name);
+      field.setAccessible(true);
+      return field;
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError("this version of JRaft has no " + name, e);
+    }
+  }
+
+  static Object read(Field field, Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read " + field, e);
     }
   }
 

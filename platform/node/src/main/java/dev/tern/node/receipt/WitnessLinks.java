@@ -12,7 +12,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ public final class WitnessLinks {
   private final Loop loop;
   private final Supplier<List<Endpoint>> witnesses;
   private final Supplier<@Nullable Receipt> newest;
-  private final Consumer<List<Receipt>> shown;
+  private final BiConsumer<List<Receipt>, List<String>> shown;
   private final AtomicBoolean resting = new AtomicBoolean();
   private volatile List<Call> calls = List.of();
   private List<Runnable> inThisHearing = List.of();
@@ -44,11 +44,12 @@ public final class WitnessLinks {
   private int ticksLeft;
   private int turn;
 
+  /** {@code shown} takes a witness's receipts, and the input controllers in its cluster file. */
   public WitnessLinks(
       Loop loop,
       Supplier<List<Endpoint>> witnesses,
       Supplier<@Nullable Receipt> newest,
-      Consumer<List<Receipt>> shown) {
+      BiConsumer<List<Receipt>, List<String>> shown) {
     this.loop = loop;
     this.witnesses = witnesses;
     this.newest = newest;
@@ -179,7 +180,8 @@ public final class WitnessLinks {
 
     @Override
     public void frame(ByteBuf frame) {
-      shown.accept(Wire.readList(frame.skipBytes(1), Receipt::read));
+      shown.accept(
+          Wire.readList(frame.skipBytes(1), Receipt::read), Wire.readList(frame, Wire::readString));
       asking = false;
       answering = true;
       settled = true;

@@ -58,7 +58,11 @@ class WitnessLinksTest {
               .map(each -> CLUSTER.endpoint(CLUSTER.member(each), Service.RECEIPTS))
               .toList();
       links =
-          new WitnessLinks(host.newLoop("receipts"), () -> witnesses, newest::get, shown::addAll);
+          new WitnessLinks(
+              host.newLoop("receipts"),
+              () -> witnesses,
+              newest::get,
+              (receipts, _) -> shown.addAll(receipts));
     }
 
     void give(Receipt receipt) {
