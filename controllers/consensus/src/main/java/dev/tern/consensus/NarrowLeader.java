@@ -8,8 +8,10 @@ import com.google.protobuf.UnknownFieldSet;
 import dev.tern.consensus.gate.Voters;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,8 @@ final class NarrowLeader {
   /** The probe takes this long at 50 Mbit/s. */
   private static final long WIDE_NANOS = MILLISECONDS.toNanos(40);
 
-  /** A probe that took less may have met a busy peer. Repeating slower ones would clog the line. */
-  private static final long NEARLY_WIDE_NANOS = MILLISECONDS.toNanos(150);
+  /** A slow probe may only have met a busy peer, but repeating it at once would clog the line. */
+  private static final int REST_PER_PROBE_TIME = 6;
 
   private static final long PROBE_EVERY_NANOS = MILLISECONDS.toNanos(500);
   private static final long ELECTION_NANOS = MILLISECONDS.toNanos(4000);
@@ -62,6 +64,7 @@ final class NarrowLeader {
     final long sinceTick;
     final Set<String> wide = new HashSet<>();
     final Set<String> notToProbe = new HashSet<>();
+    final Map<String, Long> restingUntilNanos = new HashMap<>();
     long probedNanos;
 
     SlowFrame(PeerLink link, long probedNanos) {
@@ -115,8 +118,10 @@ final class NarrowLeader {
 
   private void probe(SlowFrame frame, String member) {
     PeerLink link = peers.link(member);
-    if (link != null && frame.notToProbe.add(member)) {
-      long sent = clockNanos.getAsLong();
+    long sent = clockNanos.getAsLong();
+    if (link != null
+        && sent - frame.restingUntilNanos.getOrDefault(member, sent) >= 0
+        && frame.notToProbe.add(member)) {
       link.call(
           PROBE,
           PeerLink.CONGESTED_EXTRA_MILLIS,
@@ -124,7 +129,8 @@ final class NarrowLeader {
             long took = clockNanos.getAsLong() - sent;
             if (error == null && took <= WIDE_NANOS) {
               frame.wide.add(member);
-            } else if (error == null && took <= NEARLY_WIDE_NANOS) {
+            } else if (error == null) {
+              frame.restingUntilNanos.put(member, sent + REST_PER_PROBE_TIME * took);
               frame.notToProbe.remove(member);
             }
           });

@@ -158,7 +158,7 @@ class ForkedLogTest {
   @Test
   void aMemberThatHasAppliedTheTrueEntryStopsTheOthers() throws IOException {
     members = new Members(root, Map.of(), "a", "b", "c");
-    members.slowDown(1L << 30);
+    members.slowDown(SlowLine.QUICK);
     members.found().save("a", "before");
     LogEnd saved = save("saved");
     members.hold(List.of("a"), List.of("b", "c"));

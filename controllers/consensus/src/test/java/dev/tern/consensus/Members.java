@@ -116,6 +116,16 @@ final class Members implements AutoCloseable {
     }
   }
 
+  /** Leaves each pair one line. With two, it is chance whether both ends send on the same. */
+  void dialOneWay() throws IOException {
+    int count = cluster.inputs().size();
+    for (int line = 0; line < lines.size(); line++) {
+      if (line / count > line % count) {
+        lines.get(line).close();
+      }
+    }
+  }
+
   private int lineOffset(String dialer) {
     return 10 * (addresses.get(dialer).port() - 1000);
   }
@@ -323,8 +333,11 @@ final class Members implements AutoCloseable {
   }
 
   List<String> followers() {
-    String leader = leader();
-    return running.keySet().stream().filter(name -> !name.equals(leader)).toList();
+    return others(leader());
+  }
+
+  List<String> others(String than) {
+    return running.keySet().stream().filter(name -> !name.equals(than)).toList();
   }
 
   CompletableFuture<Outcome<Integer>> propose(String name, String command) {

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,15 +21,17 @@ class NarrowLeaderTest {
   void aShortChangeIsSavedInTimeBehindALongOne() throws Exception {
     try (var members = new Members(root, Map.of(), "a", "b", "c")) {
       var narrow = new AtomicReference<>("");
-      members.slowDown(name -> name.equals(narrow.get()) ? 2_000_000 : 1_000_000_000);
+      members.slowDown(name -> name.equals(narrow.get()) ? 2_000_000 : SlowLine.QUICK);
       members.found();
+      members.save("a", "first");
       String leader = members.leader();
-      String follower = members.followers().getFirst();
-      members.save(follower, "first");
+      String follower = members.others(leader).getFirst();
 
       narrow.set(leader);
-      var _ = members.propose(leader, "x".repeat(4 << 20));
-      Thread.sleep(200);
+      long before = members.log(leader).status().lastIndex();
+      var wide = members.propose(leader, "x".repeat(4 << 20));
+      members.await(
+          "its entry", () -> wide.isDone() || members.log(leader).status().lastIndex() > before);
       long end = System.nanoTime() + SECONDS.toNanos(10);
       boolean saved = false;
       while (!saved && System.nanoTime() - end < 0) {
@@ -46,25 +48,31 @@ class NarrowLeaderTest {
 
   /** So it is with a leader that was deposed, and must pass on its client's long change. */
   @Test
-  @KnownBug(value = "long-change-on-narrow-line-gets-504", sometimes = true)
+  @KnownBug("long-change-on-narrow-line-gets-504")
   void aFollowerKeepsItsLeaderWhileItSendsALongChange() throws Exception {
     try (var members = new Members(root, Map.of(), "a", "b", "c")) {
       var narrow = new AtomicReference<>("");
-      members.slowDown(name -> name.equals(narrow.get()) ? 2_000_000 : 1_000_000_000);
+      members.slowDown(name -> name.equals(narrow.get()) ? 2_000_000 : SlowLine.QUICK);
+      members.dialOneWay();
       members.found();
-      List<String> leaders = new ArrayList<>();
-      for (String follower : members.followers()) {
-        members.save(follower, "before " + follower);
-        narrow.set(follower);
-        var outcome = members.propose(follower, follower.repeat(3 << 20));
-        for (int look = 0; look < 100; look++) {
-          leaders.add(members.log(follower).status().leader());
-          Thread.sleep(20);
-        }
-        narrow.set("");
-        var _ = outcome.join();
-      }
-      KnownBugs.demand(() -> assertThat(leaders).doesNotContainNull());
+      var kept = new AtomicBoolean();
+      members.await(
+          "a follower that takes the change",
+          () -> {
+            String leader = members.leader();
+            String follower = members.others(leader).getFirst();
+            BooleanSupplier follows = () -> leader.equals(members.log(follower).status().leader());
+            narrow.set(follower);
+            var outcome = members.propose(follower, "x".repeat(3 << 20));
+            if (outcome.isDone()) {
+              return false;
+            }
+            members.await("the outcome", () -> outcome.isDone() || !follows.getAsBoolean());
+            kept.set(outcome.isDone() && follows.getAsBoolean());
+            return true;
+          });
+      narrow.set("");
+      KnownBugs.demand(() -> assertThat(kept).isTrue());
     }
   }
 }

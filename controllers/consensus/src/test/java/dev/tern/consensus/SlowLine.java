@@ -10,6 +10,9 @@ import java.util.function.LongSupplier;
 
 /** Passes connections on to another port of the same host, at a limited rate each way. */
 final class SlowLine implements AutoCloseable {
+  /** As quick as the machine is. */
+  static final long QUICK = Long.MAX_VALUE;
+
   private final ServerSocket listener;
   private final LongSupplier bitsPerSecond;
 
@@ -48,10 +51,10 @@ final class SlowLine implements AutoCloseable {
   }
 
   private void carry(Socket from, Socket to, BooleanSupplier held) {
-    byte[] buffer = new byte[2048];
+    byte[] buffer = new byte[256 << 10];
     try (to) {
       to.setTcpNoDelay(true);
-      for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
+      for (int count; (count = from.getInputStream().read(buffer, 0, piece(buffer))) > 0; ) {
         while (held.getAsBoolean() && !listener.isClosed()) {
           LockSupport.parkNanos(1_000_000);
         }
@@ -61,6 +64,10 @@ final class SlowLine implements AutoCloseable {
     } catch (IOException _) {
       // One end has closed.
     }
+  }
+
+  private int piece(byte[] buffer) {
+    return bitsPerSecond.getAsLong() == QUICK ? buffer.length : 2048;
   }
 
   @Override

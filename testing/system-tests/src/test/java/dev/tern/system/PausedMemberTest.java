@@ -63,9 +63,13 @@ class PausedMemberTest {
   }
 
   private static int tokenAt(Node node, String token) throws IOException {
+    return statusOnceReady(node, token, "GET /v1/tenants");
+  }
+
+  private static int statusOnceReady(Node node, String token, String call) throws IOException {
     int status;
     do {
-      status = status(send(node, token, "GET /v1/tenants", ""));
+      status = status(send(node, token, call, ""));
     } while (status == 503);
     return status;
   }
@@ -78,7 +82,11 @@ class PausedMemberTest {
       JsonNode issued = issue("alice-" + turn);
       String token = issued.get("token").asString();
       Node follower = cluster.select("follower").getFirst();
-      Node leader = cluster.select("leader").getFirst();
+      Node other =
+          cluster.select("input:all").stream()
+              .filter(node -> !node.equals(follower))
+              .findFirst()
+              .orElseThrow();
       List<String> calls =
           List.of(
               "POST /v1/tokens?role=operator&name=again",
@@ -98,7 +106,7 @@ class PausedMemberTest {
 
       cluster.chaos().inflict(Fault.PAUSE, List.of(follower));
       String revoke = "DELETE /v1/tokens/" + issued.get("id").asString();
-      assertThat(status(send(leader, operator, revoke, ""))).isEqualTo(200);
+      assertThat(statusOnceReady(other, operator, revoke)).isEqualTo(200);
       Thread.sleep(1000);
       for (int i = 0; i < calls.size(); i++) {
         send(late.get(i), token, calls.get(i), calls.get(i).startsWith("PUT") ? members : "");
