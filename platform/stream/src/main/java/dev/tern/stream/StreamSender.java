@@ -28,7 +28,8 @@ public final class StreamSender {
 
   final Refusals refusals;
 
-  private final Loop loop;
+  private final StreamPort port;
+  private final Scope loop;
   private final Tuning tuning;
   private final SnapshotSource snapshots;
   private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
@@ -44,15 +45,24 @@ public final class StreamSender {
 
   public StreamSender(Loop loop, Endpoint local, SnapshotSource snapshots, Tuning tuning) {
     this(new StreamPort(loop, local), new Scope(loop), snapshots, tuning);
+    open();
   }
 
-  /** Makes one of several senders at a port, which serves until its share of that loop ends. */
+  /**
+   * Makes one of several senders at a port, which serves from {@link #open} until its share of that
+   * loop ends.
+   */
   public StreamSender(StreamPort port, Scope loop, SnapshotSource snapshots, Tuning tuning) {
+    this.port = port;
     this.loop = loop;
     this.tuning = tuning;
     this.snapshots = snapshots;
     allFlushedNanos = loop.nanoTime() - RELAXED_NANOS;
     this.refusals = new Refusals(loop);
+  }
+
+  /** Any thread may call this. */
+  public void open() {
     loop.execute(
         () -> {
           port.add(this);
