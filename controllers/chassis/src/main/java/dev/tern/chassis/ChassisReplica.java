@@ -122,6 +122,11 @@ final class ChassisReplica implements InputLinks.Reporter {
     return fleet == null && (partner == null || twin.heard() || ticksToMeet == 0);
   }
 
+  /** Whether nobody is known to drive its switches. */
+  boolean unattended() {
+    return fleet == null && !twin.drives();
+  }
+
   /** A twin that is there has had the time of a whole load to link. */
   void waitNoLonger() {
     ticksToMeet = 0;

@@ -212,9 +212,12 @@ final class Feeds implements Intake.Owner {
   }
 
   /**
+   * Starts and stops feeds, and holds a lull if one is due.
+   *
    * @param wantsLull whether a replica waits for a moment at which no part is held
+   * @param urgent whether a replica that has yet to start has no twin at work
    */
-  void tick(boolean wantsLull) {
+  void tick(boolean wantsLull, boolean urgent) {
     ticksToShrink = Math.max(0, ticksToShrink - 1);
     plan();
     Intake current = serving;
@@ -222,7 +225,7 @@ final class Feeds implements Intake.Owner {
     if (current == null || fleets == null || ripe == null) {
       endLull();
     } else {
-      lulls.tick(current.position().group(), ripe.position().group());
+      lulls.tick(urgent, current.position().group(), ripe.position().group());
       eachIntake(intake -> intake.receiver.queueDrain());
     }
     ticksLeftBehind =

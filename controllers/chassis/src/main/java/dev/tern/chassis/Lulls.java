@@ -2,37 +2,41 @@ package dev.tern.chassis;
 
 /**
  * When a node stops taking groups, to get a moment at which no part is held and its feeds stand
- * together. As a rule one comes by itself, so it waits first. Each lull that was too short doubles
- * the next.
+ * together. That holds up all its switches, and as a rule the moment comes by itself, so it waits
+ * first.
  */
 final class Lulls {
-  private static final int WAITING_TICKS = 50;
-  private static final int LEAST_TICKS = 2;
-  private static final int MOST_TICKS = 256;
+  private static final int PATIENT_TICKS = 500;
+  private static final int URGENT_TICKS = 20;
+  private static final int MOST_TICKS = 300;
 
-  private int ticks;
-  private int length = LEAST_TICKS;
+  private int ticksWaited;
+  private int ticksLeft;
   private long headAtStart;
 
   boolean now() {
-    return ticks >= WAITING_TICKS;
+    return ticksLeft > 0;
   }
 
   /** The moment has come, or is no longer needed. */
   void forget() {
-    ticks = 0;
-    length = LEAST_TICKS;
+    ticksWaited = 0;
+    ticksLeft = 0;
   }
 
-  /** Counts a tick without such a moment. No lull is held for a feed that is far behind. */
-  void tick(long servingHead, long slowestHead) {
-    if (ticks++ == 0) {
+  /**
+   * Counts a tick without such a moment. No lull is held for a feed that is far behind.
+   *
+   * @param urgent whether some switches have no driver until then
+   */
+  void tick(boolean urgent, long servingHead, long slowestHead) {
+    if (now()) {
+      ticksLeft--;
+    } else if (ticksWaited++ == 0) {
       headAtStart = servingHead;
-    } else if (ticks == WAITING_TICKS && slowestHead < headAtStart) {
-      ticks = 0;
-    } else if (ticks == WAITING_TICKS + length) {
-      ticks = 0;
-      length = Math.min(2 * length, MOST_TICKS);
+    } else if (ticksWaited >= (urgent ? URGENT_TICKS : PATIENT_TICKS)) {
+      ticksWaited = 0;
+      ticksLeft = slowestHead < headAtStart ? 0 : MOST_TICKS;
     }
   }
 }

@@ -135,6 +135,10 @@ final class Twin {
     return connection != null && connection.judged;
   }
 
+  boolean drives() {
+    return connection != null && connection.covers.driven > 0;
+  }
+
   /** Whether this replica is to leave, and has no switch that a twin could take from it. */
   boolean yielded() {
     return yields && (own.driven == 0 || flaw == Flaw.ABSENT);

@@ -16,7 +16,10 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Member;
 import dev.tern.node.Replica;
 import dev.tern.node.Tuning;
+import dev.tern.node.map.Copies;
+import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapPost;
+import dev.tern.node.map.Readiness;
 import dev.tern.node.map.ShardMap;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
@@ -46,7 +49,11 @@ final class Bed {
   final Cloud cloud = new Cloud();
   final List<ModelSwitch> machines = new ArrayList<>();
   final Map<String, SimHost> hosts = new LinkedHashMap<>();
+  final Map<String, MapPost> posts = new LinkedHashMap<>();
   final Installs installs;
+
+  /** Of the first tier. */
+  ShardMap map;
 
   /** Commits so far, and the flow-mods in them that were not about versions. */
   int commits;
@@ -82,6 +89,7 @@ final class Bed {
                 answer.accept(new CommitPoint(CLUSTER, group()));
               }
             });
+    map = ShardMap.of(file);
     plans.add(cloud.plan());
     startLogical(file, RULES);
     startTier("chassis", 2);
@@ -144,14 +152,28 @@ final class Bed {
       hosts.get(name).kill();
     }
     hosts.put(name, world.host(name));
+    posts.put(name, new MapPost(map.node(name).isPresent() ? map : ShardMap.of(files.get(name))));
     controllers.put(
         name,
         ChassisController.start(
-            hosts.get(name),
-            files.get(name),
-            name,
-            new MapPost(ShardMap.of(files.get(name))),
-            rulesVersions.get(name)));
+            hosts.get(name), files.get(name), name, posts.get(name), rulesVersions.get(name)));
+  }
+
+  /** Starts one more chassis node in the first tier. It has no shard yet. */
+  void add(String name) {
+    var member = new Member(name, name, 1000);
+    map = map.with(new ShardMap.Node(member, Layer.CHASSIS, false, false));
+    startChassis(file("logical", List.of(member)), RULES);
+  }
+
+  /** Gives all nodes the next map. */
+  void place(int shard, Copies copies) {
+    map = map.with(Layer.CHASSIS, shard, copies).numbered(map.number() + 1);
+    posts.values().forEach(post -> post.deliver(map));
+  }
+
+  Readiness readiness(String name) {
+    return posts.get(name).standing();
   }
 
   /** How many switches the node serves, as the first or as the second replica. */
@@ -218,6 +240,12 @@ final class Bed {
     }
     upstreams.values().forEach(own -> own.forEach(upstream -> upstream.publish(plan())));
     return group();
+  }
+
+  /** Commits a group whose records a broken compiler leaves out. Only later snapshots show them. */
+  void commitUnheard() {
+    upstreams.values().forEach(own -> own.forEach(upstream -> upstream.skipTo(cloud.plan())));
+    commit();
   }
 
   long plug(int tenant, int switchKey, int ofport) {

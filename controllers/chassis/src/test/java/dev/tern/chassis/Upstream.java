@@ -37,6 +37,10 @@ final class Upstream implements SnapshotSource {
     return new Position(cluster, group, group * 31);
   }
 
+  void skipTo(Plan next) {
+    loop.execute(() -> plan = next);
+  }
+
   void publish(Plan next) {
     loop.execute(
         () -> {

@@ -12,6 +12,9 @@ import dev.tern.config.parse.OperationParser;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.node.Json;
 import dev.tern.node.Tuning;
+import dev.tern.node.map.Copies;
+import dev.tern.node.map.Layer;
+import dev.tern.node.map.ShardMap;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -126,6 +129,32 @@ class LargeChangeTest {
     chassis.forEach(SimHost::resume);
     world.run(ofSeconds(3));
     assertThat(moves).allMatch(AtomicBoolean::get);
+    assertThat(reloads()).isEqualTo(before);
+  }
+
+  /** The builders take longer over each part than there is between two, so one is always held. */
+  @Test
+  void aShardIsHealedAmongLargeChangesThatNeverLetUp() {
+    ShardMap apart =
+        ShardMap.of(cluster.file).with(Layer.CHASSIS, 1, new Copies("chassis-1", null, null));
+    cluster.posts.values().forEach(post -> post.deliver(apart));
+    world.run(ofSeconds(11));
+    cluster.builders.values().forEach(host -> host.cost(ofMillis(35)));
+    cluster.hosts.get("chassis-1").kill();
+    AtomicBoolean orphaned = edit("far0");
+    moveBig();
+    double before = reloads();
+
+    cluster
+        .posts
+        .get("chassis-0")
+        .deliver(apart.with(Layer.CHASSIS, 1, new Copies("chassis-0", null, null)));
+    for (int tenths = 0; tenths < 30 && !orphaned.get(); tenths++) {
+      moveBig();
+      world.run(ofMillis(100));
+    }
+
+    assertThat(orphaned).isTrue();
     assertThat(reloads()).isEqualTo(before);
   }
 
