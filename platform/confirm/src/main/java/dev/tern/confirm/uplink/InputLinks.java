@@ -370,7 +370,7 @@ public final class InputLinks {
     }
 
     private void reportIfDue() {
-      if (due()) {
+      if (open.contains(this) && due()) {
         report(progress(false));
       }
     }
