@@ -1,0 +1,53 @@
+"""The command neutron-tern, which reads the same configuration files as neutron-server."""
+import sys
+from typing import Any
+
+from oslo_config import cfg
+from oslo_db import exception as db_exception
+from oslo_db import options as db_options
+
+from networking_tern import config
+from networking_tern.client import Refused, Unavailable
+from networking_tern.db import marks, snapshot
+from networking_tern.sync import sweep
+from networking_tern.sync.comparison import Pair
+
+
+def _add_commands(commands: Any) -> None:
+    commands.add_parser('diff', help='List where Tern differs from Neutron, and why. Exits with 1 if it does.')
+    repair = commands.add_parser('repair', help="Have Neutron's servers mend those differences now.")
+    repair.add_argument('--delete', action='store_true', help='Also delete what Neutron no longer has, however much.')
+
+
+def _describe(pair: Pair) -> str:
+    if pair.stray:
+        return 'only in Tern'
+    if not pair.held:
+        return 'only in Neutron'
+    if not pair.labelled:
+        return "lacks the driver's label"
+    return 'differs in ' + ', '.join(name for name, value in (pair.wanted or {}).items() if not pair.has({name: value}))
+
+
+def _run(command: Any) -> int:
+    found = sweep.sweep(config.connect())
+    with snapshot.transaction() as db:
+        reasons = {(mark.project, mark.key): mark.reason for mark in marks.oldest(db, marks.Stage.REFUSED)}
+    for project, key, pair in found.differences:
+        reason = pair.problem or reasons.get((project, key))
+        print(f'project {project}, {key}:', f'refused: {reason}' if reason else _describe(pair))
+    if command.name == 'repair':
+        found.repair(command.delete)
+        return 0
+    return 1 if found.differences else 0
+
+
+def main() -> int:
+    cfg.CONF.register_cli_opt(cfg.SubCommandOpt('command', handler=_add_commands))
+    db_options.set_defaults(cfg.CONF)
+    try:
+        cfg.CONF(project='neutron')
+        return _run(cfg.CONF.command)
+    except (cfg.Error, db_exception.DBError, db_exception.CantStartEngineError, OSError, Refused, Unavailable) as error:
+        print(f'neutron-tern: {error}', file=sys.stderr)
+        return 2

@@ -1,0 +1,107 @@
+"""Tern's HTTP API, at whichever input controller answers."""
+import json
+import pathlib
+import urllib.parse
+import uuid
+from typing import Sequence
+
+import urllib3
+
+from networking_tern.model import EXTERNAL_NETWORK, Fields, Key
+
+
+class Unavailable(Exception):
+    """There is no verdict, so ask again later. A change may have been saved all the same."""
+
+    def __init__(self, reason: str, retry_after: float = 0.5) -> None:
+        super().__init__(reason)
+        self.retry_after = retry_after
+
+
+class Refused(Exception):
+    """Tern has judged the request, and applied nothing of it."""
+
+    def __init__(self, status: int, problem: Fields) -> None:
+        super().__init__(': '.join(filter(None, (problem.get('field'), problem.get('cause', problem.get('detail'))))))
+        self.status = status
+        self.op: int | None = problem.get('op')
+
+
+def path(*parts: str) -> str:
+    return ''.join('/' + urllib.parse.quote(part, safe='') for part in parts)
+
+
+def collection(tenant: str, kind: str) -> str:
+    plural = kind.replace('_', '-') + 's'
+    return path(plural) if kind == EXTERNAL_NETWORK else path('tenants', tenant, plural)
+
+
+def _base(url: str) -> str:
+    return (url if '://' in url else 'https://' + url).rstrip('/').removesuffix('/v1') + '/v1'
+
+
+class Tern:
+    def __init__(self, urls: Sequence[str], token_file: str, ca_file: str | None, timeout: float) -> None:
+        self._urls = [_base(url) for url in urls if url]
+        self._token_file = pathlib.Path(token_file)
+        self._timeout = timeout
+        self._pool = urllib3.PoolManager(maxsize=16, retries=False, cert_reqs='CERT_REQUIRED', ca_certs=ca_file)
+        self._authorization()  # An unreadable file should stop Neutron as it starts.
+
+    def find(self, where: str) -> Fields | None:
+        try:
+            return self._call('GET', where)
+        except Refused as refusal:
+            if refusal.status == 404:
+                return None
+            raise
+
+    def resource(self, tenant: str, key: Key) -> Fields | None:
+        return self.find(collection(tenant, key.kind) + path(key.name))
+
+    def items(self, where: str, **filters: str) -> list[Fields]:
+        """A whole list, or an exception. A missing tenant's lists are empty."""
+        where += '?' + urllib.parse.urlencode({'limit': 1000, **filters})
+        page = self.find(where) or {'items': []}
+        found = list(page['items'])
+        while 'next' in page:
+            page = self._call('GET', where + '&' + urllib.parse.urlencode({'after': page['next']}))
+            found += page['items']
+        return found
+
+    def events(self, cursor: str | None) -> Fields:
+        if cursor is None:
+            return self._call('GET', '/events')
+        return self._call('GET', '/events?' + urllib.parse.urlencode({'cursor': cursor, 'wait': '1s'}), wait=1)
+
+    def change(self, ops: list[Fields]) -> Fields:
+        return self._call('POST', '/changes', json.dumps({'ops': ops}).encode())
+
+    def _authorization(self) -> str:
+        return 'Bearer ' + self._token_file.read_text().strip()
+
+    def _call(self, method: str, where: str, body: bytes | None = None, wait: float = 0) -> Fields:
+        headers = {'Authorization': self._authorization()}
+        if body:
+            headers |= {'Content-Type': 'application/json', 'Idempotency-Key': str(uuid.uuid4())}
+        failures = []
+        forgotten = None
+        for url in self._urls:
+            try:
+                answer = self._pool.request(
+                    method, url + where, body=body, headers=headers, timeout=self._timeout + wait)
+                document: Fields = json.loads(answer.data)
+            except (urllib3.exceptions.HTTPError, json.JSONDecodeError, UnicodeDecodeError) as error:
+                failures.append(f'{url}: {error}')
+            else:
+                if answer.status == 200:
+                    return document
+                failures.append(f"{url}: {answer.status} {document.get('detail')}")
+                if answer.status in (401, 403, 429):
+                    raise Unavailable(failures[-1], float(answer.headers.get('Retry-After', 1)))
+                if answer.status == 410:
+                    forgotten = Refused(answer.status, document)
+                elif answer.status < 500 or document.get('type') == 'urn:tern:problem:unsettled':
+                    raise Refused(answer.status, document)
+            self._urls = [other for other in self._urls if other != url] + [url]
+        raise forgotten or Unavailable('; '.join(failures))

@@ -1,0 +1,1 @@
+"""What the driver reads of Neutron's database, and its own two tables there."""

@@ -1,0 +1,1 @@
+"""Run by neutron-db-manage."""

@@ -1,0 +1,160 @@
+"""Marks what a Neutron transaction changes, inside that transaction, and refuses it if Tern cannot follow.
+
+This listens to the rows, as Neutron's revision plugin does. ML2's own hooks miss second bindings, address groups and
+router interfaces, or come only after the commit.
+"""
+from typing import Any, Iterator
+
+import sqlalchemy as sa
+from neutron_lib import exceptions
+from sqlalchemy import event, orm
+
+from networking_tern import model
+from networking_tern.db import marks
+from networking_tern.db.marks import Mark, Stage
+from networking_tern.db.snapshot import Snapshot
+from networking_tern.model import Key, Unsupported
+from networking_tern.translate import admission, ports, scope
+
+# For each table, the kinds of resource that a row belongs to, and the columns that name them.
+_WATCHED = {
+    'networks': {model.NETWORK: 'id', model.EXTERNAL_NETWORK: 'id'},
+    'networksegments': {model.NETWORK: 'network_id', model.EXTERNAL_NETWORK: 'network_id'},
+    'externalnetworks': {model.NETWORK: 'network_id', model.EXTERNAL_NETWORK: 'network_id'},
+    'subnets': {model.SUBNET: 'id', model.EXTERNAL_NETWORK: 'network_id'},
+    'dnsnameservers': {model.SUBNET: 'subnet_id'},
+    'subnetroutes': {model.SUBNET: 'subnet_id'},
+    'ports': {model.PORT: 'id'},
+    **{table: {model.PORT: 'port_id'} for table in ports.DETAILS},
+    'securitygroups': {model.GROUP: 'id'},
+    'securitygrouprules': {model.GROUP: 'security_group_id'},
+    'address_associations': {model.ADDRESS_GROUP: 'address_group_id'},
+    'routers': {model.ROUTER: 'id'},
+    'routerroutes': {model.ROUTER: 'router_id'},
+    'routerports': {model.ROUTER: 'router_id', model.PORT: 'port_id'},
+    'floatingips': {model.FLOATING_IP: 'id'},
+}
+_SHARED = (model.GROUP, model.ADDRESS_GROUP, model.ROUTER)
+# No other deletion is judged, so a rule can be revoked whatever else is wrong with its group.
+_CHECKED_DELETIONS = ('externalnetworks', 'ipallocations')
+
+# What other service plugins would accept, and nothing would carry out.
+_UNSUPPORTED = {
+    'trunks': 'trunks',
+    'portforwardings': 'port forwarding',
+    'logs': 'packet logs',
+    'local_ips': 'local IPs',
+    'meteringlabels': 'metering',
+    'conntrack_helpers': 'connection tracking helpers',
+}
+
+
+class NotSupported(exceptions.BadRequest):
+    message = 'Tern cannot provide %(what)s.'
+
+
+def install() -> None:
+    event.listen(orm.Mapper, 'after_insert', _inserted)
+    event.listen(orm.Mapper, 'before_update', _updating)
+    event.listen(orm.Mapper, 'before_delete', _deleting)
+    event.listen(orm.Session, 'do_orm_execute', _executing)
+    event.listen(orm.Session, 'before_commit', _committing)
+    event.listen(orm.Session, 'after_transaction_end', _ended)
+
+
+class _Changes:
+    """Those of one transaction."""
+
+    def __init__(self) -> None:
+        self.former_holders: dict[Key, set[str]] = {}
+        self.to_check: set[Key] = set()
+
+    @staticmethod
+    def of(session: Any) -> '_Changes':
+        changes: _Changes = session.info.setdefault(_Changes, _Changes())
+        return changes
+
+    def note(self, connection: Any, table: str, row: Any, check: bool) -> None:
+        db = Snapshot(connection)
+        for key in _keys(db, table, row):
+            if key not in self.former_holders:
+                self.former_holders[key] = _holders(db, key)
+            if check:
+                self.to_check.add(key)
+
+    def admit(self, db: Snapshot) -> None:
+        for key in sorted({key for changed in self.to_check for key in scope.meant_by(db, changed)}):
+            try:
+                admission.check(db, key)
+            except Unsupported as problem:
+                raise NotSupported(what=f'{key}: {problem}') from None
+
+    def mark(self, db: Snapshot) -> None:
+        changed_ports = [key.name for key in self.former_holders if key.kind == model.PORT]
+        for leg in db.rows_of('routerports', 'port_id', changed_ports):
+            self.note(db.connection, 'routerports', leg, check=Key(model.PORT, leg.port_id) in self.to_check)
+        marks.add(db, (Mark(Stage.SEND, project, key) for key, former in self.former_holders.items()
+                       for project in former | _holders(db, key)))
+
+
+def _keys(db: Snapshot, table: str, row: Any) -> Iterator[Key]:
+    for kind, column in _WATCHED[table].items():
+        if name := getattr(row, column):
+            yield Key(kind, name)
+    if table == 'routerports' and row.port_type != 'network:router_gateway':
+        # Once the interface has gone, nothing else leads from the router to its subnet.
+        for port in db.rows('ports', id=row.port_id):
+            yield Key(model.NETWORK, port.network_id)
+
+
+def _holders(db: Snapshot, key: Key) -> set[str]:
+    return {marks.ANY_PROJECT} if key.kind in _SHARED else scope.holders(db, key)
+
+
+def _inserted(mapper: Any, connection: Any, row: Any) -> None:
+    table = mapper.local_table.name
+    if table in _UNSUPPORTED:
+        raise NotSupported(what=_UNSUPPORTED[table])
+    if table in _WATCHED:
+        _Changes.of(orm.object_session(row)).note(connection, table, row, check=True)
+
+
+def _updating(mapper: Any, connection: Any, row: Any) -> None:
+    table = mapper.local_table.name
+    if table not in _WATCHED:
+        return
+    state = sa.inspect(row)
+    altered = {column.key for column in mapper.column_attrs if state.attrs[column.key].history.has_changes()}
+    if altered - (set() if table == 'ml2_port_bindings' else {'status', 'name'}):
+        _Changes.of(state.session).note(connection, table, row, check=True)
+    if table == 'networks' and 'admin_state_up' in altered:
+        _Changes.of(state.session).former_holders[Key(model.NETWORK_PORTS, row.id)] = set()
+
+
+def _deleting(mapper: Any, connection: Any, row: Any) -> None:
+    table = mapper.local_table.name
+    if table in _WATCHED:
+        _Changes.of(orm.object_session(row)).note(connection, table, row, check=table in _CHECKED_DELETIONS)
+
+
+def _executing(execution: Any) -> None:
+    """Sees the statements that write many rows without loading them, as when a deleted port loses its floating IP."""
+    statement, session = execution.statement, execution.session
+    if (execution.is_update or execution.is_delete) and statement.table.name in _WATCHED:
+        for row in session.connection().execute(sa.select(statement.table).where(statement.whereclause)).all():
+            _Changes.of(session).note(session.connection(), statement.table.name, row, check=False)
+
+
+def _committing(session: Any) -> None:
+    if session.in_nested_transaction():
+        return
+    session.flush()
+    if changes := session.info.pop(_Changes, None):
+        db = Snapshot(session.connection())
+        changes.mark(db)
+        changes.admit(db)
+
+
+def _ended(session: Any, transaction: Any) -> None:
+    if transaction.parent is None:
+        session.info.pop(_Changes, None)

@@ -1,0 +1,46 @@
+"""The ML2 mechanism driver."""
+from typing import Any
+
+from neutron_lib.api.definitions import portbindings
+from neutron_lib.plugins.ml2 import api
+from oslo_log import log
+
+from networking_tern import client, config
+from networking_tern.plugin import capture, workers
+from networking_tern.translate import networks
+
+LOG = log.getLogger(__name__)
+
+_HIDDEN_EXTENSIONS = {'dhcp_agent_scheduler', 'vlan-transparent'}
+
+
+class TernMechanism(api.MechanismDriver):
+    connectivity = portbindings.CONNECTIVITY_L3
+
+    def initialize(self) -> None:
+        self._tern = config.connect()
+        capture.install()
+
+    def get_workers(self) -> list[workers.Worker]:
+        return [workers.Worker(workers.sending), workers.Worker(workers.watching)]
+
+    def supported_extensions(self, extensions: set[str]) -> set[str]:
+        return extensions - _HIDDEN_EXTENSIONS
+
+    def bind_port(self, context: Any) -> None:
+        segment = next((each for each in context.segments_to_bind if each[api.NETWORK_TYPE] == networks.OVERLAY), None)
+        if segment and self._may_have_switch(context.host):
+            context.set_binding(segment[api.ID], portbindings.VIF_TYPE_OVS, {
+                portbindings.CAP_PORT_FILTER: True,
+                portbindings.OVS_HYBRID_PLUG: False,
+                portbindings.VIF_DETAILS_BRIDGE_NAME: 'br-int',
+                portbindings.VIF_DETAILS_CONNECTIVITY: self.connectivity})
+
+    def _may_have_switch(self, host: str) -> bool:
+        try:
+            if self._tern.find(client.path('switches', host)):
+                return True
+        except client.Unavailable:
+            return True  # A failed binding would outlast the outage, and cut off a guest that is running.
+        LOG.warning('Cannot bind a port on %s, since Tern has no switch of that name', host)
+        return False

@@ -1,0 +1,117 @@
+"""Keeps the statuses in Neutron true. A mark or an event only says which to work out again."""
+import queue
+from typing import Any, NamedTuple
+
+from neutron_lib import constants, context
+from neutron_lib.plugins import directory
+
+from networking_tern import model
+from networking_tern.client import Tern
+from networking_tern.db import marks, snapshot
+from networking_tern.db.marks import Mark, Stage
+from networking_tern.db.snapshot import Row, Snapshot
+from networking_tern.model import Key
+from networking_tern.sync.dispatcher import POLL_SECONDS
+from networking_tern.translate import ports, scope
+
+_TABLES = {model.PORT: 'ports', model.FLOATING_IP: 'floatingips', model.ROUTER: 'routers', model.NETWORK: 'networks'}
+_BATCH = 50
+
+
+class _PortEvent(NamedTuple):
+    name: str
+    up: bool
+
+
+class _Record(dict[str, Any]):
+    """Can be read by key or by attribute, as Neutron's models can."""
+
+    def __init__(self, fields: Any) -> None:
+        super().__init__(fields)
+        vars(self).update(fields)
+
+
+def _tell_nova(port: Row) -> None:
+    """Sends network-vif-plugged. Neutron does so by itself only when a port goes from DOWN to ACTIVE."""
+    notifier: Any = getattr(directory.get_plugin(), 'nova_notifier', None)
+    if notifier:
+        notifier.notify_port_active_direct(_Record(port._mapping))
+
+
+class Reporter:
+    def __init__(self, tern: Tern) -> None:
+        self._tern = tern
+        self._events: 'queue.Queue[_PortEvent]' = queue.Queue()
+
+    def port_changed(self, name: str, up: bool) -> None:
+        self._events.put(_PortEvent(name, up))
+
+    def step(self) -> None:
+        with snapshot.transaction() as db:
+            due = marks.oldest(db, Stage.REPORT, limit=_BATCH)
+        if due:
+            for key in {mark.key for mark in due if mark.key.kind in _TABLES}:
+                self._settle(key)
+            with snapshot.transaction() as db:
+                marks.remove(db, due)
+        for turn in range(_BATCH):
+            try:
+                event = self._events.get(block=not due and not turn, timeout=POLL_SECONDS)
+            except queue.Empty:
+                return
+            try:
+                self._settle(Key(model.PORT, event.name), plugged=event.up)
+            except Exception:
+                self._events.put(event)
+                raise
+
+    def review_ports(self) -> list[str]:
+        """Marks each port whose status looks wrong, and returns those that are rightly ACTIVE."""
+        up = {port['name'] for port in self._tern.items('/resources', kind=model.PORT, label=model.OWNER_LABEL)
+              if port['up']}
+        with snapshot.transaction() as db:
+            guests = list(filter(ports.is_guests, db.query('SELECT id, status, device_id, device_owner FROM ports')))
+            marks.add(db, (Mark(Stage.REPORT, marks.ANY_PROJECT, Key(model.PORT, port.id)) for port in guests
+                           if port.status != (constants.ACTIVE if port.id in up else constants.DOWN)))
+        return [port.id for port in guests if port.id in up and port.status == constants.ACTIVE]
+
+    def _settle(self, key: Key, plugged: bool = False) -> None:
+        """Looks again after each write, which may have overwritten another server's newer one."""
+        while True:
+            with snapshot.transaction() as db:
+                row = db.row(_TABLES[key.kind], id=key.name)
+                if not row:
+                    return
+                status = self._status(db, key, row)
+            if status == row.status:
+                break
+            _write(key, status)
+            plugged = row.status == constants.ERROR
+        if plugged and key.kind == model.PORT and status == constants.ACTIVE:
+            _tell_nova(row)
+
+    def _status(self, db: Snapshot, key: Key, row: Row) -> Any:
+        if key.kind == model.PORT and not ports.is_guests(row):
+            if not row.device_owner.startswith('network:router'):
+                return row.status
+            return constants.ACTIVE if row.admin_state_up else constants.DOWN
+        projects = scope.holders(db, key)
+        if any(marks.is_refused(db, project, key) for project in projects):
+            return constants.ERROR
+        if key.kind in (model.ROUTER, model.NETWORK):
+            return constants.ACTIVE
+        if key.kind == model.PORT:
+            working = {'switch': ports.placement(db, key.name)[0], 'up': bool(row.admin_state_up)}
+        else:
+            working = {'port': row.fixed_port_id}
+        is_so = all(working.values()) and any(
+            working.items() <= (self._tern.resource(project, key) or {}).items() for project in projects)
+        return constants.ACTIVE if is_so else constants.DOWN
+
+
+def _write(key: Key, status: str) -> None:
+    if key.kind == model.PORT:
+        directory.get_plugin().update_port_status(context.get_admin_context(), key.name, status)
+    else:
+        with snapshot.transaction() as db:
+            db.execute(f'UPDATE {_TABLES[key.kind]} SET status = :status WHERE id = :id', status=status, id=key.name)

@@ -1,0 +1,1 @@
+"""Brings Tern into step with Neutron."""

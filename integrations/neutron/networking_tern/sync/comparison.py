@@ -1,0 +1,75 @@
+"""Sets what Neutron wants beside what Tern holds."""
+import dataclasses
+import json
+from typing import Any, Callable, Iterable
+
+from networking_tern import model, translate
+from networking_tern.db.snapshot import Snapshot
+from networking_tern.model import Fields, Key, Unsupported
+from networking_tern.translate import ports, scope
+
+
+@dataclasses.dataclass
+class Pair:
+    wanted: Fields | None
+    held: Fields | None
+    # If there is one, `wanted` is only the part that Tern can hold.
+    problem: str = ''
+    # Whether what is held has the owner's label, which a write by hand may have dropped.
+    labelled: bool = True
+
+    @property
+    def stray(self) -> bool:
+        return self.held is not None and self.wanted is None and not self.problem
+
+    @property
+    def agrees(self) -> bool:
+        return not self.problem and (self.held is None if self.wanted is None else self.has(self.wanted))
+
+    def has(self, fields: Fields) -> bool:
+        return self.held is not None and self.labelled and all(
+            _plain(name, value) == _plain(name, self.held.get(name)) for name, value in fields.items())
+
+
+def _plain(field: str, value: Any) -> Any:
+    if isinstance(value, list) and field != 'dns_servers':
+        value = sorted(json.dumps(item, sort_keys=True) for item in value)
+    return value or None
+
+
+def is_owned(resource: Fields, cloud: str) -> bool:
+    return bool(resource.get('labels', {}).get(model.OWNER_LABEL) == cloud)
+
+
+def compare(db: Snapshot, project: str, keys: Iterable[Key],
+            read: Callable[[set[Key]], dict[Key, Fields]]) -> dict[Key, Pair]:
+    """Compares those resources and all that they name, on either side.
+
+    So a port never arrives before an earlier change of its group does, and a copy leaves with its last user.
+    """
+    pairs: dict[Key, Pair] = {}
+    needed: set[Key] = set()
+    due = set(keys)
+    while due:
+        ports.load(db, (key.name for key in due if key.kind == model.PORT))
+        held = read(due)
+        named: set[Key] = set()
+        for key in due:
+            pair = pairs[key] = _pair(db, key, key in needed or scope.holds(db, project, key), held.get(key))
+            needed.update(model.references(pair.wanted or {}))
+            named.update(model.references(pair.held or {}))
+        due = (needed | named) - pairs.keys()
+    return pairs
+
+
+def _pair(db: Snapshot, key: Key, belongs: bool, held: Fields | None) -> Pair:
+    try:
+        pair = Pair(translate.fields(db, key) if belongs else None, held)
+    except Unsupported as problem:
+        pair = Pair(problem.remainder, held, str(problem))
+    pair.labelled = is_owned(held or {}, db.cloud)
+    if pair.stray and not pair.labelled:
+        pair.held = None  # It is someone else's.
+    if held and pair.wanted and held.get('locked') and not held['enabled']:
+        pair.wanted['enabled'] = False  # An operator has put the port in quarantine.
+    return pair

@@ -1,0 +1,82 @@
+"""The operations of one change, and what takes the place of each that Tern refuses."""
+from typing import Iterator, NamedTuple
+
+from networking_tern import model
+from networking_tern.model import Fields, Key
+from networking_tern.sync.comparison import Pair
+from networking_tern.translate import routers
+
+
+class Step(NamedTuple):
+    op: str
+    fields: Fields
+
+
+def _steps(kind: str, pair: Pair) -> Iterator[Step]:
+    """What Neutron wants, and then ever less. To leave a refused resource as it is would keep what was revoked."""
+    wanted, held = pair.wanted or {}, pair.held or {}
+    if wanted:
+        yield Step('put', wanted)
+    if pair.stray or (held and kind == model.FLOATING_IP):
+        yield Step('delete', {})
+
+    def kept(field: str) -> Fields:
+        return {field: [item for item in wanted.get(field, ()) if item in held.get(field, ())]}
+
+    if kind == model.GROUP:
+        yield Step('put', kept('rules'))
+    elif kind == model.ROUTER:
+        yield Step('put', {**routers.BARE, **wanted, **kept('routes')})
+        yield Step('put', {**routers.BARE, 'routes': wanted.get('routes', [])})
+        yield Step('put', routers.BARE)
+    elif kind == model.SUBNET and held and (wanted or pair.stray):
+        yield Step('patch', {'router': wanted.get('router')})
+    elif kind == model.PORT:
+        if wanted:
+            yield Step('put', {**wanted, 'migrating_to': None})
+        if held:
+            yield Step('patch', {'enabled': False, 'security_groups': []})
+
+
+class Plan:
+    def __init__(self, project: str, cloud: str, pairs: dict[Key, Pair]) -> None:
+        self._project = project
+        self._cloud = cloud
+        self.pairs = pairs
+        self.refusals = {key: pair.problem for key, pair in pairs.items() if pair.problem}
+        self._options = {key: _steps(key.kind, pair) for key, pair in pairs.items() if not pair.agrees}
+        self._chosen: dict[Key, Step] = {}
+        for key in self._options:
+            self._advance(key)
+
+    def refuse(self, key: Key, reason: str) -> None:
+        self.refusals.setdefault(key, reason)
+        self._advance(key)
+
+    def operations(self) -> dict[Key, Fields]:
+        while lacking := self._lacking():
+            for key, missing in lacking.items():
+                self.refuse(key, f'it needs {missing}, which Tern does not have')
+        # Of two resources that claim one value Tern blames the later, which should be the newcomer.
+        order = sorted(self._chosen, key=lambda key: (self._chosen[key].op != 'delete', not self.pairs[key].held, key))
+        return {key: self._operation(key, self._chosen[key]) for key in order}
+
+    def _advance(self, key: Key) -> None:
+        last = self._chosen.pop(key, None)
+        step = next((step for step in self._options[key] if step != last), None)
+        if step and (step.op == 'delete' or not self.pairs[key].has(step.fields)):
+            self._chosen[key] = step
+
+    def _lacking(self) -> dict[Key, Key]:
+        return {key: named for key, step in self._chosen.items() for named in model.references(step.fields)
+                if named not in self._chosen and not self.pairs[named].held}
+
+    def _operation(self, key: Key, step: Step) -> Fields:
+        operation: Fields = {'op': step.op, **key._asdict(), **step.fields}
+        if key.kind != model.EXTERNAL_NETWORK:
+            operation['tenant'] = self._project
+        if step.op == 'put':
+            operation['labels'] = {**(self.pairs[key].held or {}).get('labels', {}), model.OWNER_LABEL: self._cloud}
+            if key.kind == model.EXTERNAL_NETWORK:
+                operation['labels'][model.PROJECT_LABEL] = self._project
+        return operation

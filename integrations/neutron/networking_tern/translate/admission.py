@@ -1,0 +1,32 @@
+"""Judges a request by the state that it is about to commit."""
+from networking_tern import model, translate
+from networking_tern.db.snapshot import Snapshot
+from networking_tern.model import Fields, Key, require, require_at_most
+from networking_tern.translate import addresses, networks, ports
+
+
+def check(db: Snapshot, key: Key) -> None:
+    """Raises Unsupported. Beyond the resource itself, this looks at what it would do to its neighbours."""
+    fields = translate.fields(db, key)
+    if key.kind == model.PORT and fields:
+        _check_port(db, fields)
+    elif key.kind == model.SUBNET and fields:
+        for holder in db.column('SELECT port_id FROM ipallocations WHERE ip_address = :ip AND subnet_id = :subnet',
+                                ip=fields['gateway_ip'], subnet=key.name):
+            ports.port(db, holder)
+    elif key.kind == model.NETWORK and networks.is_external(db, key.name):
+        owners = db.query('SELECT DISTINCT device_owner FROM ports WHERE network_id = :name', name=key.name)
+        require(not any(map(ports.is_guests, owners)), "a network with guests' ports cannot be external")
+
+
+def _check_port(db: Snapshot, port: Fields) -> None:
+    subnet = db.row('subnets', id=port['subnet'])
+    if not subnet.gateway_ip:
+        networks.subnet(db, subnet.id)
+    for ip in {pair['ip'] for pair in port['allowed_address_pairs'] if '/' not in pair['ip']}:
+        if addresses.prefix(ip).overlaps(addresses.prefix(subnet.cidr)):
+            sharers = db.column(
+                'SELECT DISTINCT a.port_id FROM allowedaddresspairs p JOIN ipallocations a ON a.port_id = p.port_id '
+                'WHERE p.ip_address IN (:ip, :cidr) AND a.subnet_id = :subnet',
+                ip=ip, cidr=ip + '/32', subnet=subnet.id)
+            require_at_most(16, sharers, f'ports that share {ip}')

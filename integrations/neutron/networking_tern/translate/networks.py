@@ -1,0 +1,94 @@
+"""Networks, external networks and subnets."""
+import ipaddress
+
+from networking_tern import config
+from networking_tern.db.snapshot import Row, Snapshot
+from networking_tern.model import Fields, Unsupported, require, require_at_most
+from networking_tern.translate import addresses
+
+OVERLAY = 'geneve'
+
+
+def is_external(db: Snapshot, network_id: str) -> bool:
+    return bool(db.rows('externalnetworks', network_id=network_id))
+
+
+def network(db: Snapshot, name: str) -> Fields | None:
+    row = db.row('networks', id=name)
+    if not row or is_external(db, name):
+        return None
+    for segment in db.rows('networksegments', network_id=name):
+        require(segment.network_type == OVERLAY,
+                f'a {segment.network_type} network must be external, since guests can only be on {OVERLAY} networks')
+    require(not row.vlan_transparent, 'VLAN transparency is not supported')
+    return {'mtu': _mtu(row)}
+
+
+def external_network(db: Snapshot, name: str) -> Fields | None:
+    if not is_external(db, name):
+        return None
+    mtu = _mtu(db.row('networks', id=name))
+    subnets = sorted(db.rows('subnets', network_id=name), key=lambda row: int(row.standard_attr_id))
+    if not subnets:
+        return None
+    for row in subnets:
+        _check_range(row)
+        require(row.gateway_ip, 'a subnet of an external network needs a gateway')
+    require(len(subnets) == 1, 'an external network can have only one subnet')
+    segments = db.rows('networksegments', network_id=name)
+    require(len(segments) == 1, 'an external network must have one segment')
+    switches = config.gateways(segments[0].physical_network)
+    require(switches, 'the option [tern] gateways names no switch for it')
+    return {'cidr': subnets[0].cidr, 'gateway_ip': subnets[0].gateway_ip, 'mtu': mtu, 'switches': switches}
+
+
+def subnet(db: Snapshot, name: str) -> Fields | None:
+    row = db.row('subnets', id=name)
+    if not row or is_external(db, row.network_id):
+        return None
+    _check_range(row)
+    listed = sorted(db.rows('dnsnameservers', subnet_id=name), key=lambda server: int(server.order))
+    servers = [server.address for server in listed if server.address != '0.0.0.0']  # Neutron's way to say "none"
+    for server in servers:
+        addresses.require_unicast(server, 'the name server')
+    require_at_most(5, servers, 'name servers')
+    routes = addresses.routes(db.rows('subnetroutes', subnet_id=name))
+    require_at_most(20, routes, 'host routes')
+    return {'network': row.network_id, 'cidr': row.cidr, 'gateway_ip': row.gateway_ip or _spare_address(db, row),
+            'router': router_of(db, row), 'dhcp': bool(row.enable_dhcp), 'dns_servers': servers, 'host_routes': routes}
+
+
+def router_of(db: Snapshot, row: Row) -> str | None:
+    """Neutron's DHCP names a gateway before it has a router, and Tern's does not. So until then an empty router,
+    named after the subnet, stands in."""
+    if not row.gateway_ip or is_external(db, row.network_id):
+        return None
+    working = db.column(
+        'SELECT r.id FROM ipallocations a JOIN ports p ON p.id = a.port_id JOIN routerports l ON l.port_id = p.id '
+        'JOIN routers r ON r.id = l.router_id '
+        'WHERE a.ip_address = :ip AND a.subnet_id = :subnet AND p.admin_state_up AND r.admin_state_up',
+        ip=row.gateway_ip, subnet=row.id)
+    return working[0] if working else str(row.id)
+
+
+def _mtu(row: Row) -> int:
+    require(576 <= row.mtu <= 9216, f'its MTU is {row.mtu}, and must be from 576 to 9216')
+    return int(row.mtu)
+
+
+def _check_range(row: Row) -> None:
+    cidr = addresses.prefix(row.cidr)
+    require(8 <= cidr.prefixlen <= 30, f'the prefix of {cidr} must be from /8 to /30')
+    addresses.require_unicast(row.cidr, 'the range')
+    require(not row.gateway_ip or cidr[0] < ipaddress.IPv4Address(row.gateway_ip) < cidr[-1],
+            f'the gateway {row.gateway_ip} must be a host of {cidr}')
+
+
+def _spare_address(db: Snapshot, row: Row) -> str:
+    """Tern keeps an address for a gateway in every subnet. Where Neutron has none, that is the highest free one."""
+    cidr = addresses.prefix(row.cidr)
+    for offset in range(cidr.num_addresses - 2, 0, -1):
+        if not db.query('SELECT 1 FROM ipallocations WHERE ip_address = :ip AND subnet_id = :subnet',
+                        ip=str(cidr[offset]), subnet=row.id):
+            return str(cidr[offset])
+    raise Unsupported('a subnet with no gateway must keep one address free')

@@ -1,0 +1,89 @@
+"""Guests' ports, and where they are bound."""
+import json
+from typing import Iterable
+
+from networking_tern.db.snapshot import Row, Snapshot
+from networking_tern.model import Fields, require, require_at_most
+from networking_tern.translate import addresses, networks
+
+_NOT_GUESTS = ('network:router', 'network:floatingip', 'network:dhcp', 'network:distributed')
+_RESERVED_MACS = ('02:74:72', '0e:74', '0e:8')
+DETAILS = ('ipallocations', 'ml2_port_bindings', 'portsecuritybindings', 'securitygroupportbindings',
+           'allowedaddresspairs', 'extradhcpopts')
+
+
+def load(db: Snapshot, names: Iterable[str]) -> None:
+    """Reads many ports with one query for each table."""
+    present = [row.id for row in db.rows_of('ports', 'id', names)]
+    for table in DETAILS:
+        db.rows_of(table, 'port_id', present)
+
+
+def is_guests(row: Row) -> bool:
+    """The other ports only hold an address for a router, a floating IP or a former backend."""
+    return not row.device_owner.startswith(_NOT_GUESTS)
+
+
+def port(db: Snapshot, name: str) -> Fields | None:
+    row = db.row('ports', id=name)
+    if not row or not is_guests(row):
+        return None
+    _check(db, row)
+    address, = db.rows('ipallocations', port_id=name)
+    switch, destination = placement(db, name)
+    if address.ip_address == db.row('subnets', id=address.subnet_id).gateway_ip:
+        require(not switch, "only a router can have the subnet's gateway address")
+        return None
+    groups = sorted(binding.security_group_id for binding in db.rows('securitygroupportbindings', port_id=name))
+    require_at_most(16, groups, 'security groups')
+    return {'subnet': address.subnet_id, 'ip': address.ip_address, 'mac': row.mac_address.lower(),
+            'security_groups': groups, 'filtered': True, 'allowed_address_pairs': _pairs(db, row),
+            'enabled': bool(row.admin_state_up and db.row('networks', id=row.network_id).admin_state_up),
+            'iface_id': name, 'switch': switch, 'migrating_to': destination}
+
+
+def placement(db: Snapshot, name: str) -> tuple[str | None, str | None]:
+    """The port's switch, and the one that it is migrating to.
+
+    A binding with a host counts even while it reads `unbound`. Neutron commits that state for a moment whenever it
+    changes a profile or activates a binding, and the guest runs on meanwhile.
+    """
+    bindings = [row for row in db.rows('ml2_port_bindings', port_id=name) if row.vif_type != 'binding_failed']
+    active = next((row for row in bindings if row.status == 'ACTIVE' and row.host), None)
+    if not active:
+        return None, None
+    second = [row.host for row in bindings if row.status == 'INACTIVE' and row.vif_type != 'unbound']
+    announced = json.loads(active.profile or '{}').get('migrating_to')
+    return active.host, next((host for host in (announced, *sorted(second)) if host and host != active.host), None)
+
+
+def _check(db: Snapshot, row: Row) -> None:
+    require(not networks.is_external(db, row.network_id),
+            'guests cannot be on an external network; use a router and a floating IP')
+    fixed = db.rows('ipallocations', port_id=row.id)
+    require(len(fixed) == 1, f'it has {len(fixed)} fixed IPs, and must have exactly one')
+    require(addresses.is_ipv4(fixed[0].ip_address), addresses.NO_IPV6)
+    require(all(setting.port_security_enabled for setting in db.rows('portsecuritybindings', port_id=row.id)),
+            'port security cannot be turned off, since broadcasts and unknown MACs never pass; '
+            'use the address pair 0.0.0.0/0 and a group that allows everything')
+    require(not db.rows('extradhcpopts', port_id=row.id), 'extra DHCP options are not supported')
+    for binding in db.rows('ml2_port_bindings', port_id=row.id):
+        require(binding.vnic_type == 'normal', f'the vNIC type {binding.vnic_type} is not supported')
+    _check_mac(row.mac_address)
+
+
+def _check_mac(mac: str) -> None:
+    require(not int(mac[:2], 16) & 1, f'the MAC {mac} is not unicast')
+    require(not mac.lower().startswith(_RESERVED_MACS), f'the MAC {mac} is reserved')
+
+
+def _pairs(db: Snapshot, row: Row) -> list[Fields]:
+    pairs = set()
+    for pair in db.rows('allowedaddresspairs', port_id=row.id):
+        ip = str(addresses.prefix(pair.ip_address)).removesuffix('/32')
+        if '/' not in ip:
+            addresses.require_unicast(ip, 'the address pair')
+        _check_mac(pair.mac_address)
+        pairs.add((ip, pair.mac_address.lower()))
+    require_at_most(10, pairs, 'address pairs')
+    return [{'ip': ip} if mac == row.mac_address.lower() else {'ip': ip, 'mac': mac} for ip, mac in sorted(pairs)]

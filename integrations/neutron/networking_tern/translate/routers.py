@@ -1,0 +1,72 @@
+"""Routers and floating IPs."""
+from networking_tern.db.snapshot import Row, Snapshot
+from networking_tern.model import Fields, Unsupported, require
+from networking_tern.translate import addresses, networks
+
+BARE: Fields = {'routes': [], 'external_network': None, 'external_ip': None}
+
+
+def interfaces(db: Snapshot, name: str) -> list[Row]:
+    """The router's addresses in its subnets."""
+    legs = [leg.port_id for leg in db.rows('routerports', router_id=name) if leg.port_type != 'network:router_gateway']
+    return db.rows_of('ipallocations', 'port_id', legs)
+
+
+def projects(db: Snapshot, name: str) -> set[str]:
+    """The owners of the networks that it joins."""
+    joined = db.rows_of('networks', 'id', (address.network_id for address in interfaces(db, name)))
+    return {network.project_id for network in joined}
+
+
+def router(db: Snapshot, name: str) -> Fields | None:
+    row = db.row('routers', id=name)
+    if not row:
+        subnet = db.row('subnets', id=name)
+        return BARE if subnet and networks.router_of(db, subnet) == name else None
+    try:
+        fields = {**BARE, 'routes': _routes(db, name, _subnets(db, name)), **_way_out(db, row)}
+    except Unsupported as problem:
+        raise Unsupported(str(problem), BARE) from None
+    return fields if row.admin_state_up else None
+
+
+def floating_ip(db: Snapshot, name: str) -> Fields | None:
+    row = db.row('floatingips', id=name)
+    if not row or not row.fixed_port_id:
+        return None
+    require(len(db.rows('floatingips', fixed_port_id=row.fixed_port_id)) == 1, 'a port can have only one floating IP')
+    require(not db.rows('routerports', port_id=row.fixed_port_id), "a router's port cannot have a floating IP")
+    through = db.row('routers', id=row.router_id)
+    if not through or not through.admin_state_up or not _way_out(db, through):
+        return None
+    return {'external_network': row.floating_network_id, 'ip': row.floating_ip_address, 'port': row.fixed_port_id}
+
+
+def _subnets(db: Snapshot, name: str) -> list[Row]:
+    require(len(projects(db, name)) <= 1, 'a router cannot join the networks of several projects')
+    inside = interfaces(db, name)
+    subnets = db.rows_of('subnets', 'id', (address.subnet_id for address in inside))
+    for address in inside:
+        require(address.ip_address == db.row('subnets', id=address.subnet_id).gateway_ip,
+                f"an interface must have its subnet's gateway address, and {address.ip_address} is not that")
+    return subnets
+
+
+def _routes(db: Snapshot, name: str, subnets: list[Row]) -> list[Fields]:
+    routes = addresses.routes(db.rows('routerroutes', router_id=name))
+    for route in routes:
+        hop = addresses.prefix(route['nexthop'])
+        require(any(hop.overlaps(addresses.prefix(subnet.cidr)) for subnet in subnets),
+                f"the next hop {route['nexthop']} must be in one of the router's subnets, and not outside")
+    return routes
+
+
+def _way_out(db: Snapshot, row: Row) -> Fields:
+    if not row.gw_port_id:
+        return {}
+    require(row.enable_snat, 'a gateway without source NAT is not supported')
+    outside = db.rows('ipallocations', port_id=row.gw_port_id)
+    require(len(outside) == 1, f'its gateway has {len(outside)} addresses, and must have exactly one')
+    if not db.row('ports', id=row.gw_port_id).admin_state_up:
+        return {}
+    return {'external_network': outside[0].network_id, 'external_ip': outside[0].ip_address}

@@ -1,0 +1,1 @@
+"""A small OpenStack on a real Tern, for the tests to use."""

@@ -1,0 +1,38 @@
+"""MariaDB, on a socket in the run's own folder."""
+import pymysql
+
+from tests.cloud.processes import FOLDER, Daemon, run
+
+SOCKET = FOLDER / 'mariadb.sock'
+
+
+def start():
+    options = ['--no-defaults', f'--datadir={FOLDER}/mariadb', '--innodb-flush-method=nosync', '--debug-no-sync']
+    run('mariadb-install-db', *options, '--skip-name-resolve', '--skip-test-db')
+    Daemon('mariadb', '/usr/sbin/mariadbd', *options, '--user=root', f'--socket={SOCKET}', '--skip-networking',
+           '--max-connections=500').await_ready(SOCKET.exists)
+
+
+def create(name):
+    sql(f'CREATE DATABASE {name} CHARACTER SET utf8', database=None)
+
+
+def url(name):
+    return f'mysql+pymysql://root@localhost/{name}?unix_socket={SOCKET}'
+
+
+def sql(statement, *arguments, database='neutron'):
+    with _connect(database) as connection:
+        cursor = connection.cursor()
+        cursor.execute(statement, arguments or None)
+        return cursor.fetchall()
+
+
+def for_each(rows, *statements):
+    with _connect('neutron') as connection:
+        for statement in statements:
+            connection.cursor().executemany(statement, rows)
+
+
+def _connect(database):
+    return pymysql.connect(unix_socket=str(SOCKET), user='root', database=database, autocommit=True)

@@ -1,0 +1,1 @@
+"""Tests that take minutes, need Keystone, or judge a time."""

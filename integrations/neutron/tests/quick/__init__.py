@@ -1,0 +1,1 @@
+"""Tests on real Neutron, Tern and Open vSwitch that judge no time."""

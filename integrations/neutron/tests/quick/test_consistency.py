@@ -1,0 +1,107 @@
+"""Crashes, slow workers, and other writers in Tern."""
+import uuid
+
+from networking_tern.db import snapshot
+from networking_tern.sync import delivery, sweep
+from tests.cloud.api import Project
+from tests.cloud.processes import until
+from tests.cloud.stack import CloudTest, await_delivery
+
+
+class ConsistencyTest(CloudTest):
+    def setUp(self):
+        super().setUp()
+        self.subnet, self.group = self.project.subnet(), self.project.group()
+        self.port = self.project.port(self.subnet, 'hv-0', security_groups=[self.group['id']],
+                                      fixed_ips=[{'ip_address': '10.0.0.5'}])
+        await_delivery()
+
+    def is_open(self):
+        rules = self.tern.get(self.project, 'security-groups', self.group)['rules']
+        return any(rule['direction'] == 'ingress' for rule in rules)
+
+    def test_a_slow_worker_cannot_bring_back_a_rule_that_came_and_went(self):
+        client = self.stack.driver_client()
+        with self.stack.driver_locked_out():
+            rule = self.project.allow(self.group)
+            with snapshot.transaction() as db:
+                delivery.spread(db)
+            slow = delivery.Pass(client, self.project.id)
+            self.assertIn(('security_group', self.group['id']), slow.keys)
+            self.project.delete('security_group_rule', rule)
+        await_delivery()
+        self.assertRaises(delivery.Overtaken, slow.send)
+        self.assertFalse(self.is_open())
+
+    def test_changes_outlive_a_neutron_that_never_sent_them(self):
+        rule = self.project.allow(self.group)
+        until(self.is_open, 'the rule is in Tern')
+        with self.stack.driver_locked_out():
+            self.project.delete('security_group_rule', rule)
+            self.project.delete('port', self.port)
+            heir = self.project.port(self.subnet, 'hv-1', security_groups=[self.group['id']],
+                                     fixed_ips=self.port['fixed_ips'])
+            self.assertEqual('ovs', heir['binding:vif_type'])
+            self.neutron.kill()
+        self.neutron.start()
+        await_delivery()
+        self.assertFalse(self.is_open())
+        self.assertEqual([heir['id']], list(self.tern.items(self.project, 'ports')))
+
+    def test_a_refused_port_is_in_error_and_blocks_nothing(self):
+        squatter = f'tenants/{self.project.id}/ports/{uuid.uuid4()}'
+        made = self.tern.call('PUT', squatter, {'subnet': self.subnet['id'], 'ip': '10.0.0.9'})
+        rule = self.project.allow(self.group)
+        other = self.project.port(self.subnet, security_groups=[self.group['id']],
+                                  fixed_ips=[{'ip_address': '10.0.0.6'}])
+        await_delivery()
+        with self.stack.driver_locked_out():
+            self.project.update('port', self.port, fixed_ips=[{'ip_address': '10.0.0.9'}])
+            self.project.delete('security_group_rule', rule)
+        self.project.await_status('port', self.port, 'ERROR')
+        await_delivery()
+        self.assertFalse(self.is_open())
+        self.assertFalse(self.tern.get(self.project, 'ports', self.port)['enabled'])
+        self.assertTrue(self.tern.get(self.project, 'ports', other)['enabled'])
+
+        self.assertIn('refused: ip: 10.0.0.9 is taken', self.neutron.command('repair', '--delete').stdout)
+        await_delivery()
+        self.assertEqual(made['resources'][0]['revision'], self.tern.call('GET', squatter)['revision'])
+
+        self.tern.call('DELETE', squatter)
+        self.project.await_status('port', self.port, 'DOWN')
+        self.assertTrue(self.tern.get(self.project, 'ports', self.port)['enabled'])
+
+    def test_a_sweep_undoes_nothing_that_is_newer_than_its_lists(self):
+        client = self.stack.driver_client()
+        with self.stack.driver_locked_out():
+            self.project.update('port', self.port, security_groups=[])
+            old = sweep.sweep(client)
+            self.assertIn(self.group['id'], [each.key.name for each in old.differences if each.pair.stray])
+        new = self.project.port(self.subnet, 'hv-0', security_groups=[self.group['id']])
+        self.project.call('POST', f"ports/{self.port['id']}/bindings", {'binding': {'host': 'hv-1'}})
+        await_delivery()
+        before = self.tern.items(self.project, 'ports')
+        self.assertEqual('hv-1', before[self.port['id']]['migrating_to'])
+        self.assertEqual([self.group['id']], before[new['id']]['security_groups'])
+        old.repair(delete=True)
+        await_delivery()
+        self.assertEqual(before, self.tern.items(self.project, 'ports'))
+
+    def test_edits_by_hand_are_undone(self):
+        tenant = f'tenants/{self.project.id}'
+        self.tern.call('PUT', f"{tenant}/security-groups/{self.group['id']}", {'rules': [{'direction': 'ingress'}]})
+        until(lambda: not self.is_open(), 'the rule is gone')
+        self.tern.call('DELETE', tenant + '?cascade=true')
+        until(lambda: self.tern.get(self.project, 'ports', self.port), 'the tenant is back')
+
+    def test_a_floating_ip_moves_between_tenants(self):
+        other = Project()
+        self.project.attach(self.router_with_gateway(), subnet_id=self.subnet['id'])
+        abroad = self.project.port(other.subnet(router=self.router_with_gateway(other)))
+        floating = self.floating_ip(self.port)
+        self.project.await_status('floatingip', floating, 'ACTIVE')
+        self.project.update('floatingip', floating, port_id=abroad['id'])
+        until(lambda: self.tern.get(other, 'floating-ips', floating), 'the address has moved')
+        self.assertFalse(self.tern.items(self.project, 'floating-ips'))
+        self.project.await_status('floatingip', floating, 'ACTIVE')

@@ -1,0 +1,46 @@
+"""Bindings, and the events that Nova waits for."""
+from tests.cloud.machines import Machine
+from tests.cloud.migration import Migration
+from tests.cloud.stack import CloudTest, await_delivery
+
+
+class NovaTest(CloudTest):
+    def test_a_guest_is_rebuilt_without_its_port_ever_reading_as_down(self):
+        guest = self.announced_guest()
+        revision = self.project.show('port', guest.port)['revision_number']
+        with self.nova_waiting_for(guest.port), self.stack.driver_locked_out():
+            self.replug(guest)
+        self.assertEqual(revision, self.project.show('port', guest.port)['revision_number'])
+
+    def test_a_guest_boots_on_another_host_after_two_have_failed(self):
+        port = self.project.port(self.project.subnet(), 'no-such-host')
+        self.assertEqual('binding_failed', port['binding:vif_type'])
+        for host in 'hv-0', 'hv-1':
+            self.assertEqual('ovs', self.project.update('port', port, **{'binding:host_id': host})['binding:vif_type'])
+        await_delivery()
+        self.assertEqual('DOWN', self.project.show('port', port)['status'])
+        with self.nova_waiting_for(port):
+            Machine('hv-1').plug(port['id'], port['mac_address'])
+        self.assertEqual('hv-1', self.tern.get(self.project, 'ports', port)['switch'])
+
+    def test_a_migration_is_abandoned_and_the_next_ends_after_the_source_is_down(self):
+        guest = self.announced_guest()
+        migration = Migration(self.tern, self.project, guest, 'hv-1')
+
+        def placement():
+            await_delivery()
+            held = self.tern.get(self.project, 'ports', guest.port)
+            return held.get('switch'), held.get('migrating_to')
+
+        migration.prepare()
+        self.assertEqual(('hv-0', 'hv-1'), placement())
+        migration.abandon()
+        self.assertEqual(('hv-0', None), placement())
+
+        migration.prepare()
+        migration.move()
+        self.project.await_status('port', guest.port, 'DOWN')
+        with self.nova_waiting_for(guest.port):
+            migration.finish()
+        self.assertEqual(('hv-1', None), placement())
+        self.project.await_status('port', guest.port, 'ACTIVE')

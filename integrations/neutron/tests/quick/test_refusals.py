@@ -1,0 +1,85 @@
+"""What Tern cannot do is refused with its reason, and what is accepted is in Tern."""
+import contextlib
+
+from tests.cloud.api import Project, Rejected
+from tests.cloud.stack import CloudTest
+
+
+class RefusalTest(CloudTest):
+    @contextlib.contextmanager
+    def refused(self, reason):
+        with self.subTest(reason):
+            with self.assertRaisesRegex(Rejected, f'^400 .*Tern cannot provide.*{reason}'):
+                yield
+
+    def test_networks_and_subnets(self):
+        project = self.project
+        with self.refused('vlan network must be external'):
+            project.create('network', **{'provider:network_type': 'vlan', 'provider:physical_network': 'public',
+                                         'provider:segmentation_id': 7})
+        with self.refused('MTU is 500'):
+            project.create('network', mtu=500)
+        network = project.create('network')
+        for reason, fields in {
+            'IPv6': {'cidr': '2001:db8::/64', 'ip_version': 6},
+            'from /8 to /30': {'cidr': '10.0.0.0/7'},
+            'must be a host': {'gateway_ip': '10.0.1.1'},
+            'next hop 0.0.0.0': {'host_routes': [{'destination': '10.1.0.0/24', 'nexthop': '0.0.0.0'}]},
+        }.items():
+            with self.refused(reason):
+                project.create('subnet', network_id=network['id'], **{'cidr': '10.0.0.0/24', 'ip_version': 4, **fields})
+        self.assertEqual([[]], [each['subnets'] for each in project.call('GET', 'networks?project_id=' + project.id)])
+
+    def test_ports_and_groups(self):
+        project = self.project
+        subnet, group = project.subnet(dns_nameservers=['0.0.0.0']), project.group()
+        port = project.port(subnet, security_groups=[group['id']],
+                            allowed_address_pairs=[{'ip_address': '10.0.0.77/24'}])
+        for reason, fields in {
+            '2 fixed IPs': {'fixed_ips': [{'subnet_id': subnet['id']}] * 2},
+            '0 fixed IPs': {'fixed_ips': []},
+            'port security': {'port_security_enabled': False, 'security_groups': [], 'allowed_address_pairs': []},
+            'DHCP options': {'extra_dhcp_opts': [{'opt_name': 'tftp-server', 'opt_value': '10.0.0.9'}]},
+            'vNIC type direct': {'binding:vnic_type': 'direct'},
+            'reserved': {'mac_address': '0e:74:00:00:00:01'},
+            'not unicast': {'allowed_address_pairs': [{'ip_address': '224.0.0.18'}]},
+            'gateway address': {'fixed_ips': [{'ip_address': '10.0.0.1'}], 'binding:host_id': 'hv-0'},
+        }.items():
+            with self.refused(reason):
+                project.port(subnet, **fields)
+            with self.refused(reason):
+                project.update('port', port, **fields)
+        self.assertEqual([port['revision_number']], [
+            each['revision_number'] for each in project.call('GET', 'ports?network_id=' + subnet['network_id'])])
+        with self.refused('on an external network'):
+            project.port(self.stack.first_range)
+        with self.refused('stateless'):
+            project.create('security_group', name='group', stateful=False)
+        with self.refused('only TCP and UDP'):
+            project.allow(group, protocol='sctp', port_range_min=1, port_range_max=2)
+        project.allow(group, protocol='icmp', port_range_min=0)
+        project.allow(group, protocol='0')
+
+        tiny = project.subnet('10.0.0.0/30', gateway_ip=None)
+        project.port(tiny, fixed_ips=[{'ip_address': '10.0.0.2'}])
+        with self.refused('keep one address free'):
+            project.port(tiny)
+        self.assert_in_step()
+
+    def test_routers(self):
+        project = self.project
+        router = self.router_with_gateway()
+        subnet = project.subnet()
+        project.attach(router, port_id=project.port(subnet, fixed_ips=[{'ip_address': '10.0.0.1'}])['id'])
+        with self.refused('without source NAT'):
+            project.update('router', router, external_gateway_info={
+                'network_id': self.stack.public['id'], 'enable_snat': False})
+        with self.refused('several projects'):
+            Project().subnet('10.0.1.0/24', router)
+        with self.refused("subnet's gateway address"):
+            project.attach(project.create('router'), port_id=project.port(subnet)['id'])
+        for reason, hops in ('several routes', ['10.0.0.8', '10.0.0.9']), ('not outside', ['203.0.113.1']):
+            with self.refused(reason):
+                project.update('router', router, routes=[{'destination': '10.1.0.0/24', 'nexthop': ip} for ip in hops])
+        self.assertEqual(2, len(project.call('GET', 'ports?device_id=' + router['id'])))
+        self.assert_in_step()

@@ -1,0 +1,68 @@
+import unittest
+
+from networking_tern.model import Key
+from networking_tern.sync.comparison import Pair
+from networking_tern.sync.plan import Plan
+
+NETWORK, SUBNET, PORT, GROUP, ROUTER, FLOATING = (
+    Key(kind, kind[:2]) for kind in ('network', 'subnet', 'port', 'security_group', 'router', 'floating_ip'))
+
+
+def plan_of(pairs):
+    return Plan('project', 'cloud', pairs)
+
+
+def rules(*numbers):
+    return {'rules': [{'direction': 'ingress', 'protocol': number} for number in numbers]}
+
+
+class PlanTest(unittest.TestCase):
+    def test_order_and_absent_fields_are_no_difference(self):
+        plan = plan_of({GROUP: Pair(rules(1, 2), rules(2, 1)), PORT: Pair({'switch': None}, {'up': False})})
+        self.assertEqual({}, plan.operations())
+
+    def test_the_order_of_name_servers_is_one(self):
+        plan = plan_of({SUBNET: Pair({'dns_servers': ['a', 'b']}, {'dns_servers': ['b', 'a']})})
+        self.assertEqual(['a', 'b'], plan.operations()[SUBNET]['dns_servers'])
+
+    def test_a_put_keeps_an_operators_labels(self):
+        plan = plan_of({GROUP: Pair(rules(1), {**rules(), 'labels': {'team': 'web'}})})
+        self.assertEqual({'team': 'web', 'neutron/cloud': 'cloud'}, plan.operations()[GROUP]['labels'])
+
+    def test_a_refused_group_still_loses_its_revoked_rules(self):
+        plan = plan_of({GROUP: Pair(rules(2, 3), rules(1, 2))})
+        plan.refuse(GROUP, 'too many')
+        self.assertEqual(rules(2)['rules'], plan.operations()[GROUP]['rules'])
+        self.assertEqual({GROUP: 'too many'}, plan.refusals)
+
+    def test_a_refused_port_gives_up_its_migration_before_it_is_shut(self):
+        plan = plan_of({PORT: Pair({'ip': 'new', 'migrating_to': 'there'}, {'ip': 'old', 'enabled': True})})
+        plan.refuse(PORT, 'first')
+        self.assertLessEqual({'op': 'put', 'ip': 'new', 'migrating_to': None}.items(), plan.operations()[PORT].items())
+        plan.refuse(PORT, 'second')
+        self.assertLessEqual({'op': 'patch', 'enabled': False}.items(), plan.operations()[PORT].items())
+        plan.refuse(PORT, 'third')
+        self.assertEqual(({}, {PORT: 'first'}), (plan.operations(), plan.refusals))
+
+    def test_a_port_runs_on_if_only_its_destination_is_refused(self):
+        plan = plan_of({PORT: Pair({'enabled': True, 'migrating_to': 'nowhere'}, {'enabled': True})})
+        plan.refuse(PORT, 'no such switch')
+        self.assertEqual({}, plan.operations())
+
+    def test_a_router_whose_address_is_refused_still_routes(self):
+        routes = [{'destination': 'a', 'nexthop': 'b'}]
+        plan = plan_of({ROUTER: Pair({'routes': routes, 'external_network': 'out', 'external_ip': 'held'}, None)})
+        while plan.operations()[ROUTER]['external_ip']:
+            plan.refuse(ROUTER, 'unsettled')
+        self.assertEqual(routes, plan.operations()[ROUTER]['routes'])
+
+    def test_a_floating_ip_that_cannot_reach_its_new_port_leaves_the_old(self):
+        plan = plan_of({FLOATING: Pair({'port': PORT.name}, {'port': 'old'}), PORT: Pair(None, None, 'unsupported')})
+        self.assertEqual('delete', plan.operations()[FLOATING]['op'])
+
+    def test_what_needs_a_refused_resource_is_left_out_with_it(self):
+        plan = plan_of({NETWORK: Pair({'mtu': 1450}, None), SUBNET: Pair({'network': NETWORK.name}, None),
+                        PORT: Pair({'subnet': SUBNET.name}, None), GROUP: Pair(rules(), rules(1))})
+        plan.refuse(NETWORK, 'quota')
+        self.assertEqual([GROUP], list(plan.operations()))
+        self.assertEqual({NETWORK, SUBNET, PORT}, plan.refusals.keys())
