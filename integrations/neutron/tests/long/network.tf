@@ -1,3 +1,10 @@
+terraform {
+  required_providers {
+    # The name under which conda-forge packs it.
+    openstack = { source = "registry.terraform.io/hashicorp/openstack" }
+  }
+}
+
 variable "external_network" {}
 
 resource "openstack_networking_network_v2" "shop" {

@@ -1,0 +1,49 @@
+# Letting Neutron drive Tern
+
+## The problem
+
+Nothing that clouds already run could drive Tern. A prototype showed that Neutron's model maps onto Tern's, and left four faults. It compared a whole tenant for each change
+(439 ms at 5,000 ports). A crash stranded a change until the next sweep. It accepted what Tern cannot do. And two migrations lost 6 and 12 of 400 pings.
+
+## Noticing a change
+
+| Option | Outcome |
+| --- | --- |
+| ML2's precommit hooks, and callbacks | Neutron 21 calls none when a second binding is made or deleted, or when a router's interface is recorded. Each other resource has a payload of its own |
+| A journal of operations | It must be replayed in order, so one refused entry blocks those behind it |
+| **Listening to the ORM's rows** | One table says which resource a row belongs to. Chosen |
+
+Before the commit, the listener translates what was touched, which raises the refusal, and inserts a mark for it. A mark holds no data, so order does not matter.
+A deleted port's floating IP is cleared by a bulk update, which loads no row, so such statements have a listener too. The first rule that "a deletion is never judged" let a port lose its only address.
+
+A group's mark names no tenant. If the transaction that revokes a rule listed the group's tenants, it would miss one whose first port commits meanwhile, and that tenant would keep the rule.
+
+## Delivering it
+
+A pass reads the tenant's revision, then one snapshot of Neutron, and sends one change that also rewrites a label on condition of that revision. It compares the marked resources and all that they
+name, so a port cannot join a group ahead of that group's revocation. Creating the tenant is a change of its own, since "it does not exist" can become true twice.
+
+Passes run in a worker that polls every 50 ms, and not in the request. Requests would race for one fence, and would hang while Tern is away. The price is that Neutron answers before Tern has the change.
+
+A sweep only leaves marks. So nothing is ever written from an old list, and a sweep of a large tenant cannot lose the fence to small changes for ever.
+
+## The lost pings
+
+The first guess was the tap: a destination gets nothing until its first frame, and the check sent no announcement. That was wrong. All losses fell before the tap was made, within the update of
+`binding:profile`. Neutron commits the binding as `unbound`, and binds it again in a second transaction. The prototype sent Tern both states, so the running port had no switch for 0.2 s.
+
+| Three migrations, a ping every 20 ms | Lost |
+| --- | --- |
+| The prototype | 5, 7, 9 |
+| The same, with an `unbound` binding counting if it has a host | 0, 0, 0 |
+| This driver, six migrations | 0 of 649 |
+
+## What is refused
+
+Turning port security off nearly works: `filtered: false` and a pair for 0.0.0.0/0 pass a guest's own traffic. But those who ask for it want broadcasts and foreign MACs, which would stay dark.
+So it is refused, although that costs tempest scenarios that the prototype passed. A second fixed IP is refused for the same reason: a pair carries it, but it would belong to no group.
+
+## Nova's event
+
+Neutron sends `network-vif-plugged` only when a status goes from DOWN to ACTIVE. A guest that is replugged quickly, or while nobody follows the feed, never reads as DOWN.
+So the driver sends the event itself whenever a port comes up that is ACTIVE already, and for every such port after a gap in the feed.
