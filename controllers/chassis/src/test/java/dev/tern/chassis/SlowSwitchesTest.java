@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +48,74 @@ class SlowSwitchesTest {
           .as("at step %d", step)
           .isLessThan(Duration.ofSeconds(10));
     }
+  }
+
+  @Test
+  void switchesThatRunATenthOfTheTimeHoldUpNoOthersChanges() {
+    var bed = new Bed(1, 200, Map.of("chassis_drivers", 1L, "chassis_bundles", 8L));
+    bed.world.maxDelay(Duration.ofNanos(100_000));
+    for (int key = 1; key <= 60; key++) {
+      bed.cloud.ports.put(new Cloud.Slot(key, 1), key <= 50 ? 1 : 2);
+    }
+    bed.commit();
+    bed.converge();
+    bed.world.run(Duration.ofSeconds(2));
+    Duration calm = slowestBesideTenantOne(bed);
+    for (int i = 0; i < 50; i++) {
+      ModelSwitch machine = bed.machines.get(i);
+      bed.world.after(Duration.ofMillis(2L * i), () -> starve(bed, machine));
+    }
+    var _ = slowestBesideTenantOne(bed); // They are found to be slow.
+    assertThat(slowestBesideTenantOne(bed)).isLessThan(calm.multipliedBy(2));
+  }
+
+  private static void starve(Bed bed, ModelSwitch machine) {
+    machine.host().pause();
+    bed.world.after(Duration.ofMillis(90), machine.host()::resume);
+    bed.world.after(Duration.ofMillis(100), () -> starve(bed, machine));
+  }
+
+  private static Duration slowestBesideTenantOne(Bed bed) {
+    List<Duration> times = new ArrayList<>();
+    for (int step = 0; step < 60; step++) {
+      bed.cloud.policies.put(1, 1 + step % 3);
+      bed.commit();
+      bed.world.run(Duration.ofMillis(3));
+      bed.cloud.policies.put(2, 1 + step % 3);
+      times.add(bed.install(bed.commit(), 2));
+      bed.world.run(Duration.ofMillis(step % 2 == 0 ? 17 : 130));
+    }
+    return times.stream().max(Duration::compareTo).orElseThrow();
+  }
+
+  @Test
+  void afterARestartOfBothReplicasNoChangeWaitsForTablesToBeRead() {
+    var bed = new Bed(1, 20, LITTLE_MEMORY);
+    for (int key = 1; key <= 20; key++) {
+      bed.cloud.ports.put(new Cloud.Slot(key, 1), 1);
+    }
+    bed.cloud.policies.put(1, 1000);
+    bed.commit();
+    bed.converge();
+    bed.hosts.get("chassis-0").kill();
+    bed.hosts.get("chassis-1").kill();
+    bed.machines.forEach(each -> each.host().delay(Duration.ofMillis(100)));
+    List<Integer> dumps = bed.machines.stream().map(ModelSwitch::fullDumps).toList();
+    Predicate<Integer> unread = key -> bed.machine(key).fullDumps() == dumps.get(key - 1);
+    bed.start("chassis-0");
+    bed.start("chassis-1");
+    bed.until(() -> bed.ready("chassis-0") && bed.ready("chassis-1"));
+    assertThat(bed.install(bed.plug(1, 1, 2), 1)).isLessThan(Duration.ofMillis(1500));
+    assertThat(bed.cloud.liveSwitches()).anyMatch(unread);
+    for (int step = 0; step < 100; step++) {
+      var listed = bed.status().laggingByKey();
+      assertThat(bed.cloud.liveSwitches())
+          .filteredOn(unread)
+          .allMatch(key -> listed.containsKey((int) key));
+      bed.world.run(Duration.ofMillis(50));
+    }
+    bed.converge();
+    assertThat(bed.cloud.liveSwitches()).noneMatch(unread);
   }
 
   @Test

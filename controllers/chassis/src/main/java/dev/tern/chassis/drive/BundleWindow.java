@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
  * periods at the latest, so silent switches cannot fill the window.
  *
  * <p>A distant switch needs only a fraction of a place, since its bundle spends most of its time on
- * the wire. Distance is the switch's fastest bundle: a usual time would grow with the window.
+ * the wire. Distance is the switch's fastest bundle: a usual time would grow with the window. So
+ * does one that {@linkplain #straggles straggles}, which would only keep the others waiting.
  */
 final class BundleWindow {
   /** A switch whose fastest bundle took twice as long as this takes half a place. */
   private static final long NEAR_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
   private static final int PARTS_PER_PLACE = 64;
+  private static final int STRAGGLING_MEDIANS = 8;
+  private static final int MEDIAN_STEPS = 32;
 
   /** The parts taken during one period. */
   private static final class Cohort {
@@ -30,8 +33,8 @@ final class BundleWindow {
     private final Cohort cohort = current;
     private final int parts;
 
-    private Place(long fastestNanos) {
-      parts = (int) Math.ceilDiv(PARTS_PER_PLACE * NEAR_NANOS, Math.max(NEAR_NANOS, fastestNanos));
+    private Place(long distanceNanos) {
+      parts = (int) Math.ceilDiv(PARTS_PER_PLACE * NEAR_NANOS, Math.max(NEAR_NANOS, distanceNanos));
       cohort.held += parts;
     }
 
@@ -66,8 +69,8 @@ final class BundleWindow {
   }
 
   interface Holder {
-    /** The time of its fastest bundle so far, or 0. */
-    long fastestNanos();
+    /** How long its bundles take through no doing of this driver's, or 0. */
+    long distanceNanos();
 
     /** The place is the holder's until it gives it back. */
     void admitted(Place place);
@@ -84,6 +87,7 @@ final class BundleWindow {
   private Cohort current = new Cohort();
   private Cohort previous = new Cohort();
   private boolean timing;
+  private long medianNanos = NEAR_NANOS;
 
   BundleWindow(Loop loop, int places, long periodNanos, Runnable callSoon) {
     this.callSoon = callSoon;
@@ -99,13 +103,24 @@ final class BundleWindow {
     return ticket;
   }
 
+  /** A bundle has been committed, so long after it was admitted. */
+  void took(long nanos) {
+    long step = medianNanos / MEDIAN_STEPS;
+    medianNanos = Math.max(NEAR_NANOS, medianNanos + (nanos > medianNanos ? step : -step));
+  }
+
+  /** Whether a switch with this usual time is slow by itself. Load slows them all alike. */
+  boolean straggles(long usualNanos) {
+    return usualNanos > 2 * periodNanos + STRAGGLING_MEDIANS * medianNanos;
+  }
+
   /** Admits as many as there is room for. */
   void call() {
     while (!line.isEmpty() && current.held + previous.held < parts) {
       Ticket ticket = line.remove();
       Holder holder = ticket.holder;
       if (holder != null) {
-        holder.admitted(new Place(holder.fastestNanos()));
+        holder.admitted(new Place(holder.distanceNanos()));
       }
     }
     if (!line.isEmpty() && !timing) {

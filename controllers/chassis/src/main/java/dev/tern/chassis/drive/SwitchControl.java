@@ -254,6 +254,7 @@ final class SwitchControl implements Session.Listener {
       return;
     } else if (author == Author.UNKNOWN && !trust.vouches()) {
       trust.lostSight(); // Until the version is read, the writer may be another release.
+      trust.foundStranger();
     } else {
       if (!trust.wrong()) {
         LOG.warn("something else has written to switch {}", record.name());
@@ -336,6 +337,7 @@ final class SwitchControl implements Session.Listener {
     lastRead = held != null && author == Author.US ? held.group() : Long.MAX_VALUE;
     if (held != null && held.cluster() == driver.writer.cluster() && held.group() > sector.head) {
       sector.foundAhead(held.group());
+      trust.foundStranger();
     }
     if (author != Author.NOBODY) {
       floor.forget();

@@ -8,6 +8,7 @@ package dev.tern.chassis.drive;
  * any               -> WRONG      an edit, a difference, or no version of ours
  * all but WRONG     -> BLIND      the connection closed, or nobody watched for a second
  * BLIND, or standby -> INHERITED  another replica vouches for it, or keeps writing
+ * BLIND             -> INHERITED  this replica has just started, and knows nothing against it
  * CHECKED           -> INHERITED  the monitor may have left something out
  * INHERITED         -> CHECKED    the twin watched it until this replica did
  * any               -> CHECKED    it was read and made right, with no news meanwhile
@@ -19,7 +20,7 @@ final class Trust {
     WRONG,
     /** Perhaps no replica was watching, for any length of time. It is read before it is written. */
     BLIND,
-    /** Another replica watched it until a moment ago. It is written first, and read soon. */
+    /** It comes from another replica, or an earlier one. It is written first, and read soon. */
     INHERITED,
     CHECKED
   }
@@ -29,6 +30,7 @@ final class Trust {
   private boolean edited;
   private boolean overtakenOnce;
   private boolean doubted;
+  private boolean firstSight = true;
 
   boolean wrong() {
     return level == Level.WRONG;
@@ -63,6 +65,7 @@ final class Trust {
   }
 
   void foundWrong() {
+    firstSight = false;
     edited = edited();
     set(Level.WRONG);
   }
@@ -77,6 +80,7 @@ final class Trust {
 
   /** Another replica answers for the table, and may vouch for it. */
   void leftToOthers(boolean vouched) {
+    firstSight &= !vouched;
     set(vouched ? Level.INHERITED : Level.BLIND);
   }
 
@@ -99,7 +103,27 @@ final class Trust {
     overtakenOnce = true;
   }
 
+  /**
+   * Takes the first version that this replica can follow at its word, and returns whether it did.
+   * Reading every table first would hold all changes up after a restart.
+   */
+  boolean inheritAtFirstSight() {
+    boolean taken = firstSight && level == Level.BLIND;
+    firstSight = false;
+    if (taken) {
+      set(Level.INHERITED);
+      doubted = true;
+    }
+    return taken;
+  }
+
+  /** Somebody that this replica cannot vouch for has been writing. */
+  void foundStranger() {
+    firstSight = false;
+  }
+
   void beginCheck() {
+    firstSight = false;
     checking = true;
   }
 

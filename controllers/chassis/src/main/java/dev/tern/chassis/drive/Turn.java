@@ -21,6 +21,7 @@ final class Turn implements BundleWindow.Holder {
   private long joinedAt;
   private long admittedAt;
   private long fastestNanos;
+  private long usualNanos;
 
   /** Runs {@code start} when the bundle may go. */
   Turn(Driver driver, Runnable start) {
@@ -64,8 +65,13 @@ final class Turn implements BundleWindow.Holder {
   }
 
   @Override
-  public long fastestNanos() {
-    return fastestNanos;
+  public long distanceNanos() {
+    return straggles() ? usualNanos : fastestNanos;
+  }
+
+  /** Whether its small bundles have lately taken far longer than other switches'. */
+  boolean straggles() {
+    return driver.window(false).straggles(usualNanos);
   }
 
   @Override
@@ -91,6 +97,10 @@ final class Turn implements BundleWindow.Holder {
   long committed() {
     long now = driver.loop.nanoTime();
     fastestNanos = fastestNanos == 0 ? now - admittedAt : Math.min(fastestNanos, now - admittedAt);
+    if (!bulky) {
+      usualNanos += (now - admittedAt - usualNanos) / 4;
+      driver.window(false).took(now - admittedAt);
+    }
     leave();
     return now - joinedAt;
   }
