@@ -33,7 +33,8 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [event-feed](event-feed.md) | A cursor that resumes on any node, and that no dead switch blocks |
 | [streams](streams.md) | Markers that prove a group whole, whichever replica sends it |
 | [away-switches](away-switches.md) | `wait=reachable`; keeping the last word of replicas that have gone |
-| [installed-in-the-log](installed-in-the-log.md) | why a change is logged as installed before anybody is told |
+| [installed-in-the-log](installed-in-the-log.md) | Why a change is logged as installed before anybody is told |
+| [write-first](write-first.md) | A replica that has just started takes a switch's version at its word |
 | [table-memory](table-memory.md) | Resyncs lease bytes, from a share for prompt switches and one for slow ones |
 | [two-senders](two-senders.md) | Every replica sends, against asking the peer when late |
 | [flood](flood.md) | Where the time goes under overload; refusing late, fairly and not too quickly |

@@ -1,0 +1,23 @@
+# Writing before reading, after a restart
+
+**Problem.** A replica that started with no twin read each table before it wrote to it, sixteen at a time. So a small tenant's change stood behind every table of a large one.
+
+**Choice.** The first version that such a replica finds is taken at its word, as at [a takeover](by-progress.md). The input controllers must first have cleared its history, and the swap still fences each write.
+The table is listed as "being checked" from then until it has been read, at the pace of inherited tables. So a rule that was edited by hand during the outage can now outlast an `installed`, but is never unreported.
+
+It still reads first after a reconnection, if it has heard an edit, or if the switch was ahead of it.
+
+Both runs had a tenant of 15,000 ports on 500 switches, and 22 small tenants whose changes were timed from the restart of all chassis controllers. Each ran once, on four cores of a busy machine.
+
+| During the outage | Median | Worst |
+| --- | --- | --- |
+| the large tenant does not change | 5.5 s | 6.6 s |
+| it gains a port, so that all 15 million rules are read first, as they always were; under a profiler | 14 s | 18 s |
+
+**What is left** is the second row. A snapshot says what a switch should hold, and not what it lacks. None of these was built:
+
+| Option | |
+| --- | --- |
+| Load a snapshot of the group that the log has [recorded as installed](installed-in-the-log.md), and follow the streams from there | The right one. But a logical replica can make snapshots only of its present |
+| Read only the small tenants, and prove the rest by the digest | Rules carry no tenant that a dump could select, and the large tenant is the likeliest to have changed |
+| Give one switch's difference to all whose digests are off by as much | Under real load no two are |
