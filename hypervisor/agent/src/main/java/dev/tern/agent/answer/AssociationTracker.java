@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,18 @@ final class AssociationTracker {
   AssociationTracker(Outbox out, Allowances allowances) {
     this.allowances = allowances;
     this.out = out;
+  }
+
+  static void register(Desk desk, BooleanSupplier onKernel) {
+    var tracker = new AssociationTracker(desk.out, desk.allowances);
+    var readPorts = new ReadPorts(desk.out, onKernel);
+    desk.reads(Question.FLAGS, (rules, _) -> readPorts.tableHas(rules));
+    desk.answers(
+        Question.ASSOCIATION,
+        (packet, now) -> {
+          readPorts.asked(packet);
+          tracker.answer(packet, now);
+        });
   }
 
   void answer(PacketIn packet, long now) {

@@ -1,10 +1,14 @@
 package dev.tern.agent.answer;
 
+import dev.tern.openflow.Action;
+import dev.tern.openflow.MatchField;
 import dev.tern.universal.Lease;
+import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +76,19 @@ final class DhcpServer {
   private static final int END = 255;
 
   private DhcpServer() {}
+
+  static void register(Desk desk) {
+    desk.answers(
+        Question.DHCP,
+        (packet, _) -> {
+          byte[] reply =
+              answer(packet.frame(), Lease.decode(packet.note()), (int) packet.get(Question.MTU));
+          if (reply != null) {
+            desk.out.send(
+                List.of(Action.output((int) packet.fields().value(MatchField.IN_PORT))), reply);
+          }
+        });
+  }
 
   /** The frame to send back, if any. A request that is cut short may throw. */
   static byte @Nullable [] answer(byte[] bytes, Lease lease, int mtu) {

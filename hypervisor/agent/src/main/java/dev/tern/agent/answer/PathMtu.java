@@ -19,6 +19,10 @@ final class PathMtu {
 
   private PathMtu() {}
 
+  static void register(Desk desk) {
+    desk.answers(Question.TOO_LARGE, (packet, _) -> answer(packet, desk.out));
+  }
+
   static void answer(PacketIn packet, Outbox out) {
     ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
     int mtu = (int) packet.get(Question.MTU);

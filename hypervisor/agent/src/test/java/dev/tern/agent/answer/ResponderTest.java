@@ -2,15 +2,20 @@ package dev.tern.agent.answer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.PacketIn;
 import dev.tern.universal.Lease;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Guests choose the frames that the agent is asked about. */
 class ResponderTest {
@@ -18,10 +23,19 @@ class ResponderTest {
       new Lease(2, 24, 1, true, List.of(), List.of(), "web", "shop.internal").encode();
 
   private final ByteBuf out = Unpooled.buffer();
-  private final Responder.Session session =
-      new Responder.Session(
-          out, new Sharers(() -> 0, () -> true), () -> false, _ -> {}, () -> _ -> true);
+  private Desk desk;
   private long now;
+
+  @BeforeEach
+  void register(@TempDir Path empty) {
+    desk =
+        new Responder(new LocalSwitch(empty, "br-int"), _ -> {}, () -> true, () -> false).desk(out);
+  }
+
+  @Test
+  void everyQuestionThatRulesAskHasAnAnswer() {
+    assertThat(desk.questions()).isEqualTo(EnumSet.complementOf(EnumSet.of(Question.ERROR)));
+  }
 
   @Test
   void noFrameEndsItAndAPacketIsStillAnsweredAfterwards() {
@@ -55,6 +69,6 @@ class ResponderTest {
     out.clear();
     now += 100;
     Match fields = Match.ANY.with(Question.CODE, question.code()).with(Question.MTU, 1400);
-    session.answer(new PacketIn(0, frame, fields, LEASE), now);
+    desk.handle(new PacketIn(0, frame, fields, LEASE), now);
   }
 }

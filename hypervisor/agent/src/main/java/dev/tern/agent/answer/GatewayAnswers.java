@@ -1,0 +1,50 @@
+package dev.tern.agent.answer;
+
+import dev.tern.openflow.Reply;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Question;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+
+/** All that the agent does for a way out. */
+final class GatewayAnswers {
+  private GatewayAnswers() {}
+
+  static void register(
+      Desk desk,
+      BooleanSupplier onKernel,
+      Consumer<Set<Long>> uplinks,
+      Supplier<IntPredicate> inUse) {
+    var addresses = new OutsideAddresses(desk.out, uplinks);
+    var neighbours = new NextHops(desk.out, addresses, inUse);
+    var rivals =
+        new Rivals(
+            desk.out,
+            (rules, now) -> {
+              addresses.tableHas(rules, now);
+              neighbours.askForRouters();
+            });
+    // Both are read before the addresses, which are announced at once.
+    desk.reads(InterfaceMap.TO, addresses::mapHas);
+    desk.reads(Question.FLAGS, (rules, _) -> rivals.tableHas(rules));
+    var outside = desk.reads(Question.OUTSIDE, rivals::addressesAre);
+    desk.reads(Question.NEIGHBOURS, neighbours::tableHas);
+    desk.overhears(
+        (reply, now) -> {
+          if (reply instanceof Reply.Flows version && version.xid() == InterfaceMap.VERSION) {
+            rivals.versionIs(version, outside.current(), now);
+          }
+        });
+    desk.answers(Question.NEIGHBOUR_WANTED, neighbours::wanted);
+    desk.answers(Question.NEIGHBOUR_FOUND, neighbours::found);
+    desk.answers(Question.RIVAL, (packet, _) -> rivals.heard(packet));
+    desk.answers(Question.PING_ID, (packet, _) -> PingIds.answer(packet, desk.out));
+    desk.answers(Question.ORPHAN, new Orphans(desk.out, onKernel)::end);
+    desk.ticks(addresses::busy, addresses::tick);
+    desk.ticks(rivals::busy, rivals::tick);
+    desk.ticks(neighbours::busy, neighbours::tick);
+  }
+}
