@@ -93,6 +93,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [cost-of-isolation](cost-of-isolation.md) | Alternating runs against 0.2.0; a fault that a fix brought |
 | [forwarding-tests](forwarding-tests.md) | Testing with real TCP/IP stacks, and on the kernel datapath |
 | [packet-model](packet-model.md) | One model of what must, may and must not become of a packet |
+| [lanes-and-gate](lanes-and-gate.md) | Running the tests side by side, and tests that fail by chance |
 | [wrong-switches](wrong-switches.md) | A swap by cookie; the driving replica monitors its switch |
 | [changing-the-rules](changing-the-rules.md) | A second tier takes each switch over, marked so that the first leaves it |
 | [schema](schema.md) | Declaring each kind of resource once |
