@@ -4,7 +4,6 @@ from typing import Any
 
 from oslo_config import cfg
 from oslo_db import exception as db_exception
-from oslo_db import options as db_options
 
 from networking_tern import config
 from networking_tern.client import Refused, Unavailable
@@ -44,9 +43,8 @@ def _run(command: Any) -> int:
 
 def main() -> int:
     cfg.CONF.register_cli_opt(cfg.SubCommandOpt('command', handler=_add_commands))
-    db_options.set_defaults(cfg.CONF)
     try:
-        cfg.CONF(project='neutron')
+        config.load(sys.argv[1:])
         return _run(cfg.CONF.command)
     except (cfg.Error, db_exception.DBError, db_exception.CantStartEngineError, OSError, Refused, Unavailable) as error:
         print(f'neutron-tern: {error}', file=sys.stderr)

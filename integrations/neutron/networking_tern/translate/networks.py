@@ -4,7 +4,7 @@ import ipaddress
 from networking_tern import config
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, Unsupported, require, require_at_most
-from networking_tern.translate import addresses
+from networking_tern.translate import addresses, services
 
 OVERLAY = 'geneve'
 
@@ -55,7 +55,8 @@ def subnet(db: Snapshot, name: str) -> Fields | None:
     routes = addresses.routes(db.rows('subnetroutes', subnet_id=name))
     require_at_most(20, routes, 'host routes')
     return {'network': row.network_id, 'cidr': row.cidr, 'gateway_ip': row.gateway_ip or _spare_address(db, row),
-            'router': router_of(db, row), 'dhcp': bool(row.enable_dhcp), 'dns_servers': servers, 'host_routes': routes}
+            'router': router_of(db, row), 'dhcp': bool(row.enable_dhcp), 'dns_servers': servers, 'host_routes': routes,
+            **services.of_subnet(db, row)}
 
 
 def router_of(db: Snapshot, row: Row) -> str | None:

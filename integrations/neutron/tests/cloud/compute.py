@@ -34,6 +34,7 @@ class Server:
         self._stack, self._request, self._identity = stack, request, keystone.describe(token)
         self.owner = Project(self._identity['project']['id'], token)
         self.id, self.name = str(uuid.uuid4()), request['name']
+        self.hostname = re.sub('[^a-z0-9]', '-', self.name.lower())[:63].strip('-')
         self._machine = Machine(switch)
         self._own_ports = set()
         self._attached = []
@@ -45,7 +46,7 @@ class Server:
         if self._request.get('key_name'):
             shutil.copy(_KEYS / f"{self._request['key_name']}.pub", root / 'root/.ssh/authorized_keys')
         self.init = Daemon(self.id, 'ip', 'netns', 'exec', self._machine.namespace, 'unshare', '--mount', '--uts',
-                           '--pid', '--fork', 'chroot', root, '/bin/guest-init', self.name[:63])
+                           '--pid', '--fork', 'chroot', root, '/bin/guest-init', self.hostname)
 
     def attach(self, port_id, network_id):
         """Like Nova, waits for Neutron's event and not for the port's status."""
@@ -55,7 +56,7 @@ class Server:
             self._own_ports.add(port_id)
         heard = self._stack.nova.plugged[port_id]
         port = self._stack.admin.update('port', {'id': port_id}, device_owner='compute:nova', device_id=self.id,
-                                        **{'binding:host_id': self._machine.switch})
+                                        dns_name=self.hostname, **{'binding:host_id': self._machine.switch})
         self._machine.plug(port_id, port['mac_address'])
         self._attached.append(port_id)
         until(lambda: self._stack.nova.plugged[port_id] > heard, 'Neutron sends network-vif-plugged')
@@ -113,8 +114,14 @@ class Compute:
                 return 200, {'keypair': _keypair(**body['keypair'])}
             case 'DELETE', 'os-keypairs', _:
                 return 202, None
+            case 'GET', 'os-hypervisors':
+                return 200, {'hypervisors': [{'id': 0, 'hypervisor_hostname': 'hv-0'}]}
+            case 'GET', 'os-availability-zone':
+                zone = {'zoneName': 'nova', 'zoneState': {'available': True}, 'hosts': None}
+                return 200, {'availabilityZoneInfo': [zone]}
             case 'POST', 'servers':
-                server = Server(self._stack, token, body['server'], next(self._switches))
+                switch = body['server'].get('availability_zone', '').partition(':')[2] or next(self._switches)
+                server = Server(self._stack, token, body['server'], switch)
                 server.boot()
                 self._servers[server.id] = server
                 return 202, {'server': {'id': server.id, 'adminPass': '', 'links': _LINKS}}

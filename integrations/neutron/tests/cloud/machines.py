@@ -19,8 +19,8 @@ class Machine:
     def plug(self, label, mac=None):
         device, tap = f'eth{len(self._taps)}', f'tap{next(_numbers)}'
         self._taps[label] = tap
-        self._vsctl('add-port', 'br-int', tap, '--', 'set', 'interface', tap, 'type=tap',
-                    f'external_ids:iface-id={label}')
+        self.vsctl('add-port', 'br-int', tap, '--', 'set', 'interface', tap, 'type=tap',
+                   f'external_ids:iface-id={label}')
         run('ip', 'link', 'set', tap, 'netns', self.namespace)
         self.run('ip', 'link', 'set', tap, 'name', device, *(['address', mac] if mac else []), 'up')
 
@@ -30,7 +30,7 @@ class Machine:
         self.run('udhcpc', '-fnq', '-t100', '-T1', '-i', 'eth0', '-O', 'mtu', '-O', 'staticroutes', '-s', LEASE)
 
     def unplug(self, label):
-        self._vsctl('del-port', self._taps.pop(label))
+        self.vsctl('del-port', self._taps.pop(label))
 
     def destroy(self):
         for label in list(self._taps):
@@ -49,7 +49,7 @@ class Machine:
     def await_silence(self, address):
         until(lambda: not self.pings(address) and not self.pings(address), f'{address} is silent')
 
-    def _vsctl(self, *arguments):
+    def vsctl(self, *arguments):
         run('ovs-vsctl', *arguments, env={**os.environ, 'OVS_RUNDIR': str(TERN_DIR / 'ovs' / self.switch)})
 
 

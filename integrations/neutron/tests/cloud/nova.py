@@ -1,4 +1,4 @@
-"""Stands in for Nova's API. By itself it only takes Neutron's events; `compute` adds servers."""
+"""Stands in for Nova's API. It takes Neutron's events, and says who asked for metadata; `compute` adds servers."""
 import collections
 import http.server
 import json
@@ -15,9 +15,11 @@ class Nova(http.server.ThreadingHTTPServer):
         self.compute = None
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
-    def answer(self, token, method, path, body):
+    def answer(self, headers, method, path, body):
+        if path == ['latest']:
+            return 200, [headers['X-Instance-ID'], headers['X-Tenant-ID']]
         if path != ['os-server-external-events']:
-            return self.compute.answer(token, method, path, body)
+            return self.compute.answer(headers['X-Auth-Token'], method, path, body)
         self.plugged.update(event['tag'] for event in body['events']
                             if event['name'] == 'network-vif-plugged' and event['status'] == 'completed')
         return 200, {'events': [{**event, 'code': 200} for event in body['events']]}
@@ -28,7 +30,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         body = json.loads(self.rfile.read(int(self.headers['Content-Length'] or 0)) or '{}')
         path = self.path.partition('?')[0].split('/')[1:]
         try:
-            status, document = self.server.answer(self.headers['X-Auth-Token'], self.command, path, body)
+            status, document = self.server.answer(self.headers, self.command, path, body)
         except Exception:
             status, document = 400, {'badRequest': {'message': traceback.format_exc()}}
         self.send_response(status)

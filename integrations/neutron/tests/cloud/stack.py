@@ -10,7 +10,6 @@ import unittest
 
 import psutil
 from oslo_config import cfg
-from oslo_db import options
 
 from networking_tern import config
 from tests.cloud import api, database, keystone, nova
@@ -101,8 +100,7 @@ class Stack:
     def driver_client(self):
         """Sets the driver up in the test's own process, with a token of its own."""
         self._issue_token('spare-token')
-        options.set_defaults(cfg.CONF)
-        cfg.CONF(['--config-file', str(self.neutron.settings)])
+        config.load(['--config-file', str(self.neutron.settings)])
         cfg.CONF.set_override('token_file', str(FOLDER / 'spare-token'), 'tern')
         return config.connect()
 

@@ -83,7 +83,7 @@ class TempestTest(CloudTest):
         self.judge('tempest', TEMPEST, passes=12)
 
     def test_plugin(self):
-        self.judge('neutron_tempest_plugin', PLUGIN, passes=20)
+        self.judge('neutron_tempest_plugin', PLUGIN, passes=28)
 
     def test_scenarios_notice_if_nothing_is_filtered(self):
         self.neutron.kill()

@@ -1,0 +1,38 @@
+"""Metadata and names."""
+import re
+
+from oslo_config import cfg
+
+from networking_tern import config
+from networking_tern.db.snapshot import Row, Snapshot
+from networking_tern.model import Fields, require
+from networking_tern.translate import addresses
+
+_ID = re.compile('[A-Za-z0-9_][A-Za-z0-9_.:-]{0,127}')
+
+
+def of_subnet(db: Snapshot, row: Row) -> Fields:
+    """As under Neutron's DHCP agent, a subnet that lists name servers gets only those, and so no internal names."""
+    metadata, address = cfg.CONF.tern.metadata, cfg.CONF.tern.service_ip
+    domain = None if db.rows('dnsnameservers', subnet_id=row.id) else config.dns_domain()
+    if not metadata and not domain:
+        return {'metadata': None, 'dns_domain': None, 'service_ip': None}
+    require(not addresses.prefix(row.cidr).overlaps(addresses.prefix(address)),
+            f'{row.cidr} holds {address}, where guests ask for metadata and names')
+    return {'metadata': metadata, 'dns_domain': domain, 'service_ip': address}
+
+
+def of_port(db: Snapshot, row: Row) -> Fields:
+    is_instance = row.device_owner.startswith('compute:') and all(
+        _ID.fullmatch(text or '') for text in (row.device_id, row.project_id))
+    return {'hostname': _hostname(db, row), 'instance_id': row.device_id if is_instance else None,
+            'project_id': row.project_id if is_instance else None}
+
+
+def _hostname(db: Snapshot, row: Row) -> str | None:
+    record, domain = db.row('portdnses', port_id=row.id), config.dns_domain()
+    if not record or not domain:
+        return None
+    name: str = record.dns_name.lower().removesuffix('.').removesuffix('.' + domain)
+    require('.' not in name, f'its name {record.dns_name} must lie directly under {domain}')
+    return name or None
