@@ -53,10 +53,10 @@ def oldest(db: Snapshot, stage: Stage, project: str | None = None, limit: int | 
             for row in db.connection.execute(query)]
 
 
-def projects(db: Snapshot, stage: Stage) -> list[str]:
-    """Those with a mark, the longest waiting first."""
-    return db.column('SELECT project FROM tern_marks WHERE stage = :stage GROUP BY project ORDER BY MIN(id)',
-                     stage=stage.value)
+def projects(db: Snapshot) -> dict[Stage, list[str]]:
+    """Those with a mark at each stage, the longest waiting first."""
+    rows = db.query('SELECT stage, project FROM tern_marks GROUP BY stage, project ORDER BY MIN(id)')
+    return {stage: [row.project for row in rows if row.stage == stage.value] for stage in Stage}
 
 
 def is_refused(db: Snapshot, project: str, key: Key) -> bool:

@@ -11,6 +11,7 @@ import sqlalchemy as sa
 from neutron_lib.db import api as db_api
 
 Row = Any
+_ISOLATION = 'REPEATABLE READ'
 
 
 @functools.cache
@@ -70,7 +71,8 @@ class Snapshot:
 @contextlib.contextmanager
 def transaction() -> Iterator[Snapshot]:
     """On the primary, since a replica's older state could undo a revocation."""
-    with db_api.CONTEXT_WRITER.get_engine().connect() as plain:
-        connection = plain.execution_options(isolation_level='REPEATABLE READ')
+    with db_api.CONTEXT_WRITER.get_engine().connect() as connection:
+        if connection.default_isolation_level != _ISOLATION:  # Setting it and setting it back are four round trips.
+            connection = connection.execution_options(isolation_level=_ISOLATION)
         with connection.begin():
             yield Snapshot(connection)

@@ -1,8 +1,9 @@
 """Keeps the statuses in Neutron true. A mark or an event only says which to work out again."""
+import contextlib
 import queue
 from typing import Any, NamedTuple
 
-from neutron_lib import constants, context
+from neutron_lib import constants, context, exceptions
 from neutron_lib.plugins import directory
 
 from networking_tern import model
@@ -11,11 +12,11 @@ from networking_tern.db import marks, snapshot
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Key
-from networking_tern.sync.dispatcher import POLL_SECONDS
 from networking_tern.translate import ports, scope
 
 _TABLES = {model.PORT: 'ports', model.FLOATING_IP: 'floatingips', model.ROUTER: 'routers', model.NETWORK: 'networks'}
 _BATCH = 50
+_POLL_SECONDS = 0.25
 
 
 class _PortEvent(NamedTuple):
@@ -56,7 +57,7 @@ class Reporter:
                 marks.remove(db, due)
         for turn in range(_BATCH):
             try:
-                event = self._events.get(block=not due and not turn, timeout=POLL_SECONDS)
+                event = self._events.get(block=not due and not turn, timeout=_POLL_SECONDS)
             except queue.Empty:
                 return
             try:
@@ -85,7 +86,7 @@ class Reporter:
                 status = self._status(db, key, row)
             if status == row.status:
                 break
-            _write(key, status)
+            _write(key, row, status)
             plugged = row.status == constants.ERROR
         if plugged and key.kind == model.PORT and status == constants.ACTIVE:
             _tell_nova(row)
@@ -109,9 +110,11 @@ class Reporter:
         return constants.ACTIVE if is_so else constants.DOWN
 
 
-def _write(key: Key, status: str) -> None:
-    if key.kind == model.PORT:
-        directory.get_plugin().update_port_status(context.get_admin_context(), key.name, status)
-    else:
-        with snapshot.transaction() as db:
-            db.execute(f'UPDATE {_TABLES[key.kind]} SET status = :status WHERE id = :id', status=status, id=key.name)
+def _write(key: Key, row: Row, status: str) -> None:
+    """A port goes through ML2, which tells Nova. But ML2 sets no status on a distributed port, or without a binding."""
+    if key.kind == model.PORT and row.device_owner != constants.DEVICE_OWNER_DVR_INTERFACE:
+        with contextlib.suppress(exceptions.PortBindingNotFound):
+            directory.get_plugin().update_port_status(context.get_admin_context(), key.name, status)
+            return
+    with snapshot.transaction() as db:
+        db.execute(f'UPDATE {_TABLES[key.kind]} SET status = :status WHERE id = :id', status=status, id=key.name)

@@ -11,7 +11,7 @@ from networking_tern.sync import delivery
 
 LOG = log.getLogger(__name__)
 
-POLL_SECONDS = 0.05
+_POLL_SECONDS = 0.05
 _MAX_PASSES = 8
 
 
@@ -37,17 +37,16 @@ class Dispatcher:
             if len(self._running) < _MAX_PASSES and project not in self._running and project not in self._paused_until:
                 self._running.add(project)
                 threading.Thread(target=self._run, args=(project, project in retries), daemon=True).start()
-        self._ended.wait(POLL_SECONDS)
+        self._ended.wait(_POLL_SECONDS)
 
     def _poll(self) -> tuple[list[str], list[str]]:
-        busy = set(self._running)  # Their marks may be gone before this returns.
+        skipped = self._running | {marks.ANY_PROJECT}  # A running pass may remove its marks before this returns.
         with snapshot.transaction() as db:
-            marked = marks.projects(db, Stage.SEND)
-            if marks.ANY_PROJECT in marked:
+            waiting = marks.projects(db)
+            if marks.ANY_PROJECT in waiting[Stage.SEND]:
                 delivery.spread(db)
-                marked = marks.projects(db, Stage.SEND)
-            refused = marks.projects(db, Stage.REFUSED)
-        return [project for project in marked if project != marks.ANY_PROJECT and project not in busy], refused
+                waiting = marks.projects(db)
+        return [project for project in waiting[Stage.SEND] if project not in skipped], waiting[Stage.REFUSED]
 
     def _run(self, project: str, retry: bool) -> None:
         try:

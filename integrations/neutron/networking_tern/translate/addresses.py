@@ -2,7 +2,7 @@
 import ipaddress
 
 from networking_tern.db.snapshot import Row
-from networking_tern.model import Fields, require
+from networking_tern.model import Fields, Unsupported, require
 
 NO_IPV6 = 'IPv6 is not supported'
 _RESERVED = [ipaddress.IPv4Network(text) for text in ('0.0.0.0/8', '127.0.0.0/8', '224.0.0.0/3')]
@@ -15,7 +15,10 @@ def is_ipv4(text: str) -> bool:
 def prefix(text: str) -> ipaddress.IPv4Network:
     """Neutron keeps host bits, as in 10.0.0.5/24, and Tern refuses them."""
     require(is_ipv4(text), NO_IPV6)
-    return ipaddress.IPv4Network(text, strict=False)
+    try:
+        return ipaddress.IPv4Network(text, strict=False)
+    except ValueError as error:
+        raise Unsupported(str(error)) from None
 
 
 def require_unicast(text: str, what: str) -> None:

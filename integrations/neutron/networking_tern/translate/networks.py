@@ -1,5 +1,6 @@
 """Networks, external networks and subnets."""
 import ipaddress
+import re
 
 from networking_tern import config
 from networking_tern.db.snapshot import Row, Snapshot
@@ -15,7 +16,10 @@ def is_external(db: Snapshot, network_id: str) -> bool:
 
 def network(db: Snapshot, name: str) -> Fields | None:
     row = db.row('networks', id=name)
-    if not row or is_external(db, name):
+    if not row:
+        return None
+    require(re.fullmatch(r'\w[\w.-]{0,127}', row.project_id or ''), f'{row.project_id!r} cannot name a tenant')
+    if is_external(db, name):
         return None
     for segment in db.rows('networksegments', network_id=name):
         require(segment.network_type == OVERLAY,

@@ -44,3 +44,7 @@ class NovaTest(CloudTest):
             migration.finish()
         self.assertEqual(('hv-1', None), placement())
         self.project.await_status('port', guest.port, 'ACTIVE')
+
+        self.project.call('DELETE', f"ports/{guest.port['id']}/bindings/hv-1")
+        self.assertEqual((None, None), placement())
+        self.project.await_status('port', guest.port, 'DOWN')
