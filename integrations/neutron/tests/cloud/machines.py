@@ -1,11 +1,10 @@
 """Machines that are network namespaces, plugged into Tern's switches as Nova would plug them."""
 import itertools
-import os
 import pathlib
 
+from tests.cloud import hypervisors
 from tests.cloud.api import ip_of
 from tests.cloud.processes import run, until
-from tests.cloud.tern import TERN_DIR
 
 LEASE = pathlib.Path(__file__).with_name('lease')
 _numbers = itertools.count()
@@ -19,9 +18,9 @@ class Machine:
     def plug(self, label, mac=None):
         device, tap = f'eth{len(self._taps)}', f'tap{next(_numbers)}'
         self._taps[label] = tap
-        self.vsctl('add-port', 'br-int', tap, '--', 'set', 'interface', tap, 'type=tap',
-                   f'external_ids:iface-id={label}')
-        run('ip', 'link', 'set', tap, 'netns', self.namespace)
+        hypervisors.on(self.switch, 'ovs-vsctl', 'add-port', 'br-int', tap, '--', 'set', 'interface', tap, 'type=tap',
+                       f'external_ids:iface-id={label}')
+        run('ip', '-n', self.switch, 'link', 'set', tap, 'netns', self.namespace)
         self.run('ip', 'link', 'set', tap, 'name', device, *(['address', mac] if mac else []), 'up')
 
     def boot(self, project, port):
@@ -30,7 +29,7 @@ class Machine:
         self.run('udhcpc', '-fnq', '-t100', '-T1', '-i', 'eth0', '-O', 'mtu', '-O', 'staticroutes', '-s', LEASE)
 
     def unplug(self, label):
-        self.vsctl('del-port', self._taps.pop(label))
+        hypervisors.on(self.switch, 'ovs-vsctl', 'del-port', self._taps.pop(label))
 
     def destroy(self):
         for label in list(self._taps):
@@ -48,9 +47,6 @@ class Machine:
 
     def await_silence(self, address):
         until(lambda: not self.pings(address) and not self.pings(address), f'{address} is silent')
-
-    def vsctl(self, *arguments):
-        run('ovs-vsctl', *arguments, env={**os.environ, 'OVS_RUNDIR': str(TERN_DIR / 'ovs' / self.switch)})
 
 
 class Guest(Machine):

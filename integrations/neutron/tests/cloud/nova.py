@@ -10,7 +10,7 @@ URL = 'http://127.0.0.1:8774'
 
 class Nova(http.server.ThreadingHTTPServer):
     def __init__(self):
-        super().__init__(('127.0.0.1', 8774), _Handler)
+        super().__init__(('', 8774), _Handler)
         self.plugged = collections.Counter()
         self.compute = None
         threading.Thread(target=self.serve_forever, daemon=True).start()

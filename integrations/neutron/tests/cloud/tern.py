@@ -5,6 +5,7 @@ import uuid
 
 import requests
 
+from tests.cloud import hypervisors
 from tests.cloud.processes import DRIVER, FOLDER, PATIENCE, run, until
 
 TERN_DIR = FOLDER / 'tern'
@@ -12,10 +13,12 @@ TERN_DIR = FOLDER / 'tern'
 
 class Cluster:
     def __init__(self):
-        self.command('up', '--small', '--tls', '--ovs', 3, '--logical', 1, '--chassis', 1)
+        switches = hypervisors.start(3)
+        self.command('up', '--small', '--tls', '--switches', 0, '--logical', 1, '--chassis', 1)
         description = self._description()
         self.urls, self.ca, self._token = description['api'], description['ca'], description['token']
         self._session = requests.Session()
+        self.call('POST', 'changes', {'ops': switches})
 
     @staticmethod
     def command(*arguments):

@@ -1,9 +1,8 @@
 """What a guest is told of itself and of its neighbours."""
 import json
 
-from tests.cloud import nova
 from tests.cloud.machines import Guest
-from tests.cloud.processes import FOLDER, until
+from tests.cloud.processes import until
 from tests.cloud.stack import CloudTest
 
 SERVICE_IP = '192.0.2.254'
@@ -12,9 +11,6 @@ SERVICE_IP = '192.0.2.254'
 class ServiceTest(CloudTest):
     def test_a_guest_gets_its_metadata_and_its_name(self):
         guest = Guest(self.project, self.project.subnet(), 'hv-0', dns_name='Web-1')
-        (FOLDER / 'secret').write_text('shared with Nova')
-        guest.vsctl('set', 'bridge', 'br-int', f'external_ids:tern-metadata="{nova.URL}"',
-                    f'external_ids:tern-metadata-secret="{FOLDER}/secret"')
 
         def output(*command):
             return guest.run('timeout', 5, 'busybox', *command, check=False).stdout
