@@ -6,6 +6,7 @@ import dev.tern.consensus.gate.Promises;
 import dev.tern.node.Member;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -28,6 +29,7 @@ public final class NoteFile implements Closeable {
   final Path path;
   private final String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
   private final RandomAccessFile file;
+  private final ByteBuf scratch = Unpooled.buffer(BYTES, BYTES);
 
   NoteFile(Member member) throws IOException {
     path = pathOf(member);
@@ -71,19 +73,24 @@ public final class NoteFile implements Closeable {
     }
   }
 
+  /** One thread at a time. */
   void write(Note note) throws IOException {
     Promises promises = note.promises();
     file.seek(0);
     file.write(
-        Seal.NOTE.wrap(
-            out -> {
-              Wire.writeString(out, bootId);
-              Wire.writeString(
-                  out.writeLong(promises.cluster()).writeLong(promises.term()), promises.vote());
-              out.writeLong(promises.log().term()).writeLong(promises.log().index());
-              out.writeBoolean(note.complete());
-              out.writeZero(BYTES - Integer.BYTES - out.writerIndex());
-            }));
+        Seal.NOTE
+            .wrapIn(
+                scratch,
+                out -> {
+                  Wire.writeString(out, bootId);
+                  Wire.writeString(
+                      out.writeLong(promises.cluster()).writeLong(promises.term()),
+                      promises.vote());
+                  out.writeLong(promises.log().term()).writeLong(promises.log().index());
+                  out.writeBoolean(note.complete());
+                  out.writeZero(BYTES - Integer.BYTES - out.writerIndex());
+                })
+            .array());
   }
 
   @Override

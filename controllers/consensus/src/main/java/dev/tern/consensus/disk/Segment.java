@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -119,8 +120,12 @@ final class Segment implements Closeable {
 
   /** Returns once the entries are on disk. */
   void append(List<LogEntry> entries) throws IOException {
-    List<byte[]> encoded = entries.stream().map(V2Encoder.INSTANCE::encode).toList();
-    int size = encoded.stream().mapToInt(entry -> RECORD_HEADER_BYTES + entry.length).sum();
+    List<byte[]> encoded = new ArrayList<>(entries.size());
+    int size = 0;
+    for (LogEntry entry : entries) {
+      encoded.add(V2Encoder.INSTANCE.encode(entry));
+      size += RECORD_HEADER_BYTES + encoded.getLast().length;
+    }
     ByteBuffer records = ByteBuffer.allocate(size);
     for (byte[] entry : encoded) {
       records.putInt(entry.length).putInt(Seal.checksum(entry, 0, entry.length)).put(entry);

@@ -3,8 +3,8 @@ package dev.tern.input.history;
 import dev.tern.config.command.Group;
 import dev.tern.config.state.HistoryOpening;
 import dev.tern.input.http.ApiException;
-import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +22,7 @@ public final class GroupHistory {
   public static final long OLDEST = Long.MIN_VALUE;
 
   private static final int OVERHEAD_BYTES = 72;
+  private static final int SCRATCH_BYTES = 128 << 10;
 
   /** One group. */
   public record Entry(long group, long appliedNanos, byte[] encoded) {
@@ -42,6 +43,7 @@ public final class GroupHistory {
 
   private final long maxBytes;
   private final LongSupplier nanoTime;
+  private final ByteBuf scratch = Unpooled.buffer(SCRATCH_BYTES);
   private @Nullable Entry[] ring = new Entry[1024];
   private long oldest = 1;
   private long bytes;
@@ -61,7 +63,9 @@ public final class GroupHistory {
   }
 
   public void add(Group group, long timeMillis) {
-    add(group.position().group(), Wire.toBytes(out -> write(out, group, timeMillis)));
+    write(scratch.clear(), group, timeMillis);
+    add(group.position().group(), ByteBufUtil.getBytes(scratch));
+    scratch.clear().capacity(SCRATCH_BYTES);
   }
 
   void add(long group, byte[] encoded) {

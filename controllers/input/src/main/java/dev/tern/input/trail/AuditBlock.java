@@ -7,7 +7,6 @@ import dev.tern.input.history.SavedChange;
 import dev.tern.node.Digests;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.ByteArrayInputStream;
@@ -63,9 +62,11 @@ record AuditBlock(
       long lastMillis,
       long nowMillis)
       throws IOException {
-    var names = new LongOpenHashSet();
+    var names = new LongOpenHashSet(2 * changes.size());
     var times = new LongSummaryStatistics();
-    ByteBuf plain = Unpooled.buffer();
+    ByteBuf plain =
+        Unpooled.buffer(
+            changes.stream().mapToInt(it -> it.encoded().readableBytes() + Long.BYTES).sum());
     for (SavedChange change : changes) {
       times.accept(change.origin().timeMillis());
       TokenAct act = change.idle() ? change.tokenAct() : null;
@@ -80,7 +81,9 @@ record AuditBlock(
       }
       Wire.writeVarLong(plain, change.reach().group() - first);
       Wire.writeVarLong(plain, change.index());
-      Wire.writeBytes(plain, ByteBufUtil.getBytes(change.encoded()));
+      ByteBuf encoded = change.encoded();
+      Wire.writeVarLong(plain, encoded.readableBytes());
+      plain.writeBytes(encoded, encoded.readerIndex(), encoded.readableBytes());
     }
     byte[] filter = new byte[2 * names.size() + 1];
     for (long name : names) {
