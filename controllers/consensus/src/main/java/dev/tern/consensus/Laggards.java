@@ -47,6 +47,11 @@ final class Laggards {
     };
   }
 
+  /** An offer will follow once the snapshot that is being written is there. */
+  void expect() {
+    answeredNanos = clockNanos.getAsLong();
+  }
+
   boolean any() {
     return unanswered > 0 || clockNanos.getAsLong() - answeredNanos < LINGER_NANOS;
   }

@@ -2,6 +2,7 @@ package dev.tern.consensus;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.CliRequests.ChangePeersRequest;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
@@ -14,6 +15,7 @@ import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.jraft.DirectAppends;
 import dev.tern.consensus.jraft.DroppedOffers;
+import dev.tern.consensus.jraft.ElectionTimer;
 import dev.tern.consensus.jraft.Internals;
 import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.consensus.jraft.PreVoteOrder;
@@ -86,6 +88,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final CatchUp catchUp;
   private final Availability availability;
   private final ElectionTimeout electionTimeout;
+  private final ElectionTimer electionTimer;
   private final RoundTrips roundTrips;
   private final Handover handover;
   private final Stall stall;
@@ -133,6 +136,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       applier = new Applier<>(self, machine, folder, marks, schedule, new Applied());
       applier.start();
       laggards = new Laggards(loop::nanoTime, () -> applier.snapshotEnd().index());
+      electionTimer =
+          new ElectionTimer(
+              settings.tickNanos(), () -> Internals.nanosUntilTimeout(node), this::mayTimeOut);
       appends = new DirectAppends(node);
       Loop tasks = host.newLoop("raft-tasks");
       applyThread = task -> tasks.execute(() -> applier.inTurn(task));
@@ -154,7 +160,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           folder.storage(Fatal::stop),
           applier,
           this::send,
-          this::mayTimeOut)) {
+          electionTimer)) {
         node.shutdown();
         folder.close();
         throw new IOException("Raft cannot start from " + data + "; the log above says why");
@@ -244,6 +250,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         settings.electionTimeoutMillis(),
         Math.max(leastMillis, timeoutMillis),
         peers.congested());
+    electionTimer.review();
     peers.tick(
         (long) RaftNodes.TICKS_PER_ELECTION_TIMEOUT
             * timeoutMillis
@@ -270,8 +277,27 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       doorkeeper.enterNextEra();
     }
     if (schedule.begin(loop.nanoTime(), laggards.any())) {
-      Thread.startVirtualThread(() -> node.snapshot(_ -> schedule.ended()));
+      writeSnapshot();
     }
+  }
+
+  private void writeSnapshot() {
+    Thread.startVirtualThread(() -> node.snapshot(_ -> schedule.ended()));
+  }
+
+  /**
+   * A fresh snapshot leaves a returning member less to replay. And if a newer one were finished
+   * during the copy, JRaft would send that too.
+   */
+  private boolean offerMustWait() {
+    if (!laggards.any() && schedule.beginForOffer(loop.nanoTime())) {
+      writeSnapshot();
+    }
+    boolean waits = schedule.nearlyWritten(loop.nanoTime());
+    if (waits) {
+      laggards.expect();
+    }
+    return waits;
   }
 
   /** A follower that is still being sent old entries could not win, and it may be any of them. */
@@ -505,7 +531,14 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
     loop.execute(
         () -> {
-          if (built.join()) {
+          if (!built.join()) {
+            return;
+          }
+          if (request instanceof InstallSnapshotRequest
+              && peers.link(peer) != null
+              && offerMustWait()) {
+            callback.complete(null, new RemotingException("a newer snapshot is being written"));
+          } else {
             InvokeCallback done =
                 request instanceof InstallSnapshotRequest install
                     ? replacingIfUnusable(install, callback)
@@ -608,6 +641,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         if (link == null) {
           // A crash closes the links long before its silence would be noticed.
           Internals.forgetLeaderWasHeard(node);
+          electionTimer.review();
         }
       }
     }

@@ -23,11 +23,14 @@ final class SnapshotSchedule {
   /** How many snapshots' worth of log may pile up for the sake of one follower. */
   private static final int MOST_POSTPONED = 64;
 
+  private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final long leastBytes;
   private final RandomGenerator random;
   private long dueBytes;
   private long logBytes;
   private long restUntilNanos;
+  private long beganNanos;
   private boolean underWay;
   private boolean hurried;
 
@@ -56,11 +59,24 @@ final class SnapshotSchedule {
    * @param logNeeded whether a follower needs entries that the snapshot would drop
    */
   synchronized boolean begin(long nowNanos, boolean logNeeded) {
-    if (underWay
-        || nowNanos - restUntilNanos < 0
-        || logBytes < dueBytes * (logNeeded ? MOST_POSTPONED : 1)) {
+    return begin(nowNanos, dueBytes * (logNeeded ? MOST_POSTPONED : 1));
+  }
+
+  /** The same, when a member is about to be sent a snapshot, and would replay all that is newer. */
+  synchronized boolean beginForOffer(long nowNanos) {
+    return begin(nowNanos, dueBytes / 4);
+  }
+
+  /** Whether an offer should wait for the snapshot that is being written. */
+  synchronized boolean nearlyWritten(long nowNanos) {
+    return underWay && nowNanos - beganNanos < LONGEST_WAIT_NANOS;
+  }
+
+  private boolean begin(long nowNanos, long leastLogBytes) {
+    if (underWay || nowNanos - restUntilNanos < 0 || logBytes < leastLogBytes) {
       return false;
     }
+    beganNanos = nowNanos;
     logBytes = 0;
     underWay = true;
     return true;
@@ -82,7 +98,7 @@ final class SnapshotSchedule {
 
   /** A large state waits for more log, and members drift apart so that they take turns. */
   private void plan(long snapshotBytes, long restUntilNanos) {
-    long bytes = Math.max(leastBytes, snapshotBytes / 10);
+    long bytes = Math.max(leastBytes, snapshotBytes / 20);
     dueBytes = random.nextLong(bytes * 3 / 4, bytes * 5 / 4);
     this.restUntilNanos = restUntilNanos;
   }

@@ -31,12 +31,23 @@ class SnapshotScheduleTest {
 
   @Test
   void aLargeStateWaitsForMoreLogAndRests() {
-    schedule.written(200 * MB, SECOND, 0);
+    schedule.written(400 * MB, SECOND, 0);
     schedule.applied(10 * MB, 0);
     assertThat(schedule.begin(60 * SECOND, false)).isFalse();
     schedule.applied(20 * MB, 0);
     assertThat(schedule.begin(5 * SECOND, false)).isFalse();
     assertThat(schedule.begin(11 * SECOND, false)).isTrue();
+  }
+
+  @Test
+  void anOfferWaitsForAFreshOneButNotForEver() {
+    assertThat(schedule.beginForOffer(0)).as("with nothing to replay").isFalse();
+    schedule.applied(MB / 2, 0);
+    assertThat(schedule.beginForOffer(0)).isTrue();
+    assertThat(schedule.nearlyWritten(SECOND)).isTrue();
+    assertThat(schedule.nearlyWritten(4 * SECOND)).isFalse();
+    schedule.ended();
+    assertThat(schedule.nearlyWritten(SECOND)).isFalse();
   }
 
   @Test

@@ -75,6 +75,9 @@ public final class Answers {
   /** Enough for a change that disables a port, or takes a rule from a small group. */
   static final int SHORT_BYTES = 256;
 
+  /** A little less than the entry of a change to one port. */
+  private static final int USUAL_BYTES = 56;
+
   private static final int HASH_BYTES = 24;
 
   /** About what an entry has before its answer. */
@@ -281,7 +284,10 @@ public final class Answers {
    * table is sized once and filled while it is in the processor's cache.
    */
   public void restore(Captured captured) {
-    List<LongArrayList> byTable = Stream.generate(LongArrayList::new).limit(tables.length).toList();
+    long total = captured.pages.stream().mapToLong(page -> page.entries.length).sum();
+    int likelyPairs = (int) (total / USUAL_BYTES / tables.length);
+    List<LongArrayList> byTable =
+        Stream.generate(() -> new LongArrayList(2 * likelyPairs)).limit(tables.length).toList();
     for (int i = 0; i < captured.pages.size(); i++) {
       Page page = captured.pages.get(i);
       count(page, openNumber, 1, (high, at) -> addPair(byTable.get(tableNumber(high)), high, at));
@@ -292,7 +298,7 @@ public final class Answers {
         writtenAt = page.writtenAt;
       }
     }
-    IntStream.range(0, tables.length).parallel().forEach(i -> fill(tables[i], byTable.get(i)));
+    IntStream.range(0, tables.length).forEach(i -> fill(tables[i], byTable.get(i)));
     clock = captured.clock;
     logTime = captured.logTime;
     openedAt = captured.openedAt;
@@ -305,8 +311,9 @@ public final class Answers {
 
   private static void fill(TaggedIndex table, LongArrayList pairs) {
     table.resize(pairs.size() / 2 + pairs.size() / 16);
-    for (int i = 0; i < pairs.size(); i += 2) {
-      table.add(tag(pairs.getLong(i)), pairs.getLong(i + 1));
+    long[] words = pairs.elements();
+    for (int i = 0, end = pairs.size(); i < end; i += 2) {
+      table.add(tag(words[i]), words[i + 1]);
     }
   }
 

@@ -13,9 +13,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 
 /**
  * Fills an empty store. Records are copied to their tenants as they come, in any order. Then the
@@ -23,7 +25,11 @@ import java.util.function.Consumer;
  */
 public final class Loader implements Records.Sink {
   private static final int RECORDS_PER_TASK = 2_000;
-  private static final int TASKS_AT_ONCE = 32;
+
+  /** More would only fight over the counters of code that the JVM is still profiling. */
+  private static final int THREADS = 4;
+
+  private static final int TASKS_PER_ROUND = 8;
 
   /** What some tenants add to the indexes that span tenants. */
   private static final class Shared {
@@ -99,11 +105,13 @@ public final class Loader implements Records.Sink {
             it -> hold(it.elsewhere),
             this::addReferences);
     List<CompletableFuture<?>> filling = new ArrayList<>();
-    for (int from = 0; from < tasks.size(); from += TASKS_AT_ONCE) {
-      List<Shared> all =
-          tasks.subList(from, Math.min(tasks.size(), from + TASKS_AT_ONCE)).parallelStream()
-              .map(Loader::index)
-              .toList();
+    Iterator<List<Shared>> rounds =
+        tasks.stream()
+            .gather(Gatherers.mapConcurrent(THREADS, Loader::index))
+            .gather(Gatherers.windowFixed(TASKS_PER_ROUND))
+            .iterator();
+    while (rounds.hasNext()) {
+      List<Shared> all = rounds.next();
       filling.forEach(CompletableFuture::join);
       filling.clear();
       indexes.forEach(index -> filling.add(CompletableFuture.runAsync(() -> all.forEach(index))));

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.commons.io.IOUtils;
 
 /** File operations that survive a power loss once they return. */
 final class Durable {
@@ -36,7 +37,7 @@ final class Durable {
   private static void replace(Path file, InputStream content) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
     try (OutputStream out = create(draft)) {
-      content.transferTo(out);
+      IOUtils.copy(content, out, Math.clamp(content.available(), 1, PIECE_BYTES));
     } catch (IOException e) {
       Files.deleteIfExists(draft);
       throw e;

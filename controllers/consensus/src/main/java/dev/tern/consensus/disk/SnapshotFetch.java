@@ -19,7 +19,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,7 +78,7 @@ final class SnapshotFetch extends SnapshotCopier {
       if (fetchList()) {
         fetchFiles();
       }
-    } catch (IOException | InterruptedException e) {
+    } catch (IOException | InterruptedException | ExecutionException e) {
       setError(RaftError.EIO, "cannot save the leader's snapshot: %s", e);
     } catch (RejectedExecutionException e) {
       setError(RaftError.ECANCELED, "JRaft has shut down");
@@ -95,14 +100,16 @@ final class SnapshotFetch extends SnapshotCopier {
     return isOk();
   }
 
-  private void fetchFiles() throws IOException, InterruptedException {
+  private void fetchFiles() throws IOException, InterruptedException, ExecutionException {
     SnapshotWriter writer = storage.create();
     if (writer == null) {
       throw new IOException("its folder cannot be made");
     }
-    List<Path> copied = new ArrayList<>();
-    try (SnapshotReader own = storage.open()) {
-      for (String name : files.listFiles()) {
+    List<Future<?>> secured = new ArrayList<>();
+    try (SnapshotReader own = storage.open();
+        ExecutorService securing = Executors.newVirtualThreadPerTaskExecutor()) {
+      // The state comes first, since it is by far the longest file.
+      for (String name : new TreeSet<>(files.listFiles()).reversed()) {
         LocalFileMeta wanted = files.getFileMeta(name);
         Path file = Path.of(writer.getPath(), name);
         if (own != null
@@ -111,8 +118,8 @@ final class SnapshotFetch extends SnapshotCopier {
           Files.createLink(file, Path.of(own.getPath(), name));
         } else if (isOk()) {
           Session session = leader.startCopyToFile(name, file.toString(), null);
-          copied.add(file);
           watch(session);
+          secured.add(securing.submit(() -> secure(session, file)));
           awaitAllBut(FILES_AT_ONCE - 1);
         }
         writer.addFile(name, wanted);
@@ -120,8 +127,8 @@ final class SnapshotFetch extends SnapshotCopier {
     }
     awaitAllBut(0);
     if (isOk()) {
-      for (Path file : copied) {
-        Durable.rewrite(file);
+      for (Future<?> each : secured) {
+        each.get();
       }
       check(Path.of(writer.getPath()));
     }
@@ -129,6 +136,14 @@ final class SnapshotFetch extends SnapshotCopier {
     writer.setError(getCode(), "%s", getErrorMsg());
     writer.close();
     fetched = isOk() ? storage.open() : null;
+  }
+
+  private static Path secure(Session copying, Path file) throws IOException, InterruptedException {
+    copying.join();
+    if (copying.status().isOk()) {
+      Durable.rewrite(file);
+    }
+    return file;
   }
 
   private void check(Path folder) throws IOException {

@@ -6,14 +6,17 @@ import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import com.alipay.sofa.jraft.util.Utils;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 
 /** What can be reached only by reflection. See {@code JRaftQuirksTest}. */
 public final class Internals {
   private static final Field CONF = field(NodeImpl.class, "conf");
   private static final Field BALLOT_BOX = field(NodeImpl.class, "ballotBox");
+  private static final Field HEARD_AT_MILLIS = field(NodeImpl.class, "lastLeaderTimestamp");
   private static final Field LOG = field(NodeImpl.class, "logManager");
 
   private Internals() {}
@@ -90,6 +93,12 @@ public final class Internals {
     }
   }
 
+  /** Until a follower takes its leader for gone, unless it hears from it. */
+  public static long nanosUntilTimeout(NodeImpl node) {
+    long silentMillis = Utils.monotonicMs() - (long) read(HEARD_AT_MILLIS, node);
+    return TimeUnit.MILLISECONDS.toNanos(node.getOptions().getElectionTimeoutMs() - silentMillis);
+  }
+
   /**
    * Makes a follower act as if its leader had been silent for a whole timeout. It then asks for
    * pre-votes, and grants them, so a leader that a majority still hears keeps its post. JRaft has
@@ -97,9 +106,7 @@ public final class Internals {
    */
   public static void forgetLeaderWasHeard(NodeImpl node) {
     try {
-      Field heardAtMillis = NodeImpl.class.getDeclaredField("lastLeaderTimestamp");
-      heardAtMillis.setAccessible(true);
-      heardAtMillis.setLong(node, Long.MIN_VALUE / 2);
+      HEARD_AT_MILLIS.setLong(node, Long.MIN_VALUE / 2);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this version of JRaft keeps its leader's lease elsewhere", e);
     }

@@ -7,7 +7,6 @@ import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import dev.tern.consensus.net.PeerNames;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** How JRaft is set up. */
 public final class RaftNodes {
@@ -49,7 +48,6 @@ public final class RaftNodes {
    * Starts the node's threads.
    *
    * @param founders the voters for as long as the log is empty
-   * @param mayTimeOut whether the node may take its leader for gone, and stand
    */
   public static synchronized boolean start(
       NodeImpl node,
@@ -58,7 +56,7 @@ public final class RaftNodes {
       JRaftServiceFactory storage,
       StateMachineAdapter applier,
       LinkRpcFactory.Outbox outbox,
-      BooleanSupplier mayTimeOut) {
+      ElectionTimer electionTimer) {
     var options = new LinkRpcFactory.Options(outbox);
     options.setInitialConf(PeerNames.configuration(founders));
     options.setServiceFactory(storage);
@@ -83,7 +81,7 @@ public final class RaftNodes {
 
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     boolean started =
-        ScopedValue.where(RaftTimers.MAY_TIME_OUT, mayTimeOut).call(() -> node.init(options));
+        ScopedValue.where(RaftTimers.FOR_ELECTIONS, electionTimer).call(() -> node.init(options));
     // Only JRaft's own server looks nodes up, and the entry would bar a namesake in this process.
     NodeManager.getInstance().remove(node);
     return started;

@@ -83,7 +83,7 @@ class JRaftQuirksTest {
                 storage,
                 machine,
                 peers,
-                () -> true))
+                new ElectionTimer(1_000_000, () -> 0, () -> true)))
         .isTrue();
   }
 

@@ -9,6 +9,8 @@ import dev.tern.node.Wire;
 import dev.tern.stream.Position;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,8 +21,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,15 +43,25 @@ public final class RecentGroups {
 
   private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(70);
 
+  /** Stands for that of a file which cannot be read. */
+  private static final long NO_CLUSTER = -1;
+
   private record Saved(Path file, long last, long nanos) {}
 
   /** Port events up to a number, and the newest group just then. */
   private record PortEvents(long group, long next, List<UpPorts.Event> events) {}
 
+  private record Content(
+      Path file, long cluster, long first, List<byte[]> groups, @Nullable PortEvents portEvents) {}
+
   private final Path folder;
   private final GroupHistory history;
   private final Supplier<UpPorts> ports;
   private final ArrayDeque<Saved> files = new ArrayDeque<>();
+
+  /** For the first restart, the files are read while the snapshot loads. */
+  private @Nullable CompletableFuture<List<Content>> ahead;
+
   private volatile long savedThrough;
   private volatile long savedPortEvents;
 
@@ -55,22 +69,29 @@ public final class RecentGroups {
     this.ports = ports;
     this.folder = folder;
     this.history = history;
+    ahead = CompletableFuture.supplyAsync(() -> readAll(folder), Thread::startVirtualThread);
   }
 
   /** Starts the history over at the position, with the saved groups that lead up to it. */
   public synchronized void restart(Position position) {
-    Map<Long, byte[]> found = new HashMap<>();
+    Long2ObjectMap<byte[]> found = new Long2ObjectOpenHashMap<>();
     List<PortEvents> portEvents = new ArrayList<>();
     files.clear();
-    if (Files.isDirectory(folder)) {
-      try (var listing = Files.list(folder)) {
-        for (Path file : listing.sorted().toList()) {
-          read(file, position.cluster(), found, portEvents);
-        }
-      } catch (IOException e) {
-        LOG.warn("cannot read the recent groups: {}", e.toString());
+    for (Content each : ahead == null ? readAll(folder) : ahead.join()) {
+      if (each.cluster != position.cluster()) {
+        var _ = each.file.toFile().delete();
+        continue;
       }
+      long group = each.first;
+      for (byte[] encoded : each.groups) {
+        found.put(group++, encoded);
+      }
+      if (each.portEvents != null) {
+        portEvents.add(each.portEvents);
+      }
+      files.add(new Saved(each.file, group - 1, history.nanoTime()));
     }
+    ahead = null;
     long before = position.group();
     while (found.containsKey(before)) {
       before--;
@@ -95,27 +116,41 @@ public final class RecentGroups {
     savedPortEvents = ports.get().next();
   }
 
-  private void read(Path file, long cluster, Map<Long, byte[]> found, List<PortEvents> portEvents)
-      throws IOException {
+  private static List<Content> readAll(Path folder) {
+    List<Content> all = new ArrayList<>();
+    if (Files.isDirectory(folder)) {
+      try (var listing = Files.list(folder)) {
+        for (Path file : listing.sorted().toList()) {
+          read(file, all);
+        }
+      } catch (IOException e) {
+        LOG.warn("cannot read the recent groups: {}", e.toString());
+      }
+    }
+    return all;
+  }
+
+  private static void read(Path file, List<Content> into) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     int end = bytes.length - Long.BYTES;
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
     if (end <= 0
         || in.getLong(end) != Digests.HASH.hashBytesToLong(bytes, 0, end)
-        || !List.of(FORMAT, FORMER_FORMAT).contains(in.readInt())
-        || in.readLong() != cluster) {
-      Files.delete(file);
+        || !List.of(FORMAT, FORMER_FORMAT).contains(in.readInt())) {
+      into.add(new Content(file, NO_CLUSTER, 0, List.of(), null));
       return;
     }
-    long group = in.readLong();
-    for (byte[] encoded : Wire.readList(in, Wire::readBytes)) {
-      found.put(group++, encoded);
-    }
-    if (in.readerIndex() < end) {
-      portEvents.add(
-          new PortEvents(group - 1, in.readLong(), Wire.readList(in, RecentGroups::readEvent)));
-    }
-    files.add(new Saved(file, group - 1, history.nanoTime()));
+    long cluster = in.readLong();
+    long first = in.readLong();
+    List<byte[]> groups = Wire.readList(in, Wire::readBytes);
+    PortEvents events =
+        in.readerIndex() < end
+            ? new PortEvents(
+                first + groups.size() - 1,
+                in.readLong(),
+                Wire.readList(in, RecentGroups::readEvent))
+            : null;
+    into.add(new Content(file, cluster, first, groups, events));
   }
 
   /** Call on the apply thread. Gives the task that saves what there is so far, on any thread. */
@@ -133,7 +168,10 @@ public final class RecentGroups {
       return;
     }
     long last = portEvents.group;
-    ByteBuf out = Unpooled.buffer().writeInt(FORMAT).writeLong(cluster);
+    ByteBuf out =
+        Unpooled.buffer(entries.stream().mapToInt(it -> it.encoded().length + Long.BYTES).sum())
+            .writeInt(FORMAT)
+            .writeLong(cluster);
     out.writeLong(last + 1 - entries.size());
     Wire.writeList(out, entries, (to, entry) -> Wire.writeBytes(to, entry.encoded()));
     Wire.writeList(out.writeLong(portEvents.next), portEvents.events, RecentGroups::writeEvent);
