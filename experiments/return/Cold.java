@@ -13,7 +13,7 @@ import java.util.zip.CheckedOutputStream;
 
 /**
  * Opens input-0's data folder, loads its snapshot and replays its log, in a fresh JVM. The checksum
- * of the image at the end shows whether two builds agree.
+ * of the image at the end shows whether two builds agree. -Drehearse=true tries {@code Rehearsal}.
  */
 public final class Cold {
   private static long nanos = System.nanoTime();
@@ -25,7 +25,12 @@ public final class Cold {
     var folder = new DataFolder(Path.of(args[0]), new Member("input-0", "cold", 1100), false, 8 << 20);
     lap("open");
     var machine = new ConfigMachine();
+    var loading = new java.util.concurrent.atomic.AtomicBoolean(true);
+    if (Boolean.getBoolean("rehearse")) {
+      Thread.ofPlatform().start(() -> System.out.print(new dev.tern.config.Rehearsal().run(loading::get) + " rehearsed; "));
+    }
     machine.load(folder.snapshotAtStart().openImage());
+    loading.set(false);
     lap("load");
     String name = folder.snapshotAtStart().path().getParent().getFileName().toString();
     long changes = 0;
