@@ -1,14 +1,13 @@
-# Healing: what is built, and the steps that are left
-
-**This is a plan. Only steps 1 and 2 are built.** The figures under "Options" come from a prototype on one core, with 100,000 switches,
-50,000 changes a second, 8 logical shards and 160 chassis nodes.
+# Healing: a map in the log, and a planner
 
 ## Problem
 
-The cluster file fixes who runs each shard. A lost replica is never replaced, two dead logical nodes stop every tenant until one is started,
-and adding a node takes a whole second tier. Yet these layers keep nothing on disk.
+The cluster file fixed who ran each shard. A lost replica was never replaced, two dead logical nodes stopped every tenant until one was started,
+and one more chassis node took 13 new processes in place of 12. Yet these layers keep nothing on disk.
 
 ## Options
+
+These figures come from a prototype on one core, with 100,000 switches, 50,000 changes a second, 8 logical shards and 160 chassis nodes.
 
 | | Records a change | |
 | --- | --- | --- |
@@ -17,39 +16,52 @@ and adding a node takes a whole second tier. Yet these layers keep nothing on di
 | Move buckets inside live streams | about 96 | The cheapest moves. But reports take silence for confirmation, so any doubt about a bucket's owner is a false `installed` |
 | **Fixed shards, and feeds that can be replaced** | about 96 | Chosen. A move loads one node's share again, beside the feed that serves |
 
-So a shard's content never changes, the log says who runs it, and no record's bytes depend on that.
+So a shard's content never changes, the log says who runs it, and no record's bytes depend on that. It rests on [zones](zones.md) and on
+[rebuilding from the past](rebuild-from-the-past.md), without which healing a logical shard would reload every chassis node.
 
-## Steps
+## The map
 
-1. [Zones](zones.md). Built.
-2. [Rebuilding from the past](rebuild-from-the-past.md). Built.
-3. **The map in the log.** A section of the state with each node's name, address, zone, rules version and wish to drain, and each shard's replicas.
-   A command replaces it only at the expected number. It stays out of the groups and their hash chain, and a restore drops it. The file only seeds it.
-4. **Logical nodes are added, drained and healed.** A pure planner wants, in order: a replica for each shard, two, different zones, different hosts, even
-   load, few moves. A node is lost once no input controller hears it: after 30 s, or 1 s if its twin is lost too.
-5. **Feeds.** A feed is a rules version, a count of logical shards and a set of chassis shards. It takes the place of `layout`. A property test must show
-   that other feeds never change its bytes.
-6. **Chassis nodes are added, drained and healed.** The heir loads a second feed. With both stores at one group and no part held, it compares each kept switch's
-   digest, and swaps the store under the live `Fleet`s. The leaver yields to its twin, the map changes, and the usual hand-back follows.
-7. **Balance,** by moving whole shards off a node that stays a quarter over the mean for a minute. New rules become an add and a drain.
-8. **Doubling the chassis shards,** by overlapping pairs. `tern resize` stays until then.
+`ShardMap` lists the nodes, and for each shard two places and at most one heir. A command replaces it only with the next number. It is in no group,
+and a restore drops it. A node acts on whichever map it has, so any map may follow any other.
 
-## Where each step starts in the code
+| Question | Choice | What lost, and why |
+| --- | --- | --- |
+| How does it reach a node? | On a link of its own to each input controller, which the node dials at the port that it uses anyway. The node's readiness goes back five times a second, and is its sign of life | Inside the streams: a node with no shard has none. Input controllers dialing: a node that is not in the map could not tell "not yet added" from "of a second tier", and would drive switches by its file |
+| Which of several does a node take? | The leader's, or else a higher number | The highest alone: numbers go back in a restore or a forced recovery |
+| When is the first logged? | At level 7, once a node of each layer is heard | At the first move: until then a new leader with an edited file would have reshaped the whole cluster |
+| What of a second tier? | Its file shares no name with the map, so it goes by the file. A leader with that file maps it once a whole layer of the old tier is silent | Seeding again whenever the file differs: `tern node add` makes files differ |
+| Whose address counts? | The reader's file, for a node that came from a file; else the map's | The map's alone would end proxies and moves by editing the file. The file's alone would break a name that is used again |
 
-| Step | |
-| --- | --- |
-| 3 | `ClusterFile.shards` is the only source of who runs what, for `LogicalController`, `ChassisNode`, `ChassisReplica` and `Targets`. Input controllers count nodes through `Controllers`, and also straight from the file in `StatusRoutes`, `Spread`, `GroupPace` and `InputController`. `VoterNews` already pushes the voters down both links, and can carry the map |
-| 4 | A logical node can run any number of replicas behind one `StreamPort`, and a request names its shard. A new replica already continues its receivers' streams. Missing: stopping a `LogicalReplica`, `StreamSender` or `StreamReceiver`, and telling a chassis node of new senders. `Subscription.followSenders` does that for input controllers, but never drops a sender of the file, and `Standby` holds on to the first two |
-| 4 | A healed replica must not load before its receivers have dialed it. It allows them 100 ms, and one that is later costs a second load. They learn of it only from the map, so let it wait for them |
-| 4 | Step 4 needs no feeds: only the chassis layer's placement shapes bytes. So it is the cheapest large gain. `tern bench --scenario pair --hold 30s` cannot keep its bound until then, and is its test |
-| 5 | `Part.cost` counts the catch-ups of all nodes and picks the lane, so one node's bytes depend on the whole placement. In the prototype, moving a standby between two other nodes changed 4 of 3,200 outputs |
-| 6 | `Heirs` chooses only second replicas, and from scratch. The planner needs its order of preferences, but must start from the present map |
+## The planner
 
-## Traps
+`Planner.next` is a pure function of the map, each node's `Attendance` and the logical shards' costs. `Healing` gives a silent node's place to another in one map.
+`Shifts` moves a replica between living nodes in up to three: the heir loads, the leaver yields its switches, the place changes. Two heirs load at a time in a layer.
 
-- Give a warming chassis replica no `Fleet` until it has linked to its twin. Alone, it would take itself for the only driver.
-- A new feed's receiver may ask for groups from before the feed. The history has no output for those, and an empty marker would be a lie.
-- `SpanLeave` removes a switch's rules, so it cannot be how a node gives a switch up.
-- Twins do not compare rules versions when they meet. An input controller learns a chassis node's shards once, when the link opens.
-- No majority means no new map. That is safe: at worst two replicas race for a switch, whose version rule decides.
-- With the past out of reach, chassis nodes still reload. Input controllers that have all just restarted reach back only to about their last snapshot.
+- **A node is silent only if no input controller hears it.** The leader asks the others before it acts. Silence is counted in ticks, so a paused leader blames nobody.
+- **Of two silent replicas, only one is replaced after 1 s.** That halves the loading in the crisis. And if both only hung, one comes back loaded.
+- **An heir must have been heard throughout, or for 5 s.** Otherwise the first node back from a general restart would get every shard.
+- **Shares are bounded,** at three times the usual for second replicas and eight for the only one. Input controllers that hear one node of 160 must not kill that one too.
+- **Each absence doubles a node's wait for its share,** from 10 s. After three it gets no second replica either. In `PlannerTest`, a node that comes and goes
+  at any period up to two minutes causes no move after its sixth return.
+- **A move must lower a sum of squares** by a margin: of each node's load, its load in first places, and its load in second places. So moves end, and a load that wavers by 20% causes none.
+  Totals alone let one node lead everything. Each kind of place alone gives a fourth logical node nothing.
+- **Chassis shards weigh alike,** since switches are dealt to them in turn and a wide tenant is on all. A logical shard weighs a tenth of a core, plus its compiling in the last minute.
+- The design wanted no balancing during an overload. That was dropped: adding a node is the cure for one.
+
+## Figures
+
+Small clusters with 6 logical nodes, on four shared cores:
+
+| | Before | Now |
+| --- | --- | --- |
+| Two logical nodes of a shard die: longest wait | until one is started | 1.2 s |
+| A zone dies that held both replicas of some chassis shards: longest wait | until one is started | 1.9 s |
+| From 6 to 7 chassis nodes: processes stopped, and started | 12, and 13 | 0, and 1 |
+
+## What is left
+
+- The counts of shards are those of the founding. Doubling them by overlapping pairs is not built, so `tern resize` keeps the second tier for that, and so does a new rules version.
+- The map has no rules version. The first release after this one must keep a node of other rules from being chosen as an heir.
+- The leader's pace of groups still counts the nodes of its cluster file.
+- A chassis node that starts while it reaches no input controller goes by its file, and does not ask its peers for a map. That is safe, since the switch fences every writer.
+- A node that is heard but does no work, such as one cut off from the layer above, is not replaced.

@@ -20,6 +20,7 @@ import dev.tern.cli.operate.CertsCommand;
 import dev.tern.cli.operate.ForgetCommand;
 import dev.tern.cli.operate.InitCommand;
 import dev.tern.cli.operate.MembersCommand;
+import dev.tern.cli.operate.NodeCommand;
 import dev.tern.cli.operate.RestoreCommand;
 import dev.tern.cli.operate.TokenCommand;
 import dev.tern.cli.read.AuditCommand;
@@ -97,6 +98,7 @@ public final class Tern {
           ControllerCommand.Logical.class,
           ControllerCommand.Chassis.class,
           SwitchesCommand.class,
+          NodeCommand.class,
           MembersCommand.class,
           BackupCommand.class,
           RestoreCommand.class,

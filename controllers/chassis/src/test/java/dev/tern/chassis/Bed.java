@@ -173,7 +173,7 @@ final class Bed {
   }
 
   Readiness readiness(String name) {
-    return posts.get(name).standing();
+    return posts.get(name).readiness();
   }
 
   /** How many switches the node serves, as the first or as the second replica. */

@@ -45,6 +45,7 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
+import dev.tern.node.map.ShardMap;
 import dev.tern.stream.Position;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -92,6 +93,7 @@ public final class ConfigMachine {
   /** Sets the cluster's id: at founding, and again when a backup is restored. Groups count on. */
   public synchronized void takeId(long clusterId) {
     state.position = new Position(clusterId, position().group(), position().chain());
+    state.map.drop();
     state.installed = new InstalledChanges();
     showApplied();
   }
@@ -182,6 +184,11 @@ public final class ConfigMachine {
   /** Oldest first. Thread-safe. */
   public List<HistoryStarts.Start> historyStarts() {
     return state.histories.all();
+  }
+
+  /** Who runs each shard, or null if the log has yet to say. Thread-safe. */
+  public @Nullable ShardMap map() {
+    return state.map.get();
   }
 
   public Levels levels() {
@@ -487,7 +494,7 @@ public final class ConfigMachine {
       case Command.IssueToken(String name, Token token) -> {
         return call(new Command.GrantToken(Access.Role.TENANT, name, token, 0, 0), null, group, 0);
       }
-      case Command.GrantToken _, Command.RevokeToken _, Command.Forget _ -> {
+      case Command.GrantToken _, Command.RevokeToken _, Command.Forget _, Command.Remap _ -> {
         return call(logged.command, null, group, timeMillis);
       }
       case Command.Installed(long through, var spans) -> state.installed.add(through, spans);
@@ -546,6 +553,7 @@ public final class ConfigMachine {
         }
       }
       case Command.Forget(String name) -> group.forget(name);
+      case Command.Remap(ShardMap map) -> state.map.replace(map);
       default -> throw new IllegalArgumentException("not an operator's call");
     }
     return new Result.Done();

@@ -152,7 +152,15 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       membership = new Membership(loop, self, node, peers, newcomers, () -> leader, this::handOver);
       scrutiny =
           new Scrutiny(
-              self, cluster, this::onLoop, host.newLoop("receipts"), node, folder, applier, peers);
+              self,
+              cluster,
+              this::onLoop,
+              host.newLoop("receipts"),
+              node,
+              folder,
+              applier,
+              peers,
+              machine::lowerNodes);
       if (!RaftNodes.start(
           node,
           settings.electionTimeoutMillis(),

@@ -15,7 +15,9 @@ import dev.tern.consensus.net.PeerNames;
 import dev.tern.consensus.net.Peers;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Digests;
+import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
+import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.receipt.Receipt;
 import dev.tern.node.receipt.WitnessLinks;
@@ -27,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,7 +62,9 @@ final class Scrutiny {
   private final Applier<?> applier;
   private final Peers peers;
   private final WitnessLinks witnesses;
-  private final int listed;
+  private final ClusterFile file;
+  private final Supplier<List<Member>> lowerNodes;
+  private List<Endpoint> dialed;
   private final Alibi alibi = new Alibi(this::has);
   private final Set<PeerLink> cleared = new HashSet<>();
 
@@ -90,27 +95,36 @@ final class Scrutiny {
       NodeImpl node,
       DataFolder folder,
       Applier<?> applier,
-      Peers peers) {
+      Peers peers,
+      Supplier<List<Member>> lowerNodes) {
+    this.file = cluster;
+    this.lowerNodes = lowerNodes;
     this.self = self;
     this.loop = loop;
     this.node = node;
     this.folder = folder;
     this.applier = applier;
     this.peers = peers;
-    var lower =
-        Stream.concat(cluster.logical().stream(), cluster.chassis().stream())
-            .map(member -> cluster.endpoint(member, Service.RECEIPTS))
-            .toList();
-    listed = lower.size();
+
+    dialed = addresses();
     witnesses =
         new WitnessLinks(
             witnessesLoop,
-            () -> lower,
+            this::addresses,
             this::newest,
             (receipts, inputs) -> loop.execute(() -> shown(receipts, inputs)));
     known = new HashSet<>(folder.livesAtStart().keySet());
     cluster.inputs().forEach(member -> known.add(member.name()));
     justBegun = folder.promises().log().index() <= 1;
+  }
+
+  /** Those of the cluster file count too, since an old disk has an old map. */
+  private List<Endpoint> addresses() {
+    return Stream.of(lowerNodes.get(), file.logical(), file.chassis())
+        .flatMap(List::stream)
+        .map(member -> file.endpoint(member, Service.RECEIPTS))
+        .distinct()
+        .toList();
   }
 
   /** A witness that has restarted has no receipt, but its cluster file may tell of a growth. */
@@ -190,8 +204,13 @@ final class Scrutiny {
 
   /** Call at each tick. A follower may lack what it likes. */
   void review() {
+    if (!addresses().equals(dialed)) {
+      dialed = addresses();
+      witnesses.hear(() -> {});
+    }
+    int mapped = lowerNodes.get().size();
     long answering = witnesses.answering();
-    UNHEARD.set((double) (listed - answering));
+    UNHEARD.set((double) Math.max(0, (mapped == 0 ? dialed.size() : mapped) - answering));
     answeredNanos = answering > 0 ? System.nanoTime() : answeredNanos;
     witnessed = System.nanoTime() - answeredNanos < UNWITNESSED_NANOS;
     List<String> voters = PeerNames.names(node.getCurrentConf());

@@ -1,6 +1,7 @@
 package dev.tern.consensus;
 
 import dev.tern.node.FeatureLevel;
+import dev.tern.node.Member;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -103,6 +104,11 @@ public interface StateMachine<R> {
    * The number of the last change that a client could miss. An entry that moves it gets a receipt.
    */
   long group();
+
+  /** The logical and chassis controllers that the log names, if any. Any thread may call this. */
+  default List<Member> lowerNodes() {
+    return List.of();
+  }
 
   /** Captures the state quickly: commits wait meanwhile. */
   Image capture();

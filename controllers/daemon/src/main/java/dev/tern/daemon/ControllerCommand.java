@@ -14,7 +14,7 @@ import dev.tern.node.Tls;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.HttpLimits;
 import dev.tern.node.http.HttpServer;
-import dev.tern.node.receipt.ReceiptKeeper;
+import dev.tern.node.map.MapPost;
 import io.netty.handler.ssl.ClientAuth;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -118,7 +119,8 @@ public abstract class ControllerCommand implements Callable<Integer> {
     }
   }
 
-  final void serve(ClusterFile cluster, AdminRoutes routes) {
+  final void serve(ClusterFile cluster, BiFunction<NettyHost, MapPost, AdminRoutes> starter) {
+    AdminRoutes routes = new LowerNode(cluster, name, starter).routes();
     Tls tls = Tls.of(cluster, name);
     HttpServer.start(
         cluster.endpoint(cluster.member(name), Service.HTTP),
@@ -166,10 +168,12 @@ public abstract class ControllerCommand implements Callable<Integer> {
 
     @Override
     void start(ClusterFile cluster) {
-      var host = new NettyHost(cluster, name);
-      ReceiptKeeper.start(host, cluster, name);
-      var controller = LogicalController.start(host, cluster, name);
-      serve(cluster, new AdminRoutes(controller::ready, controller::status, host::stuckLoop));
+      serve(
+          cluster,
+          (host, maps) -> {
+            var controller = LogicalController.start(host, cluster, name, maps);
+            return new AdminRoutes(controller::ready, controller::status, host::stuckLoop);
+          });
     }
   }
 
@@ -181,10 +185,12 @@ public abstract class ControllerCommand implements Callable<Integer> {
 
     @Override
     void start(ClusterFile cluster) {
-      var host = new NettyHost(cluster, name);
-      ReceiptKeeper.start(host, cluster, name);
-      var controller = ChassisController.start(host, cluster, name);
-      serve(cluster, new AdminRoutes(controller::ready, controller::status, host::stuckLoop));
+      serve(
+          cluster,
+          (host, maps) -> {
+            var controller = ChassisController.start(host, cluster, name, maps);
+            return new AdminRoutes(controller::ready, controller::status, host::stuckLoop);
+          });
     }
   }
 }

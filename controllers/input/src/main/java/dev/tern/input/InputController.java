@@ -17,12 +17,14 @@ import dev.tern.input.duty.HeapReport;
 import dev.tern.input.duty.KeptProgress;
 import dev.tern.input.duty.LevelRollout;
 import dev.tern.input.duty.PeersProgress;
+import dev.tern.input.duty.Placer;
 import dev.tern.input.duty.VoterNews;
 import dev.tern.input.event.EventRoutes;
 import dev.tern.input.event.Followers;
 import dev.tern.input.event.GroupRoutes;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.Controllers;
+import dev.tern.input.health.MapView;
 import dev.tern.input.health.Monitor;
 import dev.tern.input.health.NodeProbes;
 import dev.tern.input.health.Settler;
@@ -43,6 +45,7 @@ import dev.tern.input.replica.Configuration;
 import dev.tern.input.route.AuditRoutes;
 import dev.tern.input.route.ForgetRoutes;
 import dev.tern.input.route.LogRoutes;
+import dev.tern.input.route.NodeRoutes;
 import dev.tern.input.route.ResourceRoutes;
 import dev.tern.input.route.TokenRoutes;
 import dev.tern.input.route.TraceRoutes;
@@ -69,6 +72,8 @@ import dev.tern.node.Tuning;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.HttpLimits;
 import dev.tern.node.http.HttpServer;
+import dev.tern.node.map.Layer;
+import dev.tern.node.map.MapDesk;
 import io.netty.handler.ssl.ClientAuth;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -119,10 +124,12 @@ public final class InputController implements AutoCloseable {
     closers.push(host::close);
     closers.push(workers::close);
     try {
-      Loop loop = host.newLoop("installs");
+      var maps = new MapView(cluster, machine::map);
+      var desk = new MapDesk();
+      Loop loop = desk.sharing(host.newLoop("installs"));
       var history = new GroupHistory(tuning.get(Tunable.GROUP_HISTORY_BYTES), System::nanoTime);
       Executor applyThread = task -> startedLog.thenAccept(log -> log.applyThread().execute(task));
-      Loop groupsLoop = host.newLoop("groups");
+      Loop groupsLoop = desk.sharing(host.newLoop("groups"));
       var publisher =
           new GroupPublisher(
               groupsLoop,
@@ -169,7 +176,8 @@ public final class InputController implements AutoCloseable {
               sampler.andThen(migrations).andThen(news::applied),
               news::skipped,
               meter,
-              installs::highestHeard);
+              installs::highestHeard,
+              maps);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);
@@ -178,9 +186,10 @@ public final class InputController implements AutoCloseable {
       closers.push(trail::close);
 
       configuration = new Configuration(machine, log);
+
       installs.onDivergence(
           new Witnesses(
-              cluster.chassis().size(),
+              () -> maps.get().holders(Layer.CHASSIS),
               log::era,
               machine::historyBegan,
               System::nanoTime,
@@ -188,7 +197,8 @@ public final class InputController implements AutoCloseable {
       installs.recordSeatsIn(new LoggedSeats(configuration, log::leads));
       var probes = new NodeProbes(cluster, host.tls(), configuration::switches);
       closers.push(probes::close);
-      var controllers = new Controllers(cluster, name, log::voters, () -> log.status().leader());
+      var controllers =
+          new Controllers(cluster, name, log::voters, () -> log.status().leader(), maps);
       var health = new ClusterHealth(controllers, probes::ask, loop::nanoTime);
       var unheard = new UnheardSwitches(configuration, health);
       var settler = new Settler(installs, configuration, health::outOfTouch);
@@ -196,15 +206,7 @@ public final class InputController implements AutoCloseable {
       installs.absences.inquireBy(new ChassisInquiry(health, () -> log.status().members()));
       var ports = new PortStates(configuration, unheard, workers.housekeeping());
       monitor =
-          new Monitor(
-              log,
-              configuration,
-              state,
-              admission,
-              settler,
-              health,
-              unheard::hearsAll,
-              cluster.placement(cluster.chassis()).shards());
+          new Monitor(log, configuration, state, admission, settler, health, unheard::hearsAll);
       var mark = new InstalledMark(data.resolve("installed"), installs);
       var recollection =
           new RecollectionFile(data.resolve("confirmed"), installs, Thread::startVirtualThread);
@@ -221,6 +223,8 @@ public final class InputController implements AutoCloseable {
       new LevelRollout(health, configuration::submit).addTo(duties, monitor);
       new HeapReport(name, machine, configuration).addTo(duties, monitor);
       new VoterNews(controllers, installs, publisher).addTo(duties);
+      var placer = Placer.of(health, desk, configuration);
+      placer.addTo(new Duties(host.newLoop("map")));
       new GatewayFailover(configuration, installs, health).addTo(duties);
       migrations.addTo(duties, configuration, waits, workers.bulk());
       var roll = new RollCall(controllers, probes, monitor, workers.bulk());
@@ -241,8 +245,8 @@ public final class InputController implements AutoCloseable {
       new LagRoutes(configuration, history, waits, workers).addTo(routes);
       new ForgetRoutes(configuration, workers).addTo(routes);
       new LogRoutes(log, configuration).addTo(routes);
+      new NodeRoutes(configuration, controllers, desk, placer, workers.bulk()).addTo(routes);
       new StatusRoutes(
-              cluster,
               name,
               state,
               configuration,
@@ -260,6 +264,7 @@ public final class InputController implements AutoCloseable {
               monitor::ready,
               () ->
                   roll.answer(monitor.own())
+                      .putPOJO(Placer.SILENCES, desk.silences())
                       .putPOJO(ChassisInquiry.FIELD, installs.absences.heardHere()),
               host::stuckLoop);
       Tls tls = host.tls();

@@ -103,7 +103,8 @@ public final class LogicalController {
     var node = new LogicalController(host, cluster, name, promptRules);
     Loop loop = node.seconds.loop();
     maps.follow(loop, node::follow);
-    loop.execute(() -> loop.every(TELLING_NANOS, () -> maps.tell(node.standing())));
+    loop.execute(() -> loop.every(TELLING_NANOS, () -> maps.tell(node.readiness())));
+    loop.execute(() -> loop.every(TimeUnit.SECONDS.toNanos(1), () -> maps.tellBusy(node.busy())));
     return node;
   }
 
@@ -135,7 +136,7 @@ public final class LogicalController {
     mapNumber = map.number();
   }
 
-  private Readiness standing() {
+  private Readiness readiness() {
     return new Readiness(
         mapNumber,
         status().shards().stream()
@@ -143,6 +144,12 @@ public final class LogicalController {
             .map(ShardStatus::shard)
             .collect(Collectors.toSet()),
         Set.of());
+  }
+
+  private Map<Integer, Float> busy() {
+    return replicas.entrySet().stream()
+        .collect(
+            Collectors.toMap(it -> it.getKey().shard().index(), it -> it.getValue().sampleBusy()));
   }
 
   public boolean ready() {

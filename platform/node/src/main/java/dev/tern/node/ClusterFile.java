@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 
 /**
  * The description of a deployment, the same on every node.
@@ -59,7 +60,7 @@ public record ClusterFile(
             member.name() + " needs a host, with no spaces in it");
         require(names.add(member.name()), "two nodes are named " + member.name());
         require(
-            member.port() > 0 && member.port() + Member.PORTS <= 65536,
+            member.port() > 0 && member.port() <= 65536 - Member.PORTS,
             member.name() + " needs a port from 1 to " + (65536 - Member.PORTS));
       }
     }
@@ -77,19 +78,25 @@ public record ClusterFile(
     }
   }
 
-  /**
-   * Reads a file that people edit: it may have comments and trailing commas, but no field twice.
-   */
+  /** For a file that people edit: it may have comments and trailing commas, but no field twice. */
+  public static ObjectReader reader() {
+    return Json.MAPPER
+        .readerFor(ClusterFile.class)
+        .withFeatures(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_TRAILING_COMMA)
+        .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+        .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
+  }
+
   public static ClusterFile read(Path file) {
-    ClusterFile cluster =
-        Json.MAPPER
-            .readerFor(ClusterFile.class)
-            .withFeatures(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_TRAILING_COMMA)
-            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-            .readValue(file);
+    ClusterFile cluster = reader().readValue(file);
     require(cluster != null, file + " describes no cluster");
     return cluster;
+  }
+
+  /** The same settings for other nodes. */
+  public ClusterFile with(List<Member> inputs, List<Member> logical, List<Member> chassis) {
+    return new ClusterFile(
+        format, operatorTokenSha256, tls, plaintext, inputs, logical, chassis, tuning);
   }
 
   public void requireDistinctPorts() {

@@ -22,11 +22,21 @@ public final class NettyHost implements Host, AutoCloseable {
   }
 
   public NettyHost(@Nullable Tls tls) {
-    this.tls = tls;
-    this.contexts =
+    this(
+        tls,
         tls == null
             ? null
-            : new Contexts(tls.server(ClientAuth.REQUIRE), tls.client(), tls.switchClient());
+            : new Contexts(tls.server(ClientAuth.REQUIRE), tls.client(), tls.switchClient()));
+  }
+
+  private NettyHost(@Nullable Tls tls, @Nullable Contexts contexts) {
+    this.tls = tls;
+    this.contexts = contexts;
+  }
+
+  /** A host with the same certificate, whose loops are closed apart from this one's. */
+  public NettyHost another() {
+    return new NettyHost(tls, contexts);
   }
 
   public @Nullable Tls tls() {

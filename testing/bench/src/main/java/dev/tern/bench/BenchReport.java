@@ -8,6 +8,7 @@ import dev.tern.launcher.UsageMeter.Usage;
 import dev.tern.load.HonestTimes;
 import dev.tern.load.Latency;
 import dev.tern.load.LoadSummary;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -127,7 +128,8 @@ public record BenchReport(
                 load.refusal().p50Ms(),
                 load.refusal().p99Ms())
             : "")
-        + (scenario == Scenario.ZONE || scenario == Scenario.PAIR
+        + (EnumSet.of(Scenario.ZONE, Scenario.PAIR, Scenario.ONE_BY_ONE, Scenario.NODES)
+                .contains(scenario)
             ? format("%d 429s, %d reloads; ", load.statuses().getOrDefault("429", 0L), reloads)
             : "")
         + (check.afterReturn().count() == 0

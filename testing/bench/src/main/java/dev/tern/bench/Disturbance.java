@@ -2,10 +2,13 @@ package dev.tern.bench;
 
 import static java.util.stream.Collectors.partitioningBy;
 
+import dev.tern.client.TernClient;
 import dev.tern.launcher.Chaos;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.LocalCluster;
+import dev.tern.launcher.LocalNodes;
 import dev.tern.launcher.Node;
+import dev.tern.launcher.NodeCalls;
 import dev.tern.launcher.RandomFaults;
 import dev.tern.launcher.Resize;
 import dev.tern.launcher.Role;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * A scenario's part while the load is measured. A fault begins a quarter of the way in, so that the
@@ -47,6 +51,8 @@ public record Disturbance(
       }
       case OVERLOAD -> overload(cluster, chaos, measured);
       case ZONE, PAIR -> hit(cluster, chaos, besides, measured.dividedBy(4));
+      case ONE_BY_ONE -> oneByOne(cluster, chaos, measured);
+      case NODES -> replaceNodes(cluster, chaos, measured);
       case ROLL -> chaos.roll(choose(cluster));
       case RESIZE -> {
         Pause.sleep(measured.dividedBy(10));
@@ -71,6 +77,38 @@ public record Disturbance(
     List<Node> nodes = choose(cluster);
     chaos.inflict(fault, nodes, hold);
     chaos.awaitReady(nodes);
+  }
+
+  private void oneByOne(LocalCluster cluster, Chaos chaos, Duration measured) {
+    var chooser = new Targets(cluster, new Random(seed));
+    List<List<Node>> doomed =
+        Stream.of(Role.LOGICAL, Role.CHASSIS)
+            .map(role -> chooser.select(role + ":" + (cluster.nodes(role).size() - 1)))
+            .toList();
+    int turns = Math.max(doomed.getFirst().size(), doomed.getLast().size());
+    for (int turn = 0; turn <= turns; turn++) {
+      Pause.sleep(measured.dividedBy(turns + 1L));
+      for (List<Node> layer : doomed) {
+        if (turn < layer.size()) {
+          chaos.inflict(Fault.KILL, List.of(layer.get(turn)));
+        }
+      }
+    }
+    chaos.mend(cluster.controllers());
+    chaos.awaitReady(cluster.controllers());
+  }
+
+  private static void replaceNodes(LocalCluster cluster, Chaos chaos, Duration measured) {
+    long end = System.nanoTime() + measured.toNanos();
+    try (var client = new TernClient(cluster.access())) {
+      var nodes = new LocalNodes(cluster, chaos, new NodeCalls(client, _ -> {}));
+      for (int turn = 0; System.nanoTime() - end < 0; turn++) {
+        Role role = turn % 2 == 0 ? Role.CHASSIS : Role.LOGICAL;
+        Node oldest = cluster.nodes(role).getFirst();
+        nodes.add(role, null, oldest.zone());
+        nodes.remove(List.of(oldest), NodeCalls.USUAL_LIMIT);
+      }
+    }
   }
 
   /** A target is slowed only until it is hit, since slowing would end its pause. */

@@ -34,6 +34,10 @@ public enum Scenario {
   ZONE(null),
   /** Both replicas of a logical shard die at once, and start again. */
   PAIR(null),
+  /** A logical and a chassis controller die at even intervals, until one of each is left. */
+  ONE_BY_ONE(null),
+  /** For the whole run, a node is added or one is drained, in each layer by turns. */
+  NODES(null),
   RANDOM(null),
   /** The widest tenant adds and drops 500 ports every few seconds. */
   WIDE(null),

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.function.UnaryOperator;
 
 /** Writes what a cluster starts from: its cluster file, operator token and certificates. */
 public final class Deployment {
@@ -38,6 +39,20 @@ public final class Deployment {
     Folders.writeJson(file, cluster);
     try {
       Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Replaces a cluster file's text at one stroke, unless the new one describes no cluster. */
+  public static void edit(Path file, UnaryOperator<String> change) {
+    try {
+      Path real = file.toRealPath();
+      String text = change.apply(Files.readString(real).replaceFirst("\\A\uFEFF", ""));
+      ClusterFile.reader().readValue(text);
+      var permissions = Files.getPosixFilePermissions(real);
+      Folders.writePrivate(real, text);
+      Files.setPosixFilePermissions(real, permissions);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

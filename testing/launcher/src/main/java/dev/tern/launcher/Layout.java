@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where each node of a local cluster has its files and ports. Controllers take the first ports, in
@@ -75,17 +76,34 @@ record Layout(Path dir, ClusterSpec spec) {
   List<Node> controllers(List<Role> layers, List<Node> present) {
     var taken = new ArrayList<>(present);
     for (Role role : layers) {
-      int first =
-          present.stream()
-              .filter(node -> node.role() == role)
-              .mapToInt(node -> Integer.parseInt(node.name().substring((role + "-").length())) + 1)
-              .max()
-              .orElse(0);
+      int first = nextNumber(role, present);
       for (int i = 0; i < spec.count(role); i++) {
-        taken.add(controller(role, first + i, freeSlot(taken)));
+        taken.add(controller(role, first + i, spec.zoneOf(first + i), freeSlot(taken)));
       }
     }
     return List.copyOf(taken.subList(present.size(), taken.size()));
+  }
+
+  private static int nextNumber(Role role, List<Node> present) {
+    return present.stream()
+        .filter(node -> node.role() == role)
+        .mapToInt(node -> number(role, node.name()) + 1)
+        .max()
+        .orElse(0);
+  }
+
+  private static int number(Role role, String name) {
+    if (!name.matches(role + "-(0|[1-9][0-9]{0,5})")) {
+      throw new IllegalArgumentException(
+          "on this machine a %s controller is named %s-NUMBER".formatted(role, role));
+    }
+    return Integer.parseInt(name.substring((role + "-").length()));
+  }
+
+  /** One more controller, by default with the next number and that number's zone. */
+  Node newController(Role role, @Nullable String name, @Nullable String zone, List<Node> present) {
+    int number = name == null ? nextNumber(role, present) : number(role, name);
+    return controller(role, number, zone == null ? spec.zoneOf(number) : zone, freeSlot(present));
   }
 
   private int freeSlot(List<Node> taken) {
@@ -103,15 +121,14 @@ record Layout(Path dir, ClusterSpec spec) {
     return spec.basePort() + slot * Member.PORTS;
   }
 
-  private Node controller(Role role, int number, int slot) {
+  private Node controller(Role role, int number, @Nullable String zone, int slot) {
     String name = role + "-" + number;
     String host =
         spec.partitionable() ? namespaces().address(Namespaces.FIRST_CONTROLLER + slot) : LOOPBACK;
     String data = dir.resolve(name).toString();
     String output = dir.resolve("logs").resolve(name + ".log").toString();
     return withCurrentCommand(
-        new Node(
-            name, role, spec.zoneOf(number), 0, host, port(slot), data, output, null, List.of()));
+        new Node(name, role, zone, 0, host, port(slot), data, output, null, List.of()));
   }
 
   /** The controller as this installation, JDK and spec would run it. */

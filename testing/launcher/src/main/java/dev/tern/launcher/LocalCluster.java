@@ -157,7 +157,7 @@ public final class LocalCluster {
                     .toList()));
   }
 
-  private static void requirePorts(ClusterSpec spec, Node node) {
+  static void requirePorts(ClusterSpec spec, Node node) {
     if (!(node.isController() && spec.partitionable())) {
       Ports.requireFree(node, node.isController() ? Member.PORTS : 1);
     }

@@ -13,15 +13,19 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Changes how many logical and chassis controllers a running cluster has. A second tier starts
- * beside the first and catches up, and then the first stops. Both may write to a switch meanwhile,
- * since it fences every writer.
+ * Changes how many logical and chassis controllers a running cluster has. As a rule nodes are added
+ * and drained. But a layer that is to have more nodes than shards needs new shards. Then a second
+ * tier starts beside the first and catches up, and the first stops. Both may write to a switch
+ * meanwhile, since it fences every writer.
  */
 public final class Resize {
+  private static final List<Role> LOWER = List.of(Role.LOGICAL, Role.CHASSIS);
+
   private Resize() {}
 
   public static void run(
       LocalCluster cluster, Chaos chaos, int logical, int chassis, Consumer<String> progress) {
+
     List<Node> listed = withoutOldTiers(cluster);
     if (Startup.runsAnother(listed)) {
       throw new IllegalStateException(
@@ -29,6 +33,31 @@ public final class Resize {
     }
     cluster.awaitReady(listed);
     ClusterSpec spec = cluster.spec().resized(logical, chassis);
+    try (var client = new TernClient(cluster.access())) {
+      var calls = new NodeCalls(client, progress);
+      if (!hasOldTier(cluster)
+          && LOWER.stream().allMatch(it -> spec.count(it) <= calls.shards(it))) {
+        LOWER.forEach(
+            role -> byNodes(new LocalNodes(cluster, chaos, calls), role, spec.count(role)));
+        return;
+      }
+    }
+    byTier(cluster, chaos, spec, progress);
+  }
+
+  private static void byNodes(LocalNodes local, Role role, int count) {
+    List<Node> nodes = local.cluster().nodes(role);
+    if (nodes.size() > count) {
+      local.remove(nodes.subList(count, nodes.size()), NodeCalls.USUAL_LIMIT);
+    }
+    for (int have = nodes.size(); have < count; have++) {
+      local.add(role, null, null);
+    }
+  }
+
+  private static void byTier(
+      LocalCluster cluster, Chaos chaos, ClusterSpec spec, Consumer<String> progress) {
+    List<Node> listed = withoutOldTiers(cluster);
     List<Node> oldTier = lowerLayers(cluster);
     List<Node> newTier = newTier(cluster, spec);
     Runnable goBack =
@@ -90,8 +119,7 @@ public final class Resize {
   }
 
   static List<Node> newTier(LocalCluster cluster, ClusterSpec spec) {
-    return new Layout(cluster.dir(), spec)
-        .controllers(List.of(Role.LOGICAL, Role.CHASSIS), cluster.nodes());
+    return new Layout(cluster.dir(), spec).controllers(LOWER, cluster.nodes());
   }
 
   static void startTier(LocalCluster cluster, Chaos chaos, ClusterSpec spec, List<Node> tier) {
@@ -106,11 +134,18 @@ public final class Resize {
   static void finish(LocalCluster cluster, Chaos chaos, List<Node> oldTier) {
     chaos.note("retire", oldTier);
     retire(cluster, oldTier);
-    // Input controllers read the cluster file at start, for the nodes that their status lists.
+    // Input controllers read the cluster file at start, and their leader then maps its tier.
     chaos.roll(cluster.nodes(Role.INPUT));
+    String first = cluster.nodes(Role.CHASSIS).getFirst().name();
+    try (var client = new TernClient(cluster.access())) {
+      var calls = new NodeCalls(client, _ -> {});
+      if (!Waiting.until(NodeCalls.USUAL_LIMIT, () -> calls.find(first).isPresent())) {
+        throw new IllegalStateException("the input controllers do not hear the new tier");
+      }
+    }
   }
 
-  private static void retire(LocalCluster cluster, List<Node> tier) {
+  static void retire(LocalCluster cluster, List<Node> tier) {
     List<String> names = tier.stream().map(Node::name).toList();
     List<Node> rest = cluster.nodes().stream().filter(n -> !names.contains(n.name())).toList();
     Processes.stop(tier);

@@ -1,7 +1,6 @@
 package dev.tern.launcher;
 
 import dev.tern.client.TernClient;
-import dev.tern.node.ClusterFile;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Chooses nodes by words: a name, {@code leader}, {@code follower}, a role with a count, a zone, or
@@ -82,13 +82,21 @@ public record Targets(LocalCluster cluster, RandomGenerator random) {
   }
 
   private List<Node> replicas(String role, int shard) {
-    ClusterFile file = ClusterFile.read(cluster.layout().clusterFile());
-    var shards = file.shards(role.equals("logical") ? file.logical() : file.chassis());
+    List<JsonNode> shards;
+    try (var client = new TernClient(cluster.access())) {
+      shards =
+          client
+              .get("/v1/status")
+              .path("shards")
+              .valueStream()
+              .filter(it -> it.path("role").asString().equals(role))
+              .toList();
+    }
     if (shard >= shards.size()) {
       throw new IllegalArgumentException(
           "the %s shards go from 0 to %d".formatted(role, shards.size() - 1));
     }
-    return shards.get(shard).stream().map(copy -> cluster.node(copy.member().name())).toList();
+    return shards.get(shard).findValuesAsString("node").stream().map(cluster::node).toList();
   }
 
   public Node leader() {

@@ -15,6 +15,7 @@ public final class Upgrade {
   private Upgrade() {}
 
   public static void run(LocalCluster cluster, Chaos chaos, Consumer<String> progress) {
+
     ClusterSpec spec = cluster.spec();
     Layout layout = cluster.layout();
     List<Node> listed = Resize.withoutOldTiers(cluster);

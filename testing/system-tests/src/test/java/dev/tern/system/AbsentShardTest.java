@@ -46,7 +46,12 @@ class AbsentShardTest {
       addOutside(cluster, AWAY.getLast());
       cluster.client().changeAndWait(take("t", AWAY.getLast()));
       List<Node> chassis = cluster.select("chassis-0", "chassis-1");
+      // The third would take their shards, unless it is being drained. It keeps its own meanwhile.
+      List<Node> third = cluster.select("chassis-2");
+      cluster.chaos().inflict(Fault.PAUSE, third);
       cluster.chaos().inflict(Fault.KILL, chassis);
+      cluster.client().call("POST", "/v1/nodes/chassis-2/drain", null);
+      cluster.chaos().mend(third);
 
       for (int move = 1; move <= MOVES; move++) {
         assertThat(send(cluster, allOn(AWAY.get(move % 2)))).contains(ACCEPTED);

@@ -92,7 +92,7 @@ class LocalProceduresTest {
     try (var cluster = TestCluster.start(dir, 2);
         var last = new TernClient(cluster.client().access().only(2), Duration.ofSeconds(60))) {
       var resize =
-          CompletableFuture.supplyAsync(() -> cluster.cli("resize", "--logical=1", "--chassis=2"));
+          CompletableFuture.supplyAsync(() -> cluster.cli("resize", "--logical=3", "--chassis=2"));
       List<JsonNode> seen = new ArrayList<>();
       while (!resize.isDone()) {
         seen.add(last.get("/v1/status"));
@@ -109,7 +109,7 @@ class LocalProceduresTest {
   }
 
   @Test
-  void anotherInstallationDoesNotResizeTheCluster() {
+  void onlyItsOwnInstallationResizesAClusterAndNoOtherNodeRestarts() {
     try (var cluster = TestCluster.start(dir, 2)) {
       String classes = System.getProperty("tern.classpath");
       System.setProperty("tern.classpath", classes + ":another");
@@ -122,6 +122,17 @@ class LocalProceduresTest {
       assertThat(LocalCluster.open(dir).nodes(Role.CHASSIS))
           .map(Node::name)
           .containsExactly("chassis-0", "chassis-1");
+
+      cluster.cli("resize", "--logical=2", "--chassis=1").ok();
+      assertThat(
+              cluster
+                  .cli("node", "add", "--role=chassis", "-o", "json")
+                  .json()
+                  .findValues("shards"))
+          .hasSize(4)
+          .allMatch(shards -> shards.size() == 2);
+      assertThat(LocalCluster.open(dir).controllers())
+          .containsAll(cluster.local().controllers().subList(0, 6));
     }
   }
 }

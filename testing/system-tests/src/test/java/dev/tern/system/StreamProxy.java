@@ -1,6 +1,7 @@
 package dev.tern.system;
 
 import dev.tern.node.Endpoint;
+import dev.tern.node.map.MapLinks;
 import dev.tern.stream.Message;
 import dev.tern.stream.Message.Marker;
 import dev.tern.stream.Message.Records;
@@ -88,8 +89,11 @@ final class StreamProxy implements AutoCloseable {
       if (ended) {
         return;
       }
-      if (body.length == 0) {
-        toReceiver.getOutputStream().write(ByteBuffer.allocate(4).putInt(4).array());
+      if (body.length == 0 || body[0] == MapLinks.TYPE) {
+        int length = Integer.BYTES + body.length;
+        toReceiver
+            .getOutputStream()
+            .write(ByteBuffer.allocate(length).putInt(length).put(body).array());
         return;
       }
       held.add(Message.read(Unpooled.wrappedBuffer(body)));

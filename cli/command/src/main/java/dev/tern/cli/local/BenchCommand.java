@@ -52,6 +52,8 @@ import picocli.CommandLine.Option;
       "  resize          the logical and chassis layers each gain a shard",
       "  zone            the leader's zone suffers --fault, with its switches, and returns",
       "  pair            both replicas of a logical shard are killed, and start again at once",
+      "  one-by-one      logical and chassis controllers die in turn, until one of each is left",
+      "  nodes           logical and chassis controllers are added and drained, for the whole run",
       "  random          a seeded schedule of faults",
       "  wide            the widest tenant adds and drops 500 ports every few seconds",
       "  bully           other tenants do their worst within the limits; with --targets, those",

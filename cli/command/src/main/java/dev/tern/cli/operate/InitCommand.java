@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,7 +32,6 @@ import picocli.CommandLine.Option;
       "Nodes are named input-0, logical-0 and so on, in the order given. A host may repeat."
     })
 public final class InitCommand implements Runnable {
-  private static final Pattern HOST = Pattern.compile("([A-Za-z0-9._-]+)(?::(\\d{1,5}))?");
 
   @Option(
       names = "--inputs",
@@ -133,17 +131,10 @@ public final class InitCommand implements Runnable {
   private List<Member> members(Role role, List<String> hosts, HostZones zoneOf) {
     var members = new ArrayList<Member>();
     for (String entry : hosts) {
-      var parts = HOST.matcher(entry.strip());
-      if (!parts.matches()) {
-        throw new IllegalArgumentException("'" + entry + "' is not HOST or HOST:PORT");
-      }
-      String host = parts.group(1);
-      int port =
-          parts.group(2) == null
-              ? nextPort.getOrDefault(host, basePort)
-              : Integer.parseInt(parts.group(2));
-      nextPort.put(host, port + Member.PORTS);
-      members.add(new Member(role + "-" + members.size(), host, port, zoneOf.host(host)));
+      var at = HostAndPort.parse(entry, host -> nextPort.getOrDefault(host, basePort));
+      nextPort.put(at.host(), at.port() + Member.PORTS);
+      members.add(
+          new Member(role + "-" + members.size(), at.host(), at.port(), zoneOf.host(at.host())));
     }
     return members;
   }

@@ -8,6 +8,8 @@ import dev.tern.node.FeatureLevel;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Sha256;
 import dev.tern.node.Wire;
+import dev.tern.node.map.MapCodec;
+import dev.tern.node.map.ShardMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -255,6 +257,16 @@ public sealed interface Command {
     }
   }
 
+  /** Replaces the map of who runs what, if this one has the next number. */
+  record Remap(ShardMap map) implements Command {
+    static final byte TYPE = 70;
+
+    @Override
+    public int level() {
+      return FeatureLevel.REGION;
+    }
+  }
+
   /** From here on, large changes are counted against this budget. */
   record Allow(Budget budget) implements Command {
     @Override
@@ -335,6 +347,7 @@ public sealed interface Command {
               Wire.writeString(out.writeByte(LimitAnswers.TYPE), member);
               out.writeLong(bytes);
             }
+            case Remap(ShardMap map) -> MapCodec.write(out.writeByte(Remap.TYPE), map);
             case ReportUsage() -> out.writeByte(ReportUsage.TYPE);
             case Allow(Budget budget) -> budget.write(out.writeByte(Budget.TYPE));
             case Resubmit(long ticket, Command change) ->
@@ -386,6 +399,7 @@ public sealed interface Command {
               in.readLong());
       case 6 -> new LimitRules(in.readLong());
       case LimitAnswers.TYPE -> new LimitAnswers(Wire.readString(in), in.readLong());
+      case Remap.TYPE -> new Remap(MapCodec.read(in));
       case ReportUsage.TYPE -> new ReportUsage();
       case Budget.TYPE -> new Allow(Budget.read(in));
       case Resubmit.TYPE -> new Resubmit(in.readLong(), decode(ByteBufUtil.getBytes(in)));

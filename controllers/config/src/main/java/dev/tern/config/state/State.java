@@ -40,6 +40,7 @@ public final class State {
   public final Successions successions = new Successions();
   public final SwitchMoves moves = new SwitchMoves();
   public final HistoryStarts histories = new HistoryStarts();
+  public final LoggedMap map = new LoggedMap();
   public final UpPorts upPorts;
   public final Tokens tokens = new Tokens();
   public final Spending spending = new Spending();
@@ -103,6 +104,7 @@ public final class State {
     sections.put(21, numbers.freedKeys);
     sections.put(22, numbers.seats.freed);
     sections.put(45, new InstalledSection(installed));
+    sections.put(30, map);
     return sections;
   }
 

@@ -21,8 +21,7 @@ import org.slf4j.LoggerFactory;
  * Raises the {@link FeatureLevel} of an upgraded cluster, by a command in the log. An older input
  * controller would stop at that command, and an older lower layer would compile the new records its
  * own way. So the leader waits until every other member, and every logical and chassis controller
- * in its cluster file, says in {@code /status} that it knows the level. One thread calls {@link
- * #advance}.
+ * in the map, says in {@code /status} that it knows the level. One thread calls {@link #advance}.
  */
 public final class LevelRollout {
   private static final Logger LOG = LoggerFactory.getLogger(LevelRollout.class);

@@ -2,6 +2,7 @@ package dev.tern.input.health;
 
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
+import dev.tern.node.map.ShardMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,20 @@ public record Controllers(
     ClusterFile file,
     String self,
     Supplier<List<Member>> voters,
-    Supplier<@Nullable String> leader) {
+    Supplier<@Nullable String> leader,
+    MapView maps) {
+  /** For a cluster whose log has no map. */
+  public Controllers(
+      ClusterFile file,
+      String self,
+      Supplier<List<Member>> voters,
+      Supplier<@Nullable String> leader) {
+    this(file, self, voters, leader, new MapView(file, () -> null));
+  }
+
+  public ShardMap map() {
+    return maps.get();
+  }
 
   /** Those of the cluster file, and any that have joined since. */
   public List<Member> inputs() {
@@ -33,7 +47,7 @@ public record Controllers(
 
   /** The logical and chassis controllers. */
   public List<Member> lower() {
-    return Stream.concat(file.logical().stream(), file.chassis().stream()).toList();
+    return map().members();
   }
 
   Optional<Member> named(String name) {

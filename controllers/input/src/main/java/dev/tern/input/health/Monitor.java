@@ -81,7 +81,7 @@ public final class Monitor {
   private volatile SwitchHealth health = SwitchHealth.UNKNOWN;
   private volatile ForeignSwitches foreign = ForeignSwitches.UNKNOWN;
   private final LagDates lagDates;
-  private final int chassisShards;
+
   private volatile long pulseNanos;
   private volatile boolean pulseUnderWay;
   private volatile LongSupplier installed = () -> 0;
@@ -102,8 +102,7 @@ public final class Monitor {
       Admission admission,
       Settler settler,
       ClusterHealth cluster,
-      BooleanSupplier hearsPorts,
-      int chassisShards) {
+      BooleanSupplier hearsPorts) {
     this.log = log;
     this.configuration = configuration;
     this.state = state;
@@ -112,7 +111,7 @@ public final class Monitor {
     this.cluster = cluster;
     pulseNanos = cluster.nanoTime();
     this.hearsPorts = hearsPorts;
-    this.chassisShards = chassisShards;
+
     lagDates = new LagDates(state.history());
   }
 
@@ -241,6 +240,7 @@ public final class Monitor {
 
   private void measure(long installedThrough, List<InstallStatus.Reporter> reporters) {
     var progress = new ChassisProgress(reporters);
+    int chassisShards = cluster.controllers().map().chassis().size();
     int unserved = progress.unservedShards(chassisShards);
     ChassisProgress atWork = progress.atWork();
     // A shard that only this controller misses may be at work.

@@ -5,6 +5,7 @@ import dev.tern.consensus.ReplicatedLog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -20,7 +21,7 @@ public final class Witnesses implements Consumer<Divergence> {
     void raise(long era, String evidence, boolean corroborated);
   }
 
-  private final int needed;
+  private final IntSupplier chassis;
   private final LongSupplier era;
   private final LongSupplier historyBegan;
   private final LongSupplier clockNanos;
@@ -28,12 +29,12 @@ public final class Witnesses implements Consumer<Divergence> {
   private final Map<String, Long> heardNanos = new HashMap<>();
 
   public Witnesses(
-      int chassis,
+      IntSupplier chassis,
       LongSupplier era,
       LongSupplier historyBegan,
       LongSupplier clockNanos,
       Doubts doubts) {
-    this.needed = Math.min(2, chassis);
+    this.chassis = chassis;
     this.era = era;
     this.historyBegan = historyBegan;
     this.clockNanos = clockNanos;
@@ -53,6 +54,6 @@ public final class Witnesses implements Consumer<Divergence> {
     doubts.raise(
         inEra,
         seen.witness() + ", and the log ends at group " + seen.committed(),
-        heardNanos.size() >= needed);
+        heardNanos.size() >= Math.min(2, chassis.getAsInt()));
   }
 }

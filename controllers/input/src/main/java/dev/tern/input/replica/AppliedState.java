@@ -15,6 +15,8 @@ import dev.tern.input.publish.GroupPublisher;
 import dev.tern.input.trail.AuditTrail;
 import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
+import dev.tern.node.Member;
+import dev.tern.node.map.ShardMap;
 import dev.tern.stream.Position;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +26,7 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +48,7 @@ public final class AppliedState implements StateMachine<Result> {
   private final Runnable onSkip;
   private final Meter meter;
   private final LongSupplier witnessed;
+  private final Supplier<ShardMap> maps;
   private volatile long cluster;
   private volatile int switches;
   private volatile long switchesChanged;
@@ -59,7 +63,9 @@ public final class AppliedState implements StateMachine<Result> {
       Consumer<Group> observer,
       Runnable onSkip,
       Meter meter,
-      LongSupplier witnessed) {
+      LongSupplier witnessed,
+      Supplier<ShardMap> maps) {
+    this.maps = maps;
     this.machine = machine;
     this.publisher = publisher;
     this.leading = leading;
@@ -160,6 +166,11 @@ public final class AppliedState implements StateMachine<Result> {
   private void countSwitches() {
     switches = machine.count(Kind.SWITCH);
     switchesChanged = machine.position().group();
+  }
+
+  @Override
+  public List<Member> lowerNodes() {
+    return maps.get().members();
   }
 
   @Override

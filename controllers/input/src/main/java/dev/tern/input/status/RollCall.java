@@ -68,7 +68,12 @@ public record RollCall(
   }
 
   Spread spread(List<Member> inputs, Map<String, JsonNode> reports) {
-    return Spread.of(controllers.file(), present(inputs, reports), monitor.members(), reports);
+    return Spread.of(
+        controllers.file(),
+        controllers.map(),
+        present(inputs, reports),
+        monitor.members(),
+        reports);
   }
 
   private void measure() {

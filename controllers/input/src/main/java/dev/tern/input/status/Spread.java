@@ -2,20 +2,20 @@ package dev.tern.input.status;
 
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
-import dev.tern.node.Replica;
+import dev.tern.node.map.Layer;
+import dev.tern.node.map.ShardMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Where the controllers are and what each runs. A node's own report counts before the cluster file,
- * since it may be of another release, or have been started from another file.
+ * Where the controllers are and what each runs.
  *
  * @param voters the names of the input controllers that vote
  */
@@ -50,17 +50,26 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
    */
   static Spread of(
       ClusterFile cluster,
+      ShardMap map,
       List<Member> inputs,
       List<String> voters,
       Map<String, JsonNode> reports) {
     List<Place> places =
-        Stream.of(inputs, cluster.logical(), cluster.chassis())
+        Stream.of(inputs, map.members(Layer.LOGICAL), map.members(Layer.CHASSIS))
             .flatMap(List::stream)
             .map(node -> place(cluster, node, reports.get(node.name())))
             .toList();
     var shards = new ArrayList<Runners>();
-    addShards(shards, "logical", cluster, cluster.logical(), reports);
-    addShards(shards, "chassis", cluster, cluster.chassis(), reports);
+    for (Layer layer : Layer.values()) {
+      for (int index = 0; index < map.shards(layer).size(); index++) {
+        var shard = new Runners(layer.toString(), index, new ArrayList<>());
+        for (String node : runners(map, layer, index, reports)) {
+          shard.replicas.add(new Runner(node, serves(reports.get(node), index)));
+        }
+        discountCutOff(shard, reports);
+        shards.add(shard);
+      }
+    }
     return new Spread(
         places, voters.isEmpty() ? inputs.stream().map(Member::name).toList() : voters, shards);
   }
@@ -86,34 +95,38 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
     return report != null && report.path("ready").asBoolean(false);
   }
 
-  private static void addShards(
-      List<Runners> all,
-      String role,
-      ClusterFile cluster,
-      List<Member> layer,
-      Map<String, JsonNode> reports) {
-    List<List<Replica>> filed = cluster.shards(layer);
-    List<Runners> shards =
-        IntStream.range(0, filed.size())
-            .mapToObj(shard -> new Runners(role, shard, new ArrayList<>()))
-            .toList();
-    for (int index = 0; index < layer.size(); index++) {
-      Member node = layer.get(index);
-      JsonNode report = reports.get(node.name());
-      IntStream own =
-          report != null && report.has("shards")
-              ? report.get("shards").valueStream().mapToInt(each -> each.path("shard").asInt())
-              : IntStream.range(0, filed.size())
-                  .filter(
-                      shard -> filed.get(shard).stream().anyMatch(it -> it.member().equals(node)));
-      for (int shard : own.filter(shard -> shard < shards.size()).toArray()) {
-        List<Runner> runners = shards.get(shard).replicas;
-        boolean first = shard % layer.size() == index;
-        runners.add(first ? 0 : runners.size(), new Runner(node.name(), serves(report)));
-      }
+  /** A node that is loading a new shard is not ready, but serves those that it had. */
+  private static boolean serves(@Nullable JsonNode report, int shard) {
+    if (report == null || !report.has("shards")) {
+      return serves(report);
     }
-    shards.forEach(shard -> discountCutOff(shard, reports));
-    all.addAll(shards);
+    return saidOf(report, shard)
+        .anyMatch(
+            it ->
+                serves(report)
+                    || (!report.hasNonNull("detail")
+                        && it.path("loaded").asBoolean(false)
+                        && it.path("inputs_connected").asInt(1) > 0));
+  }
+
+  /** Until the log has a map, a node's own word counts, since it may be of an older release. */
+  private static List<String> runners(
+      ShardMap map, Layer layer, int shard, Map<String, JsonNode> reports) {
+    List<String> holders = map.shards(layer).get(shard).holders();
+    if (map.number() > 0) {
+      return holders;
+    }
+    return map.nodes(layer).stream()
+        .map(ShardMap.Node::name)
+        .filter(
+            node -> {
+              JsonNode report = reports.get(node);
+              return (report != null && report.has("shards"))
+                  ? saidOf(report, shard).findAny().isPresent()
+                  : holders.contains(node);
+            })
+        .sorted(Comparator.comparing(node -> !node.equals(holders.getFirst())))
+        .toList();
   }
 
   /** Only its twin can tell that a replica is cut off from switches, and that they are not dead. */
@@ -126,11 +139,13 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
   }
 
   private static int connected(@Nullable JsonNode report, int shard) {
+    return saidOf(report, shard).mapToInt(it -> it.path("connected").asInt(0)).sum();
+  }
+
+  private static Stream<JsonNode> saidOf(@Nullable JsonNode report, int shard) {
     return Stream.ofNullable(report)
         .flatMap(it -> it.path("shards").valueStream())
-        .filter(it -> it.path("shard").asInt() == shard)
-        .mapToInt(it -> it.path("connected").asInt(0))
-        .sum();
+        .filter(it -> it.path("shard").asInt() == shard);
   }
 
   @Nullable String zoneOf(String name) {

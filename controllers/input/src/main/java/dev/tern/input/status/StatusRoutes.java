@@ -15,9 +15,9 @@ import dev.tern.input.replica.Configuration;
 import dev.tern.input.status.SwitchListing.FormerDatapath;
 import dev.tern.input.status.SwitchListing.Lagging;
 import dev.tern.model.Resource;
-import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
 import dev.tern.node.http.Response;
+import dev.tern.node.map.Layer;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -33,7 +33,6 @@ import tools.jackson.databind.JsonNode;
 
 /** The whole cluster as this node sees it. It needs no majority, so it answers in an outage. */
 public record StatusRoutes(
-    ClusterFile cluster,
     String name,
     AppliedState state,
     Configuration configuration,
@@ -170,9 +169,10 @@ public record StatusRoutes(
         || progress.newerRelease().ageNanos(state.history(), System.nanoTime()) > Deadlines.PROMISE;
   }
 
-  /** Late in a resize or an upgrade, the tier that works is not yet in this node's cluster file. */
+  /** Late in a resize or an upgrade, the tier that works is not yet in the map. */
   private CompletableFuture<Boolean> anotherTierWorks(InstallStatus heard) {
-    Set<String> named = cluster.chassis().stream().map(Member::name).collect(Collectors.toSet());
+    Set<String> named =
+        roll.controllers().lower().stream().map(Member::name).collect(Collectors.toSet());
     return heard.knowsAll()
             && heard.reporters().stream().anyMatch(each -> !named.contains(each.node()))
         ? unheardLogicalShards.get().thenApply(count -> count == 0)
@@ -205,8 +205,11 @@ public record StatusRoutes(
     Long from = outage ? null : Long.valueOf(own.ready() ? askedAt : newest);
     Spread spread = roll.spread(members, reports);
     List<Node> nodes = inputNodes(members, spread, reports, from);
-    cluster.logical().forEach(it -> nodes.add(node(it, "logical", spread, reports, from)));
-    cluster.chassis().forEach(it -> nodes.add(node(it, "chassis", spread, reports, from)));
+    for (Layer layer : Layer.values()) {
+      for (Member each : roll.controllers().map().members(layer)) {
+        nodes.add(node(each, layer.toString(), spread, reports, from));
+      }
+    }
     var switches = new SwitchListing(heard, configuration, monitor.lagDates());
     boolean stranded = newerTierHasFailed(heard);
     boolean lacksShard = stranded || !spread.installs(_ -> true);

@@ -13,7 +13,11 @@ class WitnessesTest {
   private long historyBegan;
   private final Witnesses witnesses =
       new Witnesses(
-          4, () -> 0, () -> historyBegan, () -> nanos, (_, _, sure) -> corroborated.add(sure));
+          () -> 4,
+          () -> 0,
+          () -> historyBegan,
+          () -> nanos,
+          (_, _, sure) -> corroborated.add(sure));
 
   private void hear(String replica) {
     witnesses.accept(new Divergence(24, 4, replica, replica + " has computed group 24"));

@@ -8,6 +8,7 @@ import dev.tern.node.Json;
 import dev.tern.node.Member;
 import dev.tern.node.Sha256;
 import dev.tern.node.Tuning;
+import dev.tern.node.map.ShardMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,8 @@ import tools.jackson.databind.JsonNode;
 
 class StatusRoutesTest {
   private static boolean lacksShard(ClusterFile cluster, Map<String, JsonNode> reports) {
-    return !Spread.of(cluster, cluster.inputs(), List.of(), reports).installs(_ -> true);
+    return !Spread.of(cluster, ShardMap.of(cluster), cluster.inputs(), List.of(), reports)
+        .installs(_ -> true);
   }
 
   @Test

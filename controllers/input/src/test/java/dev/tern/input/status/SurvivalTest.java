@@ -9,6 +9,7 @@ import dev.tern.node.Json;
 import dev.tern.node.Layers;
 import dev.tern.node.Member;
 import dev.tern.node.Tuning;
+import dev.tern.node.map.ShardMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,7 @@ class SurvivalTest {
   }
 
   private Spread spread(ClusterFile cluster) {
-    return Spread.of(cluster, cluster.inputs(), List.of(), reports);
+    return Spread.of(cluster, ShardMap.of(cluster), cluster.inputs(), List.of(), reports);
   }
 
   @Test
@@ -140,7 +141,9 @@ class SurvivalTest {
             new Member("input-0", "input-0", 1000),
             new Member("input-1", "input-1", 1000),
             new Member("new", "elsewhere", 1000));
-    assertThat(Survival.of(Spread.of(cluster, voters, List.of(), reports)).majorityZone())
+    assertThat(
+            Survival.of(Spread.of(cluster, ShardMap.of(cluster), voters, List.of(), reports))
+                .majorityZone())
         .isEqualTo("a");
   }
 }

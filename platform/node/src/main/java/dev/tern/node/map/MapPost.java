@@ -2,6 +2,7 @@ package dev.tern.node.map;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -12,7 +13,8 @@ import java.util.function.Consumer;
 public final class MapPost {
   private final List<Consumer<ShardMap>> followers = new ArrayList<>();
   private ShardMap map;
-  private volatile Readiness standing = Readiness.COLD;
+  private volatile Map<Integer, Float> busy = Map.of();
+  private volatile Readiness readiness = Readiness.COLD;
 
   public MapPost(ShardMap first) {
     map = first;
@@ -39,10 +41,19 @@ public final class MapPost {
   }
 
   public void tell(Readiness now) {
-    standing = now;
+    readiness = now;
   }
 
-  public Readiness standing() {
-    return standing;
+  /** The share of a core that each shard has lately taken, where the node measures that. */
+  public void tellBusy(Map<Integer, Float> now) {
+    busy = Map.copyOf(now);
+  }
+
+  Beat beat() {
+    return new Beat(readiness, busy);
+  }
+
+  public Readiness readiness() {
+    return readiness;
   }
 }

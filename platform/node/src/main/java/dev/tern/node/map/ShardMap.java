@@ -36,6 +36,19 @@ public record ShardMap(long number, List<Node> nodes, List<Copies> logical, List
     public String name() {
       return member.name();
     }
+
+    /** Its layer and address, in words. */
+    public String whereabouts() {
+      return "a %s controller at %s:%d".formatted(layer, member.host(), member.port());
+    }
+
+    public boolean standsLike(Node other) {
+      return whereabouts().equalsIgnoreCase(other.whereabouts());
+    }
+
+    public Node draining(boolean wanted) {
+      return new Node(member, layer, filed, wanted);
+    }
   }
 
   public ShardMap {
@@ -88,12 +101,50 @@ public record ShardMap(long number, List<Node> nodes, List<Copies> logical, List
     return nodes.stream().filter(node -> node.layer() == layer).toList();
   }
 
+  /** Layer by layer. */
+  public List<Member> members() {
+    return Stream.of(Layer.values()).map(this::members).flatMap(List::stream).toList();
+  }
+
+  public List<Member> members(Layer layer) {
+    return nodes(layer).stream().map(Node::member).toList();
+  }
+
   public Optional<Node> node(String name) {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }
 
   public boolean hasShardsOf(ShardMap other) {
     return logical.size() == other.logical.size() && chassis.size() == other.chassis.size();
+  }
+
+  /** If not, the two are of different tiers, as in an upgrade. */
+  public boolean sharesNodeWith(ShardMap other) {
+    return nodes.stream().anyMatch(node -> other.node(node.name()).isPresent());
+  }
+
+  /** How many nodes have a place in some shard. */
+  public int holders(Layer layer) {
+    return (int) shards(layer).stream().flatMap(it -> it.holders().stream()).distinct().count();
+  }
+
+  public boolean moving(Layer layer) {
+    return shards(layer).stream().anyMatch(copies -> copies.move() != null);
+  }
+
+  /**
+   * A node that came from a cluster file is where this reader's file says, which may be a proxy.
+   */
+  public ShardMap seenFrom(ClusterFile file) {
+    var listed = new HashMap<String, Member>();
+    file.members().forEach(member -> listed.put(member.name(), member));
+    var seen = new ArrayList<>(nodes);
+    seen.replaceAll(
+        it ->
+            it.filed
+                ? new Node(listed.getOrDefault(it.name(), it.member), it.layer, true, it.draining)
+                : it);
+    return new ShardMap(number, seen, logical, chassis);
   }
 
   /** The shards in which the node has a place. */
@@ -104,6 +155,11 @@ public record ShardMap(long number, List<Node> nodes, List<Copies> logical, List
   /** The shards that the node must load: those that it holds, and those of which it is the heir. */
   public SortedSet<Integer> wanted(Layer layer, String name) {
     return where(layer, copies -> copies.all().contains(name));
+  }
+
+  /** The shards of which the node is the heir. */
+  public SortedSet<Integer> inherited(Layer layer, String name) {
+    return where(layer, copies -> copies.move() != null && copies.move().heir().equals(name));
   }
 
   /** The shards that the node is about to lose, and should leave to their twins. */
@@ -176,6 +232,12 @@ public record ShardMap(long number, List<Node> nodes, List<Copies> logical, List
     node(node.name())
         .ifPresentOrElse(old -> next.set(next.indexOf(old), node), () -> next.add(node));
     return new ShardMap(number, next, logical, chassis);
+  }
+
+  /** The node must have no shard. */
+  public ShardMap without(String name) {
+    return new ShardMap(
+        number, nodes.stream().filter(it -> !it.name().equals(name)).toList(), logical, chassis);
   }
 
   public ShardMap numbered(long next) {

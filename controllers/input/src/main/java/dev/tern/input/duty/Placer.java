@@ -1,0 +1,212 @@
+package dev.tern.input.duty;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.input.clock.Duties;
+import dev.tern.input.health.ClusterHealth;
+import dev.tern.input.health.Controllers;
+import dev.tern.input.replica.Configuration;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.map.Attendance;
+import dev.tern.node.map.Layer;
+import dev.tern.node.map.MapDesk;
+import dev.tern.node.map.Planner;
+import dev.tern.node.map.ShardMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Logs the first map and each that the {@link Planner} makes, and has the desk hand them out. A
+ * node counts as silent only for as long as no input controller that is in touch has heard it. One
+ * thread calls {@link #tick}.
+ */
+public final class Placer {
+  /** The member of an input controller's {@code /status} that gives {@link MapDesk#silences}. */
+  public static final String SILENCES = "last_heard_ms";
+
+  static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
+  private static final int CALM_TICKS = 10;
+
+  /** In cores. What a logical replica costs beside its compiling, so that idle ones weigh alike. */
+  private static final double IDLE_COST = 0.1;
+
+  private final ClusterHealth health;
+  private final Controllers controllers;
+  private final MapDesk desk;
+  private final ShardMap filed;
+  private final BooleanSupplier mayLog;
+  private final Function<ShardMap, CompletableFuture<Boolean>> log;
+  private CompletableFuture<?> underWay = completedFuture(true);
+  private long ticks;
+  private long number;
+  private volatile long ageNanos;
+
+  /**
+   * Does nothing until it is added to the duties.
+   *
+   * @param log says whether the map was taken
+   */
+  Placer(
+      ClusterHealth health,
+      MapDesk desk,
+      BooleanSupplier mayLog,
+      Function<ShardMap, CompletableFuture<Boolean>> log) {
+    this.health = health;
+    this.desk = desk;
+    this.mayLog = mayLog;
+    this.log = log;
+    controllers = health.controllers();
+    filed = ShardMap.of(controllers.file());
+  }
+
+  public static Placer of(ClusterHealth health, MapDesk desk, Configuration log) {
+    return new Placer(
+        health,
+        desk,
+        () -> log.ready() && log.levels().current() >= FeatureLevel.REGION,
+        map -> log.submit(new Command.Remap(map)).thenApply(Result.Done.class::isInstance));
+  }
+
+  /**
+   * A plan for hundreds of nodes takes milliseconds, so give it a loop that no change waits for.
+   */
+  public void addTo(Duties duties) {
+    duties.every(TICK_NANOS, this::tick);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes.
+  void tick() {
+    ShardMap map = controllers.map();
+    ageNanos = map.number() == number ? ageNanos + TICK_NANOS : 0;
+    number = map.number();
+    boolean leads = controllers.self().equals(controllers.leader().get());
+    desk.offer(
+        number == 0 ? null : map, leads && mayLog.getAsBoolean(), controllers.voters().get());
+    boolean missing = missesHolder(map);
+    boolean pressing = missing || number == 0 || Stream.of(Layer.values()).anyMatch(map::moving);
+    if ((++ticks % CALM_TICKS != 0 && !pressing) || !underWay.isDone() || !mayLog.getAsBoolean()) {
+      return;
+    }
+    if ((leads && missing) || !next(map, desk::attendance).equals(map)) {
+      underWay = health.ifOnDuty(() -> attendances(map).thenCompose(seen -> propose(map, seen)));
+    }
+  }
+
+  private boolean missesHolder(ShardMap map) {
+    return map.nodes().stream()
+        .anyMatch(
+            it ->
+                !desk.attendance(it.name()).heard() && !map.held(it.layer(), it.name()).isEmpty());
+  }
+
+  /** Whether every node that is heard does what the map says, and no better map is due. */
+  public boolean settled(ShardMap map) {
+    return Stream.of(Layer.values()).noneMatch(map::moving)
+        && map.nodes().stream().allMatch(node -> follows(map, node))
+        && next(map, desk::attendance).equals(map);
+  }
+
+  private boolean follows(ShardMap map, ShardMap.Node node) {
+    Attendance seen = desk.attendance(node.name());
+    return !seen.heard()
+        || (seen.readiness().map() == map.number()
+            && seen.readiness().loaded().containsAll(map.held(node.layer(), node.name())));
+  }
+
+  private CompletableFuture<Function<String, Attendance>> attendances(ShardMap map) {
+    Map<String, Long> elsewhere = new ConcurrentHashMap<>();
+    boolean hearsAll = map.nodes().stream().allMatch(it -> desk.attendance(it.name()).heard());
+    return CompletableFuture.allOf(
+            controllers.voters().get().stream()
+                .filter(peer -> !hearsAll && !peer.name().equals(controllers.self()))
+                .map(peer -> health.statusOf(peer.name()))
+                .map(asked -> asked.thenAccept(said -> said.ifPresent(it -> note(it, elsewhere))))
+                .toArray(CompletableFuture[]::new))
+        .thenApply(_ -> name -> desk.attendance(name, elsewhere.get(name)));
+  }
+
+  private static void note(JsonNode status, Map<String, Long> silentNanos) {
+    status
+        .path(SILENCES)
+        .forEachEntry(
+            (name, millis) ->
+                silentNanos.merge(name, MILLISECONDS.toNanos(millis.asLong()), Math::min));
+  }
+
+  /**
+   * The cluster file seeds the map, and does so again once its tier has replaced the map's. Its
+   * nodes must be heard first, since a wrong file can be mended until then.
+   */
+  private ShardMap next(ShardMap map, Function<String, Attendance> seen) {
+    boolean replaced =
+        !map.sharesNodeWith(filed)
+            && !inEachLayer(map, name -> desk.knows(name) && !seen.apply(name).gone());
+    if ((map.number() == 0 || replaced) && inEachLayer(filed, name -> seen.apply(name).heard())) {
+      return filed.numbered(map.number() + 1);
+    }
+    double[] costs =
+        IntStream.range(0, map.logical().size()).mapToDouble(it -> cost(map, it)).toArray();
+    return map.number() == 0 ? map : Planner.next(map, ageNanos, seen, shard -> costs[shard]);
+  }
+
+  private static boolean inEachLayer(ShardMap map, Predicate<String> some) {
+    return Stream.of(Layer.values())
+        .allMatch(layer -> map.nodes(layer).stream().map(ShardMap.Node::name).anyMatch(some));
+  }
+
+  private double cost(ShardMap map, int shard) {
+    return IDLE_COST
+        + map.logical().get(shard).holders().stream()
+            .mapToDouble(name -> desk.busy(name, shard))
+            .max()
+            .orElse(0);
+  }
+
+  private CompletableFuture<?> propose(ShardMap map, Function<String, Attendance> seen) {
+    ShardMap next = next(map, seen);
+    return next.equals(map)
+        ? completedFuture(false)
+        : log.apply(next)
+            .thenAccept(
+                taken -> {
+                  if (taken) {
+                    LOG.info("map {}: {}", next.number(), String.join("; ", changes(map, next)));
+                  }
+                });
+  }
+
+  private static List<String> changes(ShardMap map, ShardMap next) {
+    if (map.number() == 0 || !map.sharesNodeWith(next)) {
+      return List.of("the nodes of the cluster file");
+    }
+    return next.nodes().stream()
+        .filter(node -> !share(map, node).equals(share(next, node)))
+        .map(node -> node.name() + share(next, node))
+        .toList();
+  }
+
+  private static String share(ShardMap map, ShardMap.Node node) {
+    var held = map.held(node.layer(), node.name());
+    var loading = map.inherited(node.layer(), node.name());
+    var yielding = map.yielding(node.layer(), node.name());
+    return " runs "
+        + held
+        + (loading.isEmpty() ? "" : ", loads " + loading)
+        + (yielding.isEmpty() ? "" : ", yields " + yielding);
+  }
+}

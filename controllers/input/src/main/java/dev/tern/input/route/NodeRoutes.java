@@ -1,0 +1,113 @@
+package dev.tern.input.route;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.parse.OperationParser;
+import dev.tern.input.duty.Placer;
+import dev.tern.input.health.Controllers;
+import dev.tern.input.http.ApiException;
+import dev.tern.input.http.Call;
+import dev.tern.input.http.Routes;
+import dev.tern.input.replica.Configuration;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.Member;
+import dev.tern.node.http.Response;
+import dev.tern.node.map.MapDesk;
+import dev.tern.node.map.ShardMap;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+
+/** Operators list, add, drain and remove logical and chassis controllers. */
+public record NodeRoutes(
+    Configuration configuration,
+    Controllers controllers,
+    MapDesk desk,
+    Placer placer,
+    Executor worker) {
+  /** What every call answers. */
+  record Listing(long map, boolean settled, List<Item> items) {}
+
+  record Item(
+      String name,
+      String role,
+      String host,
+      int port,
+      String zone,
+      boolean draining,
+      boolean heard,
+      Collection<Integer> shards,
+      Collection<Integer> loading) {}
+
+  public void addTo(Routes routes) {
+    routes.forOperators("GET /v1/nodes", _ -> CompletableFuture.supplyAsync(this::list, worker));
+    routes.forOperators(
+        "PUT /v1/nodes/{name}",
+        call -> {
+          ShardMap.Node node =
+              NodeEdits.parse(call.variable("name"), OperationParser.read(call.request().body()));
+          return edit(call, (edits, _) -> edits.add(node));
+        });
+    routes.forOperators("POST /v1/nodes/{name}/drain", call -> edit(call, NodeEdits::drain));
+    routes.forOperators("DELETE /v1/nodes/{name}", call -> edit(call, NodeEdits::remove));
+  }
+
+  private Response list() {
+    ShardMap map = controllers.map();
+    List<Item> items =
+        map.nodes().stream()
+            .sorted(Comparator.comparing(ShardMap.Node::layer))
+            .map(node -> item(map, node))
+            .toList();
+    return Response.json(new Listing(map.number(), placer.settled(map), items));
+  }
+
+  private Item item(ShardMap map, ShardMap.Node node) {
+    Member member = node.member();
+    return new Item(
+        node.name(),
+        node.layer().toString(),
+        member.host(),
+        member.port(),
+        member.zoneOrHost(),
+        node.draining(),
+        desk.attendance(node.name()).heard(),
+        map.held(node.layer(), node.name()),
+        map.inherited(node.layer(), node.name()));
+  }
+
+  /** If another map gets into the log first, this node has applied it by then, and edits that. */
+  private CompletableFuture<Response> edit(
+      Call call, BiFunction<NodeEdits, String, ShardMap> edit) {
+    configuration.levels().require(FeatureLevel.REGION);
+    ShardMap map = controllers.map();
+    ShardMap next =
+        edit.apply(
+            new NodeEdits(map, controllers.file(), controllers.inputs()), call.variable("name"));
+    if (next.equals(map)) {
+      return CompletableFuture.supplyAsync(this::list, worker);
+    }
+    var command = new Command.Remap(next.numbered(map.number() + 1));
+    return configuration
+        .submit(new Command.OnBehalf(call.caller(), null, command))
+        .thenComposeAsync(
+            result -> {
+              if (!(result instanceof Result.Refused(Problem problem))) {
+                return completedFuture(list());
+              } else if (problem.code() != Problem.Code.CONFLICT) {
+                throw new Refusal(problem);
+              } else if (call.request().over().isDone()) {
+                throw ApiException.waitedTooLong();
+              }
+              return edit(call, edit);
+            },
+            worker);
+  }
+}

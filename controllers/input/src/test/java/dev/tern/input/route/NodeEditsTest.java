@@ -1,0 +1,71 @@
+package dev.tern.input.route;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.tern.input.http.ApiException;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Json;
+import dev.tern.node.Layers;
+import dev.tern.node.Tuning;
+import dev.tern.node.map.ShardMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeEditsTest {
+  private static final ClusterFile FILE =
+      new ClusterFile(
+          ClusterFile.FORMAT,
+          "",
+          null,
+          true,
+          Layers.inZones("input", "a"),
+          Layers.inZones("logical", "ab"),
+          Layers.inZones("chassis", "ab"),
+          Tuning.DEFAULTS);
+  private static final ShardMap MAP = ShardMap.of(FILE);
+
+  private static NodeEdits on(ShardMap map) {
+    return new NodeEdits(map, FILE, FILE.inputs());
+  }
+
+  private static ShardMap add(ShardMap map, String name, String body) {
+    return on(map).add(NodeEdits.parse(name, Json.MAPPER.readTree(body.replace('\'', '"'))));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          new       | []                                                 | role must be
+          new       | {'role':'input','host':'h','port':9}               | role must be
+          new       | {'role':'chassis','host':'h:9','port':9}           | with no port
+          new       | {'role':'chassis','host':'h'}                      | port must be
+          new       | {'role':'chassis','host':'h','port':2147483647}    | needs a port
+          new       | {'role':'chassis','host':'h','port':9,'zome':'a'}  | only a role
+          new       | {'role':'chassis','host':'h','port':9,'zone':'A'}  | only in case
+          new       | {'role':'chassis','host':'input-0','port':1002}    | would share port
+          a b       | {'role':'chassis','host':'h','port':9}             | must be letters
+          input-0   | {'role':'chassis','host':'h','port':9}             | two nodes
+          logical-0 | {'role':'logical','host':'h','port':9}             | remove it first
+          """)
+  void aNodeThatCouldNotWorkIsRefusedWithTheCause(String name, String body, String cause) {
+    ApiException refusal = catchThrowableOfType(ApiException.class, () -> add(MAP, name, body));
+    assertThat(new String(refusal.response().body(), UTF_8)).contains(cause);
+  }
+
+  @Test
+  void eachEditCanBeRepeatedAndUndone() {
+    String body = "{'role':' Chassis','host':'2001:db8::1 ','port':9,'zone':null}";
+    ShardMap added = add(MAP, "new", body);
+    assertThat(add(added, "new", body)).isEqualTo(added).isNotEqualTo(MAP);
+    ShardMap draining = on(added).drain("new");
+    assertThat(on(draining).drain("new")).isEqualTo(draining).isNotEqualTo(added);
+    assertThat(add(draining, "new", body)).isEqualTo(added);
+    assertThat(on(on(added).remove("new")).remove("new")).isEqualTo(MAP);
+  }
+}

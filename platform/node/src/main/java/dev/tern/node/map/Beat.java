@@ -1,0 +1,27 @@
+package dev.tern.node.map;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * What a node keeps telling each input controller.
+ *
+ * @param busy see {@link MapPost#tellBusy}
+ */
+record Beat(Readiness readiness, Map<Integer, Float> busy) {
+  void write(ByteBuf out) {
+    readiness.write(out);
+    Wire.writeList(
+        out, busy.entrySet(), (to, it) -> to.writeInt(it.getKey()).writeFloat(it.getValue()));
+  }
+
+  static Beat read(ByteBuf in) {
+    var beat = new Beat(Readiness.read(in), new HashMap<>());
+    for (int left = Wire.readCount(in); left > 0; left--) {
+      beat.busy.put(in.readInt(), in.readFloat());
+    }
+    return beat;
+  }
+}

@@ -1,0 +1,171 @@
+package dev.tern.node.map;
+
+import dev.tern.node.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One layer of a map while it is being planned, with the load that it puts on each node. */
+final class Board {
+  /** A node, and the places that it has on the board. */
+  static final class Hand {
+    final ShardMap.Node node;
+    final Attendance seen;
+    int places;
+    double load;
+
+    /** The part of the load that is of first replicas, which do more of the work. */
+    double firsts;
+
+    private Hand(ShardMap.Node node, Attendance seen) {
+      this.node = node;
+      this.seen = seen;
+    }
+
+    String name() {
+      return node.name();
+    }
+
+    /** Its load, with the part in one kind of place counted twice. */
+    double burden(boolean first) {
+      return load + (first ? firsts : load - firsts);
+    }
+
+    /** Nobody waits for the return of a node that is being drained. */
+    boolean lost() {
+      return seen.lost() || (node.draining() && seen.gone());
+    }
+
+    /** More is better: another zone counts for more than another host. */
+    int distanceTo(@Nullable Hand twin) {
+      if (twin == null) {
+        return 0;
+      }
+      Member one = node.member();
+      Member other = twin.node.member();
+      return (one.zoneOrHost().equals(other.zoneOrHost()) ? 0 : 2)
+          + (one.host().equals(other.host()) ? 0 : 1);
+    }
+  }
+
+  final Layer layer;
+  private final long number;
+  private final IntToDoubleFunction costs;
+  private final List<Copies> shards;
+  private final Map<String, Hand> hands = new LinkedHashMap<>();
+  private final int fairShare;
+
+  Board(
+      ShardMap map,
+      Layer layer,
+      Function<String, Attendance> attendances,
+      IntToDoubleFunction costs) {
+    this.layer = layer;
+    this.costs = costs;
+    number = map.number();
+    shards = new ArrayList<>(map.shards(layer));
+    map.nodes(layer)
+        .forEach(it -> hands.put(it.name(), new Hand(it, attendances.apply(it.name()))));
+    for (int shard = 0; shard < shards.size(); shard++) {
+      count(shard, 1);
+    }
+    long staying = hands().stream().filter(hand -> !hand.node.draining()).count();
+    fairShare = Math.ceilDiv(2 * shards.size(), (int) Math.max(1, staying));
+  }
+
+  private void count(int shard, int sign) {
+    Copies copies = shards.get(shard);
+    for (String name : copies.holders()) {
+      Hand hand = hand(name);
+      hand.places += sign;
+      hand.load += sign * cost(shard);
+      hand.firsts += name.equals(copies.first()) ? sign * cost(shard) : 0;
+    }
+  }
+
+  List<Copies> shards() {
+    return shards;
+  }
+
+  Collection<Hand> hands() {
+    return hands.values();
+  }
+
+  Hand hand(String name) {
+    return Objects.requireNonNull(hands.get(name));
+  }
+
+  @Nullable Hand at(int shard, boolean first) {
+    String name = shards.get(shard).at(first);
+    return name == null ? null : hand(name);
+  }
+
+  double cost(int shard) {
+    return costs.applyAsDouble(shard);
+  }
+
+  /** The places that a node has when all are well. */
+  int fairShare() {
+    return fairShare;
+  }
+
+  void set(int shard, Copies copies) {
+    count(shard, -1);
+    shards.set(shard, copies);
+    count(shard, 1);
+  }
+
+  void give(int shard, boolean first, @Nullable Hand heir) {
+    set(shard, shards.get(shard).with(first, heir == null ? null : heir.name()));
+  }
+
+  /** What the node has said of this very map. */
+  Readiness readiness(Hand hand) {
+    Readiness said = hand.seen.readiness();
+    return (hand.seen.heard() && said.map() == number) ? said : Readiness.COLD;
+  }
+
+  boolean runs(@Nullable Hand hand, int shard) {
+    return hand != null && readiness(hand).loaded().contains(shard);
+  }
+
+  /** The nodes that could take a place in the shard, now or when they are back. */
+  Stream<Hand> outsiders(int shard) {
+    List<String> holders = shards.get(shard).holders();
+    return hands().stream()
+        .filter(hand -> !hand.node.draining() && !hand.lost() && !holders.contains(hand.name()));
+  }
+
+  /**
+   * The least loaded of the nodes that are furthest from the place's twin. If none of those can
+   * take it just now, the place waits for them.
+   */
+  Optional<Hand> heir(int shard, boolean first, Predicate<Hand> able) {
+    Hand twin = at(shard, !first);
+    int furthest =
+        outsiders(shard)
+            .filter(hand -> !hand.seen.flaps())
+            .mapToInt(hand -> hand.distanceTo(twin))
+            .max()
+            .orElse(0);
+    return outsiders(shard)
+        .filter(hand -> hand.seen.heard() && hand.distanceTo(twin) >= furthest && able.test(hand))
+        .min(
+            Comparator.<Hand, Boolean>comparing(hand -> hand.seen.flaps())
+                .thenComparing(byLoad(first)));
+  }
+
+  static Comparator<Hand> byLoad(boolean first) {
+    return Comparator.comparingDouble(hand -> hand.burden(first));
+  }
+}

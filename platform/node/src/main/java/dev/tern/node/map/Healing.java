@@ -1,0 +1,78 @@
+package dev.tern.node.map;
+
+import dev.tern.node.map.Board.Hand;
+import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the places of silent nodes to others. There is nothing to hand over, so it takes one map.
+ */
+record Healing(Board board) {
+  /** Of nodes that come back together, the first must not get the shards of all. */
+  private static final long RETURNING_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** In fair shares. More could exhaust a node that still serves its own shards. */
+  private static final int MOST_FOR_ORPHANS = 8;
+
+  static final int MOST_FOR_TWINS = 3;
+
+  void run() {
+    for (int shard = 0; shard < board.shards().size(); shard++) {
+      adopt(shard);
+    }
+    for (int shard = 0; shard < board.shards().size(); shard++) {
+      refill(shard, true);
+      refill(shard, false);
+    }
+  }
+
+  private static long silence(@Nullable Hand hand) {
+    return hand == null ? Long.MAX_VALUE : hand.seen.silentNanos();
+  }
+
+  /** Replaces only one of two silent replicas, since the other may yet come back loaded. */
+  private void adopt(int shard) {
+    long ofFirst = silence(board.at(shard, true));
+    long ofSecond = silence(board.at(shard, false));
+    long orphaned = Math.min(ofFirst, ofSecond);
+    if (orphaned < Attendance.GONE_NANOS) {
+      return;
+    }
+    boolean first = ofFirst >= ofSecond - Attendance.GONE_NANOS;
+    Hand twin = board.at(shard, !first);
+    board
+        .outsiders(shard)
+        .filter(hand -> hand.seen.steadyNanos() >= Math.min(orphaned, RETURNING_NANOS))
+        .filter(hand -> hand.places < MOST_FOR_ORPHANS * board.fairShare())
+        .min(
+            Comparator.<Hand, Boolean>comparing(hand -> !board.runs(hand, shard))
+                .thenComparing(hand -> hand.seen.flaps())
+                .thenComparingInt(
+                    hand -> (twin == null || twin.lost()) ? 0 : -hand.distanceTo(twin))
+                .thenComparing(Board.byLoad(first)))
+        .ifPresent(heir -> board.give(shard, first, heir));
+  }
+
+  private void refill(int shard, boolean first) {
+    Hand holder = board.at(shard, first);
+    Hand twin = board.at(shard, !first);
+    if (twin == null || (holder != null && !holder.lost())) {
+      return;
+    }
+    if (holder != null && holder.node.draining()) {
+      board.give(shard, first, null);
+    }
+    if (twin.seen.heard()) {
+      board
+          .heir(
+              shard,
+              first,
+              hand ->
+                  (hand.seen.absences() == 0 || hand.seen.steadyNanos() >= RETURNING_NANOS)
+                      && !hand.seen.flaps()
+                      && hand.places < MOST_FOR_TWINS * board.fairShare())
+          .ifPresent(heir -> board.give(shard, first, heir));
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package dev.tern.node.map;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tern.node.Endpoint;
+import dev.tern.node.Framing;
+import dev.tern.node.Identity;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Loop;
+import dev.tern.node.Member;
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An input controller's end of the {@link MapLinks}: it hands out the map, and notes who is heard.
+ * Thread-safe.
+ */
+public final class MapDesk {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+  private static final long HEARD_NANOS = MILLISECONDS.toNanos(600);
+  private static final long FORGIVEN_NANOS = HOURS.toNanos(1);
+
+  /** What is known of one node, by the time of the door at which it calls. */
+  private static final class Caller {
+    final Door door;
+    @Nullable Line line;
+    long heardAt;
+    long steadyFrom;
+    int absences;
+    Beat beat = new Beat(Readiness.COLD, Map.of());
+
+    Caller(Door door) {
+      this.door = door;
+      heardAt = door.now;
+    }
+  }
+
+  private final Map<String, Caller> callers = new HashMap<>();
+  private final Set<Line> lines = new LinkedHashSet<>();
+  private Offer offer = new Offer(null, false, List.of());
+  private long openNanos;
+
+  /** The same loop, but each port that is opened on it also takes map links. */
+  public Loop sharing(Loop loop) {
+    var door = new Door(loop);
+    loop.execute(() -> loop.every(TICK_NANOS, door::tick));
+    return door;
+  }
+
+  /**
+   * Tells every node, if this is news.
+   *
+   * @param map null if the log has none
+   * @param leading whether no newer map can be in the log
+   * @param inputs the input controllers that vote
+   */
+  public synchronized void offer(@Nullable ShardMap map, boolean leading, List<Member> inputs) {
+    var next = new Offer(map, leading, inputs);
+    if (!next.equals(offer)) {
+      // A node that joins does not inherit the absences of a former one of its name.
+      ShardMap before = offer.map();
+      callers
+          .entrySet()
+          .removeIf(
+              it ->
+                  it.getValue().line == null
+                      && before != null
+                      && before.node(it.getKey()).isEmpty());
+      offer = next;
+      byte[] bytes = Wire.toBytes(next::write);
+      lines.forEach(line -> line.send(bytes));
+    }
+  }
+
+  public Attendance attendance(String name) {
+    return attendance(name, null);
+  }
+
+  /**
+   * A node that has never called anybody gets as long to start as one that restarts.
+   *
+   * @param elsewhereNanos how long ago another input controller heard it, if any has
+   */
+  public synchronized Attendance attendance(String name, @Nullable Long elsewhereNanos) {
+    Caller known = callers.get(name);
+    if (known == null) {
+      long overdue = Math.max(0, openNanos - Attendance.LOST_NANOS);
+      return new Attendance(
+          elsewhereNanos == null ? overdue : elsewhereNanos, 0, 0, Readiness.COLD);
+    }
+    long now = known.door.now;
+    boolean heard = known.line != null && now - known.heardAt < HEARD_NANOS;
+    return new Attendance(
+        Math.min(now - known.heardAt, elsewhereNanos == null ? Long.MAX_VALUE : elsewhereNanos),
+        heard ? Math.max(1, now - known.steadyFrom) : 0,
+        known.absences,
+        known.beat.readiness());
+  }
+
+  /** For each node that has ever called, how many milliseconds ago it was last heard. */
+  public synchronized Map<String, Long> silences() {
+    Map<String, Long> millis = new TreeMap<>();
+    callers.forEach(
+        (name, known) -> millis.put(name, (known.door.now - known.heardAt) / 1_000_000));
+    return millis;
+  }
+
+  /** Whether the node has ever called. */
+  public synchronized boolean knows(String name) {
+    return callers.containsKey(name);
+  }
+
+  /** The share of a core that the node has lately spent on the shard. */
+  public synchronized double busy(String name, int shard) {
+    Caller known = callers.get(name);
+    return known == null ? 0 : known.beat.busy().getOrDefault(shard, 0f);
+  }
+
+  /** Its time stands still with its loop, so a process that was paused blames no node. */
+  private final class Door implements Loop {
+    final Loop loop;
+    long now;
+
+    Door(Loop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public Handle listen(Endpoint local, Framing framing, Supplier<LinkHandler> others) {
+      return loop.listen(local, framing, () -> new Line(this, others.get()));
+    }
+
+    @Override
+    public void connect(Endpoint remote, Framing framing, LinkHandler handler) {
+      loop.connect(remote, framing, handler);
+    }
+
+    @Override
+    public Handle schedule(long delayNanos, Runnable task) {
+      return loop.schedule(delayNanos, task);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public long nanoTime() {
+      return loop.nanoTime();
+    }
+
+    void tick() {
+      synchronized (MapDesk.this) {
+        now += TICK_NANOS;
+        openNanos = Math.max(openNanos, now);
+      }
+    }
+  }
+
+  /** The port's own handler still checks the certificate, and keeps the heartbeats. */
+  private final class Line implements LinkHandler {
+    private final Door door;
+    private final LinkHandler others;
+    private @Nullable String name;
+
+    @SuppressWarnings("NullAway.Init") // Set by opened, before any frame.
+    private Link link;
+
+    Line(Door door, LinkHandler others) {
+      this.door = door;
+      this.others = others;
+    }
+
+    @Override
+    public void opened(Link opened) {
+      link = opened;
+      others.opened(opened);
+    }
+
+    @Override
+    public void frame(ByteBuf frame) {
+      if (frame.readableBytes() <= Integer.BYTES
+          || frame.getByte(frame.readerIndex() + Integer.BYTES) != MapLinks.TYPE) {
+        others.frame(frame);
+      } else if (name == null) {
+        greeted(Wire.readString(frame.skipBytes(Integer.BYTES + 1)));
+      } else {
+        heard(name, Beat.read(frame.skipBytes(Integer.BYTES + 1)));
+      }
+    }
+
+    private void greeted(String caller) {
+      Identity holder = link.peer();
+      if (holder != null && !holder.name().equals(caller)) {
+        throw new ProtocolException(caller + " shows the certificate of " + holder.name());
+      }
+      name = caller;
+      synchronized (MapDesk.this) {
+        lines.add(this);
+        send(Wire.toBytes(offer::write));
+      }
+    }
+
+    void send(byte[] bytes) {
+      door.loop.execute(() -> Wire.send(link, MapLinks.TYPE, out -> out.writeBytes(bytes)));
+    }
+
+    private void heard(String caller, Beat beat) {
+      synchronized (MapDesk.this) {
+        Caller known = callers.computeIfAbsent(caller, _ -> new Caller(door));
+        long now = known.door.now;
+        boolean wasGone = now - known.heardAt >= Attendance.GONE_NANOS;
+        if (wasGone) {
+          boolean forgiven = known.heardAt - known.steadyFrom > FORGIVEN_NANOS;
+          known.absences = forgiven ? 1 : known.absences + 1;
+        }
+        if (wasGone || known.line == null) {
+          known.steadyFrom = now;
+        }
+        known.line = this;
+        known.heardAt = now;
+        known.beat = beat;
+      }
+    }
+
+    @Override
+    public void receiving() {
+      others.receiving();
+    }
+
+    @Override
+    public void writable() {
+      others.writable();
+    }
+
+    @Override
+    public void closed(String reason) {
+      others.closed(reason);
+      synchronized (MapDesk.this) {
+        lines.remove(this);
+        Caller known = callers.get(name);
+        if (known != null && equals(known.line)) {
+          known.line = null;
+        }
+      }
+    }
+  }
+}

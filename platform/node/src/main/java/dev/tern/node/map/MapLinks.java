@@ -1,0 +1,195 @@
+package dev.tern.node.map;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Links;
+import dev.tern.node.Loop;
+import dev.tern.node.Member;
+import dev.tern.node.Member.Service;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A logical or chassis controller's links to the input controllers' {@link MapDesk}s. Maps come
+ * down them, and the node's readiness goes up, which also shows that it lives.
+ */
+public final class MapLinks {
+  /** Of every frame. The links share their ports with others, whose frames have lower types. */
+  public static final int TYPE = 100;
+
+  private static final Logger LOG = LoggerFactory.getLogger(MapLinks.class);
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+  private static final int TICKS_PER_BEAT = 2;
+
+  /** Then a node that has heard no input controller begins by its cluster file. */
+  private static final int PATIENCE_TICKS = 20;
+
+  private final Loop loop;
+  private final ClusterFile file;
+  private final ShardMap filed;
+  private final ShardMap.Node self;
+  private final Consumer<MapPost> starter;
+  private final Map<Endpoint, Line> lines = new LinkedHashMap<>();
+  private @Nullable MapPost post;
+  private volatile @Nullable String misfit;
+  private long ticks;
+
+  /**
+   * Dials at once.
+   *
+   * @param starter starts the controller with this post, in place of any earlier one. It is called
+   *     again only if the counts of shards change, as they can by a restore
+   */
+  public MapLinks(Loop loop, ClusterFile file, String name, Consumer<MapPost> starter) {
+    this.loop = loop;
+    this.file = file;
+    this.starter = starter;
+    filed = ShardMap.of(file);
+    self = filed.node(name).orElseThrow();
+    loop.execute(
+        () -> {
+          dial();
+          loop.every(TICK_NANOS, this::tick);
+        });
+  }
+
+  /** Why the map has no use for this node, if it has none. Any thread may ask. */
+  public @Nullable String misfit() {
+    return misfit;
+  }
+
+  private Stream<Offer> offers() {
+    return lines.values().stream().flatMap(line -> Stream.ofNullable(line.offer));
+  }
+
+  /** Keeps links to the file's input controllers, and to any other that one of them names. */
+  private void dial() {
+    Service service = self.layer() == Layer.LOGICAL ? Service.GROUPS : Service.CONFIRMATIONS;
+    List<Member> named = offers().flatMap(offer -> offer.inputs().stream()).toList();
+    List<Endpoint> wanted =
+        Stream.concat(file.inputs().stream(), named.stream())
+            .map(input -> file.endpoint(input, service))
+            .toList();
+    for (Endpoint dialed : List.copyOf(lines.keySet())) {
+      if (!wanted.contains(dialed) && !named.isEmpty()) {
+        Objects.requireNonNull(lines.remove(dialed)).dialing.cancel();
+      }
+    }
+    wanted.forEach(endpoint -> lines.computeIfAbsent(endpoint, Line::new));
+  }
+
+  private void tick() {
+    if (++ticks == PATIENCE_TICKS) {
+      choose();
+    }
+    if (post != null && misfit == null) {
+      Beat beat = post.beat();
+      lines.values().forEach(line -> line.tell(beat));
+    }
+  }
+
+  /** Numbers go back when the log does, so only a leader can bring an earlier one. */
+  private void choose() {
+    Offer best =
+        offers()
+            .max(Comparator.comparing(Offer::leading).thenComparingLong(Offer::number))
+            .orElse(null);
+    ShardMap map = best == null ? null : best.map();
+    if (best != null
+        && map != null
+        && map.sharesNodeWith(filed)
+        && (post == null || best.leading() || map.number() > post.map().number())) {
+      follow(map.seenFrom(file));
+    } else if (post == null) {
+      follow(filed);
+    }
+  }
+
+  private void follow(ShardMap map) {
+    String why = misfitIn(map);
+    if (why != null && !why.equals(misfit)) {
+      LOG.warn("{} gets no shards: {}", self.name(), why);
+    }
+    misfit = why;
+    if (post != null && post.map().hasShardsOf(map)) {
+      post.deliver(map);
+    } else {
+      post = new MapPost(map);
+      starter.accept(post);
+    }
+  }
+
+  private @Nullable String misfitIn(ShardMap map) {
+    ShardMap.Node listed = map.node(self.name()).orElse(null);
+    if (listed == null) {
+      return "it is not one of the cluster's nodes; 'tern node add' makes it one";
+    }
+    return listed.standsLike(self)
+        ? null
+        : "the cluster knows it as %s, and its own cluster file as %s"
+            .formatted(listed.whereabouts(), self.whereabouts());
+  }
+
+  private final class Line implements LinkHandler {
+    private final Loop.Handle dialing;
+    private @Nullable Link link;
+    private @Nullable Offer offer;
+    private @Nullable Beat told;
+    private boolean failed;
+
+    Line(Endpoint input) {
+      dialing = Links.dial(loop, input, () -> this);
+    }
+
+    @Override
+    public void opened(Link opened) {
+      link = opened;
+      told = null;
+      Wire.send(opened, TYPE, out -> Wire.writeString(out, self.name()));
+    }
+
+    void tell(Beat beat) {
+      if (link != null
+          && offer != null
+          && link.writable()
+          && (ticks % TICKS_PER_BEAT == 0 || !beat.equals(told))) {
+        told = beat;
+        Wire.send(link, TYPE, beat::write);
+      }
+    }
+
+    @Override
+    public void frame(ByteBuf frame) {
+      if (frame.readByte() == TYPE) {
+        offer = Offer.read(frame);
+        // As a task, so that a controller that cannot start ends the process, and not this link.
+        loop.execute(MapLinks.this::choose);
+        dial();
+      }
+    }
+
+    @Override
+    public void closed(String reason) {
+      link = null;
+      offer = null;
+      failed = true;
+      if (post == null && lines.values().stream().allMatch(line -> line.failed)) {
+        loop.execute(MapLinks.this::choose);
+      }
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package dev.tern.node.map;
+
+import dev.tern.node.map.Board.Hand;
+import dev.tern.node.map.Copies.Move;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves replicas between nodes that run: to drain one, to part twins, or to even the load. The heir
+ * loads first, so a shard never has fewer loaded copies than before.
+ */
+final class Shifts {
+  /** Each heir costs the layer above a snapshot. */
+  static final int MOST_HEIRS = 2;
+
+  /** A leaver that has not yielded by then is dropped, and its twin takes over as after a crash. */
+  private static final long YIELDING_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** As a share of the shard's cost. So a load that wavers moves nothing back and forth. */
+  private static final double LEAST_GAIN = 0.5;
+
+  private record Option(int shard, boolean first, Hand heir, double gain) {}
+
+  private final Board board;
+  private final Map<Integer, Move> chosen = new LinkedHashMap<>();
+
+  Shifts(Board board) {
+    this.board = board;
+  }
+
+  /** Takes each move that is under way one step on, if it is ready for that. */
+  void advance(long ageNanos) {
+    for (int shard = 0; shard < board.shards().size(); shard++) {
+      Copies copies = board.shards().get(shard);
+      Move move = copies.move();
+      if (move != null) {
+        board.set(shard, advanced(shard, copies, move, ageNanos));
+      }
+    }
+  }
+
+  private Copies advanced(int shard, Copies copies, Move move, long ageNanos) {
+    Hand heir = board.hand(move.heir());
+    Hand leaver = board.at(shard, move.first());
+    Copies done = copies.with(move.first(), move.heir());
+    if (heir.seen.gone() || heir.node.draining()) {
+      return copies.with(null);
+    } else if (!board.runs(heir, shard)) {
+      return copies;
+    } else if (leaver == null || leaver.seen.gone()) {
+      return done;
+    }
+    Hand twin = board.at(shard, !move.first());
+    if (twin == null || twin.seen.gone()) {
+      return copies.with(null);
+    } else if (!board.runs(twin, shard)) {
+      return copies;
+    } else if (board.layer == Layer.LOGICAL) {
+      return done;
+    } else if (!move.yielding()) {
+      return copies.with(new Move(move.heir(), move.first(), true));
+    }
+    boolean yielded = board.readiness(leaver).yielded().contains(shard);
+    return (yielded || ageNanos >= YIELDING_NANOS) ? done : copies;
+  }
+
+  /** Finds all moves that are worth making, and starts those of the first few heirs. */
+  void start() {
+    List<Copies> before = List.copyOf(board.shards());
+    int[] sound =
+        IntStream.range(0, before.size())
+            .filter(it -> board.runs(board.at(it, true), it) && board.runs(board.at(it, false), it))
+            .toArray();
+    for (int shard = 0; shard < before.size(); shard++) {
+      drain(shard, true);
+      drain(shard, false);
+    }
+    IntStream.of(sound).forEach(this::part);
+    for (Option best = evener(sound); best != null; best = evener(sound)) {
+      choose(best.shard, best.first, best.heir);
+    }
+    if (board.layer == Layer.CHASSIS && board.shards().equals(before)) {
+      IntStream.of(sound).forEach(this::swapRoles);
+    }
+    List<String> heirs =
+        chosen.values().stream().map(Move::heir).distinct().limit(MOST_HEIRS).toList();
+    chosen.forEach(
+        (shard, move) ->
+            board.set(shard, before.get(shard).with(heirs.contains(move.heir()) ? move : null)));
+  }
+
+  /** The board shows the move as made, until all are chosen. */
+  private void choose(int shard, boolean first, Hand heir) {
+    chosen.put(shard, new Move(heir.name(), first, false));
+    board.give(shard, first, heir);
+  }
+
+  private void drain(int shard, boolean first) {
+    Hand leaver = board.at(shard, first);
+    Hand twin = board.at(shard, !first);
+    if (leaver == null
+        || twin == null
+        || !leaver.node.draining()
+        || !board.runs(twin, shard)
+        || chosen.containsKey(shard)) {
+      return;
+    }
+    if (board.outsiders(shard).findAny().isPresent()) {
+      board.heir(shard, first, _ -> true).ifPresent(heir -> choose(shard, first, heir));
+    } else if (!twin.node.draining()) {
+      board.give(shard, first, null);
+    }
+  }
+
+  /** Twins end up close together while the other zones are away. */
+  private void part(int shard) {
+    Hand one = board.at(shard, true);
+    Hand other = board.at(shard, false);
+    if (one == null || other == null || chosen.containsKey(shard)) {
+      return;
+    }
+    boolean first = one.burden(true) > other.burden(false);
+    Hand stays = first ? other : one;
+    board
+        .heir(
+            shard,
+            first,
+            hand ->
+                hand.seen.proven()
+                    && hand.distanceTo(stays) > one.distanceTo(other)
+                    && hand.places < Healing.MOST_FOR_TWINS * board.fairShare())
+        .ifPresent(heir -> choose(shard, first, heir));
+  }
+
+  /**
+   * The best move off the busiest node that has any. Each lowers the sum of the squares of the
+   * nodes' loads in all, in first places and in second places, so moves come to an end.
+   */
+  private @Nullable Option evener(int[] sound) {
+    for (Hand giver :
+        board.hands().stream().sorted(Comparator.comparingDouble(hand -> -hand.load)).toList()) {
+      Option best =
+          IntStream.of(sound)
+              .filter(it -> giver.equals(board.at(it, true)) || giver.equals(board.at(it, false)))
+              .filter(shard -> !chosen.containsKey(shard))
+              .boxed()
+              .flatMap(shard -> options(shard, giver).stream())
+              .max(Comparator.comparingDouble(Option::gain))
+              .orElse(null);
+      if (best != null) {
+        return best;
+      }
+    }
+    return null;
+  }
+
+  private List<Option> options(int shard, Hand giver) {
+    boolean first = giver.equals(board.at(shard, true));
+    Hand twin = board.at(shard, !first);
+    double cost = board.cost(shard);
+    return board
+        .outsiders(shard)
+        .filter(heir -> heir.seen.proven() && heir.distanceTo(twin) >= giver.distanceTo(twin))
+        .map(
+            heir ->
+                new Option(shard, first, heir, giver.burden(first) - heir.burden(first) - 2 * cost))
+        .filter(option -> option.gain >= LEAST_GAIN * cost)
+        .toList();
+  }
+
+  /** Two nodes that share all their shards can only even out who leads. */
+  private void swapRoles(int shard) {
+    Hand first = board.at(shard, true);
+    Hand second = board.at(shard, false);
+    if (first != null
+        && second != null
+        && second.seen.proven()
+        && board.hands().stream().filter(hand -> hand.places > 0).count() == 2
+        && first.firsts - second.firsts >= (1 + LEAST_GAIN) * board.cost(shard)) {
+      board.set(shard, new Copies(second.name(), first.name(), null));
+    }
+  }
+}

@@ -1,0 +1,332 @@
+package dev.tern.node.map;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Layers;
+import dev.tern.node.Member;
+import dev.tern.node.Tuning;
+import dev.tern.node.Wire;
+import dev.tern.node.sim.Seeds;
+import io.netty.buffer.Unpooled;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+  private static final long STEP_NANOS = 500_000_000;
+
+  /** Nodes that do at once what a map says, while they are up. */
+  private static final class Farm {
+    private static final class Life {
+      boolean up = true;
+      long since = -1000 * STEP_NANOS;
+      int absences;
+    }
+
+    final Map<String, Life> lives = new HashMap<>();
+    IntToDoubleFunction costs = _ -> 1;
+    ShardMap map;
+    long now;
+    long changedAt;
+
+    /** How often a node has had to load a shard. */
+    int loads;
+
+    Farm(String logical, String chassis) {
+      map =
+          ShardMap.of(
+              new ClusterFile(
+                  ClusterFile.FORMAT,
+                  "",
+                  null,
+                  true,
+                  Layers.inZones("input", "a"),
+                  Layers.inZones("logical", logical),
+                  Layers.inZones("chassis", chassis),
+                  Tuning.DEFAULTS));
+    }
+
+    Life life(String name) {
+      return lives.computeIfAbsent(name, _ -> new Life());
+    }
+
+    void set(boolean up, String... names) {
+      for (String name : names) {
+        Life life = life(name);
+        if (life.up != up) {
+          life.absences += up ? 1 : 0;
+          life.up = up;
+          life.since = now;
+        }
+      }
+    }
+
+    String[] zone(String zone) {
+      return map.nodes().stream()
+          .map(ShardMap.Node::name)
+          .filter(it -> zoneOf(it).equals(zone))
+          .toArray(String[]::new);
+    }
+
+    String zoneOf(String name) {
+      return map.node(name).orElseThrow().member().zoneOrHost();
+    }
+
+    void add(Layer layer, String name, String zone) {
+      map = map.with(new ShardMap.Node(new Member(name, name, 1000, zone), layer, false, false));
+    }
+
+    void drain(String name) {
+      map = map.with(map.node(name).orElseThrow().draining(true));
+    }
+
+    private Attendance attendance(String name) {
+      Life life = life(name);
+      Layer layer = map.node(name).orElseThrow().layer();
+      return life.up
+          ? new Attendance(
+              0,
+              now - life.since,
+              life.absences,
+              new Readiness(map.number(), map.wanted(layer, name), map.yielding(layer, name)))
+          : new Attendance(now - life.since, 0, life.absences, Readiness.COLD);
+    }
+
+    void run(double seconds) {
+      for (long end = now + (long) (seconds * 1e9); now < end; ) {
+        now += STEP_NANOS;
+        ShardMap next = Planner.next(map, now - changedAt, this::attendance, costs);
+        if (!next.equals(map)) {
+          judge(next);
+          map = next;
+          changedAt = now;
+        }
+      }
+    }
+
+    private void judge(ShardMap next) {
+      assertThat(next.number()).isEqualTo(map.number() + 1);
+      assertThat(
+              MapCodec.read(Unpooled.wrappedBuffer(Wire.toBytes(out -> MapCodec.write(out, next)))))
+          .isEqualTo(next);
+      for (Layer layer : Layer.values()) {
+        assertThat(next.nodes(layer))
+            .filteredOn(node -> !next.inherited(layer, node.name()).isEmpty())
+            .hasSizeLessThanOrEqualTo(Shifts.MOST_HEIRS);
+        for (int shard = 0; shard < map.shards(layer).size(); shard++) {
+          Copies before = map.shards(layer).get(shard);
+          Copies after = next.shards(layer).get(shard);
+          loads += (int) after.all().stream().filter(it -> !before.all().contains(it)).count();
+          if (!living(before).isEmpty()) {
+            assertThat(living(after))
+                .as("a loaded replica stays")
+                .containsAnyElementsOf(living(before));
+          }
+        }
+      }
+    }
+
+    List<String> living(Copies copies) {
+      return copies.holders().stream().filter(name -> life(name).up).toList();
+    }
+
+    List<List<String>> living() {
+      return Stream.of(map.logical(), map.chassis())
+          .flatMap(List::stream)
+          .map(this::living)
+          .toList();
+    }
+
+    List<String> staying(Layer layer) {
+      return map.nodes(layer).stream()
+          .filter(it -> !it.draining() && life(it.name()).up)
+          .map(ShardMap.Node::name)
+          .toList();
+    }
+
+    int unevenness(Layer layer) {
+      IntSummaryStatistics places =
+          staying(layer).stream()
+              .mapToInt(name -> map.held(layer, name).size())
+              .summaryStatistics();
+      return places.getMax() - places.getMin();
+    }
+
+    void assertWhole() {
+      assertThat(living())
+          .allMatch(pair -> pair.stream().map(this::zoneOf).distinct().count() == 2);
+    }
+  }
+
+  private final Farm farm = new Farm("abcabc", "abcabcabc");
+
+  @Test
+  void aNewClusterOfEvenZonesMovesNothing() {
+    for (String zones :
+        List.of("a", "aa", "aaa", "aaaa", "aaaaaaaa", "ab", "abab", "abc", "abc".repeat(8))) {
+      var fresh = new Farm(zones, zones);
+      fresh.run(2);
+      assertThat(fresh.map.number()).as(zones).isZero();
+    }
+  }
+
+  @Test
+  void aLostZoneIsReplacedAfterHalfAMinuteAndGetsItsShareBack() {
+    farm.set(false, farm.zone("a"));
+    farm.run(29);
+    assertThat(farm.loads).isZero();
+    farm.run(1);
+    farm.assertWhole();
+    assertThat(farm.loads).isEqualTo(2 * farm.living().size() / 3);
+
+    farm.set(true, farm.zone("a"));
+    farm.run(40);
+    farm.assertWhole();
+    assertThat(farm.unevenness(Layer.LOGICAL)).isZero();
+    assertThat(farm.unevenness(Layer.CHASSIS)).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void aShardWithNoReplicaGetsOneInASecondUntilOneNodeOfEachLayerIsLeft() {
+    for (int node = 8; node > 0; node--) {
+      farm.set(false, "chassis-" + node, "logical-" + node);
+      farm.run(1);
+      assertThat(farm.living()).noneMatch(List::isEmpty);
+      farm.run(19);
+    }
+  }
+
+  @Test
+  void theFirstNodeBackFromAGeneralRestartDoesNotGetEverything() {
+    Stream.of("a", "b", "c").forEach(zone -> farm.set(false, farm.zone(zone)));
+    farm.run(100);
+    for (String zone : List.of("a", "b", "c")) {
+      farm.set(true, farm.zone(zone));
+      farm.run(2);
+    }
+    assertThat(farm.loads).isZero();
+  }
+
+  @Test
+  void aLoneSurvivorOfManyIsNotGivenMoreThanItCouldHold() {
+    var large = new Farm("ab", "abc".repeat(20));
+    int before = large.map.held(Layer.CHASSIS, "chassis-0").size();
+    large.set(false, large.staying(Layer.CHASSIS).stream().skip(1).toArray(String[]::new));
+    large.run(2);
+    assertThat(large.map.held(Layer.CHASSIS, "chassis-0")).hasSize(8 * before);
+  }
+
+  @Test
+  void anAddedNodeLoadsItsShareAndADrainedOneCostsNoMoreThanItHad() {
+    farm.add(Layer.CHASSIS, "new", "a");
+    farm.run(5);
+    int share = farm.map.held(Layer.CHASSIS, "new").size();
+    assertThat(share).isGreaterThanOrEqualTo(2 * farm.map.chassis().size() / 10 - 1);
+    assertThat(farm.loads).isEqualTo(share);
+
+    farm.drain("new");
+    farm.run(10);
+    assertThat(farm.map.wanted(Layer.CHASSIS, "new")).isEmpty();
+    assertThat(farm.loads).isLessThanOrEqualTo(2 * share + 2);
+    farm.assertWhole();
+  }
+
+  @Test
+  void twoNodesShareTheLeadAgainAfterOneWasDrained() {
+    var pair = new Farm("ab", "ab");
+    pair.drain("chassis-0");
+    pair.run(2);
+    assertThat(pair.map.wanted(Layer.CHASSIS, "chassis-0")).isEmpty();
+    pair.map = pair.map.with(Layer.CHASSIS, 0, new Copies("chassis-1", null, null));
+    pair.add(Layer.CHASSIS, "new", "a");
+    pair.run(2);
+    assertThat(pair.map.chassis()).map(Copies::first).containsExactlyInAnyOrder("new", "chassis-1");
+  }
+
+  @Test
+  void aNodeThatFlapsCausesFewMovesAndThenNone() {
+    Seeds.play(
+        8,
+        seed -> {
+          var random = new Random(seed * 7919);
+          var small = new Farm("abca", "abca");
+          double down = 1 + random.nextInt(60);
+          double up = 1 + random.nextInt(60);
+          small.run(10);
+          small.loads = 0;
+          int share = small.map.held(Layer.CHASSIS, "chassis-1").size();
+          int early = 0;
+          for (int flap = 0; flap < 12; flap++) {
+            early = flap == 6 ? small.loads : early;
+            small.set(false, "chassis-1");
+            small.run(down);
+            small.set(true, "chassis-1");
+            small.run(up);
+          }
+          assertThat(small.loads).isEqualTo(early).isLessThanOrEqualTo(8 * share);
+        });
+  }
+
+  @Test
+  void aHotShardEndsUpAloneOnItsNodesAndAWaveringLoadMovesNothing() {
+    var random = new Random(1);
+    double[] costs = new double[6];
+    farm.costs = shard -> costs[shard];
+    for (int second = 0; second < 200; second++) {
+      for (int shard = 0; shard < costs.length; shard++) {
+        costs[shard] = ((shard == 0 && second >= 100) ? 8 : 1) * random.nextDouble(0.8, 1.2);
+      }
+      farm.run(1);
+      assertThat(farm.loads).isLessThanOrEqualTo(second < 100 ? 0 : 4);
+    }
+    assertThat(farm.map.logical().getFirst().holders())
+        .allMatch(name -> farm.map.held(Layer.LOGICAL, name).size() == 1);
+  }
+
+  @Test
+  void afterAnyHistoryItComesToRestWithTwinsApartAndDrainedNodesEmpty() {
+    Seeds.play(
+        40,
+        seed -> {
+          var random = new Random(seed * 7919);
+          String zones = "abcab".substring(0, 1 + random.nextInt(5));
+          var any = new Farm(zones, zones);
+          for (int event = 0; event < 25; event++) {
+            Layer layer = random.nextBoolean() ? Layer.LOGICAL : Layer.CHASSIS;
+            List<ShardMap.Node> nodes = any.map.nodes(layer);
+            String name = nodes.get(random.nextInt(nodes.size())).name();
+            switch (random.nextInt(6)) {
+              case 0 -> any.add(layer, "new-" + event, "" + "abc".charAt(random.nextInt(3)));
+              case 1 -> {
+                if (nodes.stream().filter(it -> !it.draining()).count() > 1) {
+                  any.drain(name);
+                }
+              }
+              default -> any.set(!any.life(name).up, name);
+            }
+            any.run(random.nextBoolean() ? 0.5 : random.nextInt(40));
+          }
+          any.set(true, any.lives.keySet().toArray(String[]::new));
+          any.now += 4000 * STEP_NANOS;
+          any.run(60);
+          ShardMap rested = any.map;
+          any.run(2);
+          assertThat(any.map).isEqualTo(rested);
+          for (Layer layer : Layer.values()) {
+            List<String> staying = any.staying(layer);
+            long spread = Math.min(2, staying.stream().map(any::zoneOf).distinct().count());
+            for (Copies copies : rested.shards(layer)) {
+              assertThat(copies.all()).isSubsetOf(staying).hasSize(Math.min(2, staying.size()));
+              assertThat(copies.holders().stream().map(any::zoneOf).distinct())
+                  .hasSize((int) spread);
+            }
+          }
+        });
+  }
+}

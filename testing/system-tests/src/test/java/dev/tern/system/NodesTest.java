@@ -1,0 +1,116 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.launcher.Deployment;
+import dev.tern.launcher.Fault;
+import dev.tern.launcher.Node;
+import dev.tern.launcher.Processes;
+import dev.tern.launcher.Role;
+import dev.tern.launcher.Waiting;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Shards move between controllers, with TLS and under load, and the checker judges. */
+class NodesTest {
+  @TempDir Path dir;
+  private final List<Node> byHand = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    Processes.kill(byHand);
+  }
+
+  @Test
+  void aDeadPairIsHealedAndThenReplacedWhileNothingElseRestarts() throws IOException {
+    try (var run = new LoadedCluster(dir, "--tls", "--inputs=1", "--logical=3")) {
+      TestCluster cluster = run.cluster;
+      Path file = dir.resolve("operators.json");
+      Files.writeString(file, "// Ours.\n" + Files.readString(dir.resolve(Deployment.FILE)));
+      run.check.maxDelay = LoadedCluster.EVENTUALLY;
+      run.survive(
+          () -> {
+            cluster.chaos().inflict(Fault.KILL, cluster.select("logical-0", "logical-1"));
+            run.awaitProgress();
+            assertThat(run.metric(cluster.local().nodes(Role.CHASSIS), "tern_stream_reloads_total"))
+                .isZero();
+
+            add(cluster, file, Role.LOGICAL, "logical-2");
+            add(cluster, file, Role.CHASSIS, "chassis-1");
+            cluster.cli("node", "remove", "logical-0,logical-1", "--cluster=" + file).ok();
+            await(
+                cluster,
+                status ->
+                    status.path("shards").findValues("serving").stream()
+                            .filter(JsonNode::asBoolean)
+                            .count()
+                        == 2 * (3 + 2));
+            cluster.cli("node", "drain", "logical-2").ok();
+            cluster.chaos().inflict(Fault.KILL, cluster.select("logical-2"));
+            run.awaitProgress();
+
+            assertThat(cluster.cli("node", "drain", "logical-3").err()).contains("add one first");
+            assertThat(cluster.cli("node", "drain", "logcal-3").err()).contains("logical-3");
+            assertThat(cluster.client().send("DELETE", "/v1/nodes/logical-3", null, "k").status())
+                .isEqualTo(409);
+            cluster.local().start(cluster.local().controllers());
+            for (Node removed : cluster.select("logical-0", "logical-1")) {
+              assertThat(
+                      Waiting.until(
+                          LoadedCluster.EVENTUALLY,
+                          () ->
+                              cluster
+                                  .local()
+                                  .page(removed, "/status")
+                                  .filter(it -> it.text().contains("tern node add"))
+                                  .isPresent()))
+                  .isTrue();
+            }
+            run.mend(cluster.select("logical-2"));
+          });
+      assertThat(file).content().startsWith("// Ours.");
+      assertThat(ClusterFile.read(file).logical())
+          .map(Member::name)
+          .containsExactly("logical-2", "logical-3");
+      assertThat(cluster.cli("node", "list").ok().out())
+          .contains("drained")
+          .doesNotContain("logical-0");
+    }
+  }
+
+  private static void await(TestCluster cluster, Predicate<JsonNode> test) {
+    assertThat(
+            Waiting.until(
+                LoadedCluster.EVENTUALLY, () -> test.test(cluster.client().get("/v1/status"))))
+        .as(() -> cluster.client().get("/v1/nodes").toString())
+        .isTrue();
+  }
+
+  /** As in a deployment, where the operator starts it, and it alone has the new file. */
+  private void add(TestCluster cluster, Path file, Role role, String lastOfLayer) {
+    int port = cluster.sparePort() + Member.PORTS * byHand.size();
+    cluster
+        .cli("node", "add", "--role=" + role, "--host=127.0.0.1:" + port, "--cluster=" + file)
+        .ok();
+    String name = role + "-" + cluster.local().nodes(role).size();
+    var command = new ArrayList<>(cluster.local().node(lastOfLayer).command());
+    command.set(command.indexOf("--cluster") + 1, file.toString());
+    command.set(command.indexOf("--name") + 1, name);
+    String log = dir.resolve("logs").resolve(name + ".log").toString();
+    byHand.addAll(
+        Processes.start(
+            List.of(
+                new Node(
+                    name, role, null, 0, "127.0.0.1", port, dir.toString(), log, null, command))));
+  }
+}
