@@ -429,7 +429,8 @@ public final class Transaction {
           answer(
               draft ->
                   new Views(store).fields(Objects.requireNonNull(draft.after), Notes.of(draft))),
-          drafts.all().stream().anyMatch(draft -> Revocations.takesAway(draft, store)));
+          drafts.all().stream().anyMatch(draft -> Revocations.takesAway(draft, store))
+              || (room.takesRepeat() && mayRepeatARevocation(ops)));
     } else if (!OlderRevocations.pass(
         room,
         levels.current(),
@@ -437,6 +438,12 @@ public final class Transaction {
         () -> Answers.isShort(ops, answer()))) {
       throw Answers.full("");
     }
+  }
+
+  /** Nothing tells whether what a change finds already done once took access away. */
+  private boolean mayRepeatARevocation(List<Operation> ops) {
+    return drafts.all().stream().allMatch(this::isIdle)
+        && ops.stream().anyMatch(op -> op.verb() != Operation.Verb.PATCH || !op.fields().isEmpty());
   }
 
   /** The keys of the switches, or else the tenants, that the change touched: rising, each once. */

@@ -18,6 +18,14 @@ public record AnswerSpace(long bytes, boolean takesRefusal, boolean takesLongRev
     return bytes != Long.MAX_VALUE;
   }
 
+  /**
+   * Whether a change that alters nothing passes as the repeat of one that took access away. That
+   * ends with the room for refusals, so that such changes leave room for real revocations.
+   */
+  public boolean takesRepeat() {
+    return bytes > 0 || takesRefusal;
+  }
+
   /** Throws a {@link Refusal} unless a change with this answer may be saved. From level 7 on. */
   public void check(List<Operation> ops, Result.Accepted answer, boolean takesAway) {
     if (takesAway && (takesLongRevocation || answer.resources().size() <= 1)) {

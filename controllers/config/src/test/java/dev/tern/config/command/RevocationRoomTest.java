@@ -158,13 +158,11 @@ class RevocationRoomTest {
   }
 
   @Test
-  @KnownBug("repeated-revocation-needs-room")
   void aRevocationCanBeRepeatedToWaitForIt() {
     driver.accept("patch port acme/vm {description: '" + "d".repeat(250) + "'}");
     strangersFillTheRoom();
     Driver.accepted(send(acme, "patch port acme/vm {enabled: false}"));
-    Result again = send(acme, "patch port acme/vm {enabled: false}");
-    KnownBugs.demand(() -> assertThat(again).isInstanceOf(Result.Accepted.class));
+    Driver.accepted(send(acme, "patch port acme/vm {enabled: false}"));
   }
 
   @Test
