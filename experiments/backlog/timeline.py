@@ -12,6 +12,7 @@ import sys
 import tempfile
 import threading
 import time
+import urllib.request
 from pathlib import Path
 
 KINDS = {"C1": "C1 Comp", "C2": "C2 Comp", "gc": "Z[A-Z]|G1|GC ", "main": "java$", "http": "http",
@@ -41,19 +42,34 @@ def sample(roles, seen, used):
                 seen[task] = seconds
 
 
+def watch(node, ready, bench):
+    while bench.poll() is None:
+        try:
+            urllib.request.urlopen(f"http://{node['host']}:{node['port']}/readyz", timeout=5).close()
+            ready[node["name"], node["pid"]] = time.time()
+            return
+        except OSError:
+            time.sleep(0.2)
+
+
 def main(step, options, folder):
     tern = os.environ.get("TERN", "./tern")
-    bench = subprocess.Popen([tern, "bench", "--dir", folder, "--json", f"{folder}/out.json", *options],
+    bench = subprocess.Popen([tern, "bench", "--keep", "--dir", folder, "--json", f"{folder}/out.json", *options],
                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     lines = []
     reader = threading.Thread(target=lambda: lines.extend((time.time(), line) for line in bench.stdout))
     reader.start()
     roles, seen, used, samples, stamp = {}, {}, collections.Counter(), [], None
+    ready = {}
     while bench.poll() is None:
         for file in Path(folder).glob("*/cluster.json"):
             if (text := read(file)) and text != stamp:
                 stamp = text
-                roles = {n["pid"]: n["role"] for n in json.loads(text)["nodes"] if n["role"] != "switch"}
+                nodes = [n for n in json.loads(text)["nodes"] if n["role"] != "switch" and n["pid"]]
+                for node in nodes:
+                    if node["pid"] not in roles:
+                        threading.Thread(target=watch, args=(node, ready, bench), daemon=True).start()
+                roles = {node["pid"]: node["role"] for node in nodes}
         sample(roles | {bench.pid: "load"}, seen, used)
         samples.append((time.time(), used.copy()))
         time.sleep(0.25)
@@ -61,10 +77,16 @@ def main(step, options, folder):
     print("".join(line for _, line in lines[-60:]))
     at = max(at for at, line in lines if line.startswith(("Sending", "mend")))
     end = next((at for at, line in lines if line.startswith("Checking")), samples[-1][0])
-    print("s", *COLUMNS)
+    answers = collections.Counter()
+    for file in Path(folder).glob("*/record/client-*.jsonl"):
+        for us, status in re.findall(r'"answered_us":(\d+),"status":(\d+)', read(file)):
+            answers[(int(us) / 1e6 - at) // step, status == "200"] += 1
+    print("s", *COLUMNS, "k200 kOther")
     for row in range(min(14, int((end - at) / step))):
         (t0, a), (t1, b) = (min(samples, key=lambda s: abs(s[0] - at - i * step)) for i in (row, row + 1))
-        print(f"{row * step:g}", *(f"{(b[c] - a[c]) / max(t1 - t0, 1e-3):.1f}".lstrip("0") for c in COLUMNS))
+        print(f"{row * step:g}", *(f"{(b[c] - a[c]) / max(t1 - t0, 1e-3):.1f}".lstrip("0") for c in COLUMNS),
+              *(round(answers[row, ok] / step / 1000) for ok in (True, False)))
+    print("ready", *(f"{name[0]}{when - at:.1f}" for (name, _), when in ready.items() if when > at))
     report = json.loads(read(f"{folder}/out.json"))
     print("p99 by second", *(round(second["p99_ms"]) for second in report["check"]["per_second"] if second["count"]))
     print(report["load"]["statuses"], "lag p99", report["load"]["send_lag"]["p99_ms"],

@@ -97,6 +97,17 @@ public record Operation(
     json.writeEndObject();
   }
 
+  /** Whether it disables a port or takes rules from a group, which shows without the state. */
+  public boolean plainlyRevokes() {
+    return verb == Verb.PATCH
+        && switch (target.kind()) {
+          case PORT -> !fields.getOr(PortSchema.ENABLED, true);
+          case SECURITY_GROUP ->
+              !fields.getOr(SecurityGroupSchema.REMOVE_RULES, List.of()).isEmpty();
+          default -> false;
+        };
+  }
+
   public Operation withFields(Fields replacement) {
     return new Operation(verb, target, ifRevision, readAt, cascade, replacement, avoid);
   }

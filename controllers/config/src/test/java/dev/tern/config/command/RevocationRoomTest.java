@@ -3,8 +3,6 @@ package dev.tern.config.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.Driver;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

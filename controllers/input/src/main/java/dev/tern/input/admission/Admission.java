@@ -20,8 +20,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,8 +44,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A change goes at once while the {@link Unwritten} has room. Otherwise it waits in its
  *       {@link Payer}'s line, and the payers that have lately caused the least work are served
- *       first. What could not be served within the {@link Deadlines} is refused, the heaviest
- *       payers' first.
+ *       first. What could not be served within the {@link Deadlines} is refused, which leaves the
+ *       heaviest payers'. A revocation goes first in its line.
  *   <li>A tenant whose large parts are late waits for the {@link BulkLane}.
  *   <li>The state machine may find a change large, and defer it. It then waits for {@link Turns}.
  * </ul>
@@ -52,17 +54,11 @@ import org.jspecify.annotations.Nullable;
  * that goes at once takes no lock and wakes nobody.
  */
 public final class Admission {
-  /** How many changes a tenant's tokens may have on their way to the log. */
-  private static final int MOST_UNSAVED = 16;
-
   /** Tenants that ask for little have room of their own, which no flood can take. */
   private static final double STRETCH = 1.25;
 
   /** The units that any change costs outside the state machine and the switches. */
   private static final double LEAST_WORK = 0.1;
-
-  /** So many changes may wait, however slowly the last ones came, until the queue is timed. */
-  private static final int UNTIMED_QUEUE = 5000;
 
   /** Writing to this many switches takes about as long as the rest between groups. */
   private static final int WIDE = 256;
@@ -79,11 +75,16 @@ public final class Admission {
    * A change that is to be saved.
    *
    * @param tenant the one that it is {@link Cost#tenantOf laid to}
+   * @param revokes whether its request alone shows that it takes access away
    * @param sinceNanos when its client began to wait
    * @param over done once its client has left
    */
   public record Ask(
-      String tenant, boolean byOperator, long sinceNanos, CompletableFuture<?> over) {}
+      String tenant,
+      boolean byOperator,
+      boolean revokes,
+      long sinceNanos,
+      CompletableFuture<?> over) {}
 
   /** A change that was tried, and for how long it kept the apply thread. */
   record Applied(Cost cost, long nanos) {}
@@ -95,6 +96,8 @@ public final class Admission {
 
     /** Whether it keeps its place, whatever comes after it. */
     private boolean kept;
+
+    private long number;
 
     private Waiter(Ask ask, LongFunction<CompletableFuture<Result>> save) {
       this.ask = ask;
@@ -128,20 +131,23 @@ public final class Admission {
   private final AtomicBoolean serveDue = new AtomicBoolean();
   private volatile long written;
   private volatile boolean crowded;
-  private volatile boolean refusing;
-  private volatile long servedNanos;
   private volatile long readLateSinceNanos;
   private volatile boolean readsLate;
 
   private final Map<String, Payer> operators = new HashMap<>();
   private final Set<Payer> waiting = new LinkedHashSet<>();
+
+  /** The waiting changes with their payers, oldest first: before their verdict, and after it. */
+  private final NavigableMap<Waiter, Payer> unjudged = new TreeMap<>(Admission::byAge);
+
+  private final NavigableMap<Waiter, Payer> kept = new TreeMap<>(Admission::byAge);
   private final Unwritten backlog;
   private final Debts debts;
   private final Turns turns;
   private final Shedding shedding;
   private final long burst;
   private final double fadeNanos;
-  private final long floodHoldNanos;
+  private final long mostWaiting;
   private final Consumer<Budget> log;
   private final Executor loop;
   private final LongSupplier nanoTime;
@@ -149,9 +155,7 @@ public final class Admission {
   private long newestGroup;
   private long newChanges;
   private long newUnits;
-  private long untimedQueue = UNTIMED_QUEUE;
-  private long crowdedFromNanos;
-  private long timedFromNanos;
+  private long arrivals;
   private long sweptNanos;
   private boolean deaf;
   private boolean hearsNobody = true;
@@ -170,25 +174,18 @@ public final class Admission {
     this.log = log;
     this.loop = loop;
     this.nanoTime = nanoTime;
-    now = crowdedFromNanos = timedFromNanos = sweptNanos = nanoTime.getAsLong();
+    now = sweptNanos = nanoTime.getAsLong();
     shedding = new Shedding(now);
     backlog = new Unwritten(tuning.get(Tunable.BACKLOG_FLOOR), now);
     debts = new Debts(installs);
     turns = new Turns(self, debts, now);
     burst = tuning.get(Tunable.TENANT_BURST);
     fadeNanos = 1e9 * burst / tuning.get(Tunable.TENANT_RATE);
-    floodHoldNanos = MILLISECONDS.toNanos(tuning.get(Tunable.LOG_WAIT_MS));
+    mostWaiting = Math.ceilDiv(tuning.get(Tunable.HTTP_CONNECTIONS), 2);
   }
 
-  /**
-   * The 429 for a change that is not worth parsing, or null. A controller that refuses changes and
-   * is short of time stops telling operators' changes apart. For any thread.
-   */
+  /** The 429 for a change that is read too late to be worth parsing, or null. For any thread. */
   public @Nullable Response screen(boolean byOperator, long unreadNanos, long nowNanos) {
-    if (byOperator && refusing && Math.max(unreadNanos, nowNanos - servedNanos) > Deadlines.BUSY) {
-      InputMetrics.BACKLOGGED.inc();
-      return BACKLOGGED;
-    }
     boolean late = unreadNanos > Deadlines.READ_LATE;
     if (late != readsLate) {
       readLateSinceNanos = nowNanos;
@@ -215,7 +212,7 @@ public final class Admission {
   public CompletableFuture<Result> admit(Ask ask, LongFunction<CompletableFuture<Result>> save) {
     var waiter = new Waiter(ask, save);
     Payer tenant = ask.byOperator ? null : payer(ask.tenant, false);
-    if ((tenant == null || (!tenant.hasLine && hasSeat(tenant)))
+    if ((tenant == null || (!tenant.hasLine && tenant.hasSeat(written)))
         && !bulk.restrains(ask.tenant)
         && room.decrementAndGet() >= 0) {
       send(waiter, tenant, 0);
@@ -241,12 +238,6 @@ public final class Admission {
     return known != null
         ? known
         : all.computeIfAbsent(tenant, _ -> new Payer(operator, nanoTime.getAsLong()));
-  }
-
-  /** A tenant that is over its share has one change under way at a time. */
-  private boolean hasSeat(Payer payer) {
-    return payer.operator
-        || (payer.overShare ? payer.nothingUnderWay(written) : payer.unsaved.get() < MOST_UNSAVED);
   }
 
   private void send(Waiter waiter, @Nullable Payer payer, long ticket) {
@@ -310,9 +301,25 @@ public final class Admission {
 
   private void queue(Waiter waiter) {
     Payer payer = payer(waiter.ask.tenant, waiter.ask.byOperator);
-    payer.line.add(waiter);
+    waiter.number = arrivals++;
+    unjudged.put(waiter, payer);
+    if (waiter.ask.revokes) {
+      payer.line.addFirst(waiter);
+    } else {
+      payer.line.add(waiter);
+    }
     payer.hasLine = true;
     waiting.add(payer);
+  }
+
+  private static int byAge(Waiter one, Waiter other) {
+    long later = one.ask.sinceNanos - other.ask.sinceNanos;
+    return Long.signum(later != 0 ? later : one.number - other.number);
+  }
+
+  private void unqueue(Waiter waiter, Payer payer) {
+    payer.line.remove(waiter);
+    (waiter.kept ? kept : unjudged).remove(waiter);
   }
 
   private void charge(Applied change) {
@@ -418,18 +425,16 @@ public final class Admission {
     written = backlog.written();
     List<Payer> order = new ArrayList<>(waiting);
     order.forEach(this::fade);
-    order.sort(comparingDouble(Admission::rank));
+    order.sort(comparingDouble(this::rank));
     long left =
         release(
             order, backlog.room(underWay, 1, crowded), backlog.room(underWay, STRETCH, crowded));
     crowded = left <= 0;
     room.set(left);
     shed(order);
-    refusing = shedding.goesOn(now) && !order.isEmpty();
-    servedNanos = now;
     order.forEach(payer -> payer.hasLine = !payer.line.isEmpty());
     waiting.removeIf(payer -> !payer.hasLine);
-    byTicket.values().removeIf(waiter -> expire(waiter, NO_TURN, InputMetrics.TURN));
+    byTicket.values().removeIf(this::expire);
     debts.time(now);
     Budget budget =
         turns.next(
@@ -450,8 +455,15 @@ public final class Admission {
   }
 
   /** A change that has been told to stay is passed only by far lighter payers. */
-  private static double rank(Payer payer) {
-    return (payer.work + LEAST_WORK * payer.line.size()) / (payer.line.element().kept ? 4 : 1);
+  private double rank(Payer payer) {
+    return rushes(payer)
+        ? 0
+        : (payer.work + LEAST_WORK * payer.line.size()) / (payer.line.getFirst().kept ? 4 : 1);
+  }
+
+  /** One revocation a second passes all other payers, however heavy its own is. */
+  private boolean rushes(Payer payer) {
+    return payer.line.getFirst().ask.revokes && now - payer.mayRushNanos >= 0;
   }
 
   private boolean idle(Payer payer) {
@@ -465,8 +477,7 @@ public final class Admission {
    * modest tenants' changes, and one at a time of any other payer's.
    */
   private long release(List<Payer> order, long plain, long stretched) {
-    boolean keptFirst =
-        shedding.overloaded(now) && order.stream().anyMatch(payer -> payer.line.element().kept);
+    boolean keptFirst = shedding.overloaded(now) && !kept.isEmpty();
     long sent = keptFirst ? release(order, true, plain, stretched) : 0;
     return plain - sent - release(order, false, plain - sent, stretched - sent);
   }
@@ -478,15 +489,20 @@ public final class Admission {
     for (var round = order; !round.isEmpty(); ) {
       var again = new ArrayList<Payer>();
       for (Payer payer : round) {
-        Waiter next = payer.line.peek();
+        if (payer.line.isEmpty()) {
+          continue;
+        }
+        Waiter next = payer.line.getFirst();
         boolean resting = payer.nothingUnderWay(written);
-        boolean modest = !payer.operator && (payer.work < light || resting);
-        if (next != null
-            && (!keptFirst || next.kept || modest || resting)
+        boolean rushes = rushes(payer);
+        boolean modest = rushes || (!payer.operator && (payer.work < light || resting));
+        if ((!keptFirst || next.kept || next.ask.revokes || modest || resting)
             && sent < (modest ? stretched : plain)
-            && hasSeat(payer)
+            && payer.hasSeat(written)
             && bulk.admits(next.ask.tenant, payer)) {
-          if (!expire(payer.line.remove(), NO_TURN, InputMetrics.TURN)) {
+          payer.mayRushNanos = rushes ? now + Deadlines.LASTING : payer.mayRushNanos;
+          unqueue(next, payer);
+          if (!expire(next)) {
             send(next, payer, 0);
             sent++;
           }
@@ -499,42 +515,31 @@ public final class Admission {
   }
 
   /**
-   * Cuts the queue to what can be served in time. A burst or a stall may leave a long one. Once the
-   * overload has lasted, a short one keeps the layers just as busy.
+   * Judges the changes that have waited longest, and no others. Those are the heaviest payers',
+   * since the rest are served first. Half of the connections stay free for newcomers.
    */
   private void shed(List<Payer> order) {
-    if (!crowded) {
-      untimedQueue = Math.max(UNTIMED_QUEUE, backlog.own().growthIn(Deadlines.BURST));
-    }
-    crowdedFromNanos = crowded ? crowdedFromNanos : now;
-    // Work that drains in long steps never stops looking stalled.
-    boolean stalled = backlog.stalled(now) && now - crowdedFromNanos < 2 * Deadlines.LASTING;
-    timedFromNanos = !crowded || stalled ? now : timedFromNanos;
-    boolean timed = now - timedFromNanos >= Deadlines.MEASURE;
-    boolean flood = shedding.flood(now);
-    long excess =
-        -Math.max(
-            MOST_UNSAVED,
-            flood
-                ? backlog.own().growthIn(Deadlines.FLOOD)
-                : timed ? backlog.own().growthIn(Deadlines.BURST, timedFromNanos) : untimedQueue);
+    shedding.queued(order.stream().mapToLong(Payer::competing).sum(), crowded, backlog, now);
     if (order.stream().anyMatch(payer -> waitsForTheLane(payer, BulkLane.LONGEST_LINE))) {
       shedding.laneFloods(now);
     }
-    // Whatever holds a change up in an overload may last, even if there is room at this moment.
-    boolean keeps = !shedding.overloaded(now);
-    long verdictNanos = flood && crowded ? Deadlines.FLOOD_VERDICT : Deadlines.VERDICT;
-    for (Payer payer : order) {
-      boolean may =
-          keeps && !(shedding.laneIsFlooded(now) && waitsForTheLane(payer, BulkLane.SHORT_LINE));
-      payer.line.removeIf(waiter -> !keeps(payer, waiter, may, verdictNanos));
-      excess += queued(payer, flood);
-    }
-    if (crowded && excess > 0) {
-      shedding.shed(now);
-      for (int i = order.size() - 1; i >= 0 && excess > 0; i--) {
-        excess -= shed(order.get(i), excess);
+    long verdictNanos =
+        crowded && shedding.overloaded(now) ? Deadlines.FLOOD_VERDICT : Deadlines.VERDICT;
+    while (!unjudged.isEmpty()) {
+      boolean full = crowded && unjudged.size() > mostWaiting;
+      if (!full && now - unjudged.firstKey().ask.sinceNanos <= verdictNanos) {
+        break;
       }
+      var oldest = unjudged.pollFirstEntry();
+      judge(oldest.getKey(), oldest.getValue(), full);
+    }
+    while (!kept.isEmpty() && isOver(kept.firstKey())) {
+      var oldest = kept.firstEntry();
+      unqueue(oldest.getKey(), oldest.getValue());
+      refuse(
+          oldest.getKey(),
+          crowded ? BACKLOGGED : NO_TURN,
+          crowded ? InputMetrics.BACKLOGGED : InputMetrics.TURN);
     }
   }
 
@@ -545,62 +550,41 @@ public final class Admission {
   private boolean waitsForTheLane(Payer payer, int moreThan) {
     return payer.operator
         && payer.line.size() > moreThan
-        && bulk.restrains(payer.line.element().ask.tenant);
+        && bulk.restrains(payer.line.getFirst().ask.tenant);
   }
 
-  /** Refuses a change that is too old to stay. */
-  private boolean keeps(Payer payer, Waiter waiter, boolean may, long verdictNanos) {
-    if (!waiter.kept && now - waiter.ask.sinceNanos > verdictNanos) {
-      if (!may) {
-        if (crowded) {
-          shedding.shed(now);
-        }
-        refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
-        return false;
+  /** Whatever holds a change up in an overload may last, even if there is room at this moment. */
+  private void judge(Waiter waiter, Payer payer, boolean full) {
+    if (full
+        || shedding.overloaded(now)
+        || (shedding.laneIsFlooded(now) && waitsForTheLane(payer, BulkLane.SHORT_LINE))) {
+      if (crowded) {
+        shedding.shed(now);
       }
+      unqueue(waiter, payer);
+      refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
+    } else if (expire(waiter)) {
+      unqueue(waiter, payer);
+    } else {
       waiter.kept = true;
-      if (crowded && hasSeat(payer) && !bulk.restrains(waiter.ask.tenant)) {
+      kept.put(waiter, payer);
+      if (crowded && payer.hasSeat(written) && !bulk.restrains(waiter.ask.tenant)) {
         shedding.kept(now);
       }
     }
-    return crowded
-        ? !expire(waiter, BACKLOGGED, InputMetrics.BACKLOGGED)
-        : !expire(waiter, NO_TURN, InputMetrics.TURN);
   }
 
-  /** How many of its changes compete for room. A tenant's further ones wait for those. */
-  private static long queued(Payer payer, boolean newOnly) {
-    long count = newOnly ? payer.line.stream().filter(it -> !it.kept).count() : payer.line.size();
-    return payer.operator ? count : Math.min(count, payer.overShare ? 1 : MOST_UNSAVED);
-  }
-
-  /** A flooding tenant's refusals are held back, or it could ask again as fast as they come. */
-  private long shed(Payer payer, long most) {
-    long before = queued(payer, false);
-    if (!payer.operator && payer.line.size() > MOST_UNSAVED) {
-      payer.line.removeIf(it -> now - it.ask.sinceNanos > floodHoldNanos && turnAway(it));
-      return before;
-    }
-    for (long i = 0; i < most && !payer.line.isEmpty() && turnAway(payer.line.getLast()); i++) {
-      payer.line.removeLast();
-    }
-    return before - queued(payer, false);
-  }
-
-  private static boolean turnAway(Waiter waiter) {
-    if (!waiter.kept) {
-      refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
-    }
-    return !waiter.kept;
-  }
-
-  private boolean expire(Waiter waiter, Response refusal, CounterDataPoint cause) {
+  private boolean isOver(Waiter waiter) {
     // The layers below may hold more than their share, as when one of them has just failed.
     long left =
         Math.clamp(Deadlines.DEADLINE - backlog.ageNanos(now), Deadlines.VERDICT, Deadlines.WAIT);
-    boolean over = waiter.ask.over.isDone() || now - waiter.ask.sinceNanos > left;
+    return waiter.ask.over.isDone() || now - waiter.ask.sinceNanos > left;
+  }
+
+  private boolean expire(Waiter waiter) {
+    boolean over = isOver(waiter);
     if (over) {
-      refuse(waiter, refusal, cause);
+      refuse(waiter, NO_TURN, InputMetrics.TURN);
     }
     return over;
   }

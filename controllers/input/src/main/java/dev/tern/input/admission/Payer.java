@@ -1,6 +1,7 @@
 package dev.tern.input.admission;
 
-import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -13,8 +14,11 @@ final class Payer {
 
   static final long UNIT_RULES = 4000;
 
+  /** How many changes a tenant's tokens may have on their way to the log. */
+  static final int MOST_UNSAVED = 16;
+
   final boolean operator;
-  final ArrayDeque<Admission.Waiter> line = new ArrayDeque<>(0);
+  final SequencedSet<Admission.Waiter> line = new LinkedHashSet<>();
   final AtomicInteger unsaved = new AtomicInteger();
   volatile boolean hasLine;
   volatile boolean overShare;
@@ -30,11 +34,14 @@ final class Payer {
   /** The part that came after a deferral, so that many small changes cost no turn for a large. */
   double usedInTurns;
 
+  /** From when on its next revocation may pass the other payers. */
+  long mayRushNanos;
+
   private long fadedNanos;
 
   Payer(boolean operator, long nowNanos) {
     this.operator = operator;
-    fadedNanos = nowNanos;
+    fadedNanos = mayRushNanos = nowNanos;
   }
 
   /** Brings the counts up to date. */
@@ -44,6 +51,16 @@ final class Payer {
     work *= left;
     usedInTurns *= left;
     fadedNanos = nowNanos;
+  }
+
+  /** A tenant that is over its share has one change under way at a time. */
+  boolean hasSeat(long written) {
+    return operator || (overShare ? nothingUnderWay(written) : unsaved.get() < MOST_UNSAVED);
+  }
+
+  /** How many of its changes compete for room. A tenant's further ones wait for those. */
+  int competing() {
+    return operator ? line.size() : Math.min(line.size(), overShare ? 1 : MOST_UNSAVED);
   }
 
   boolean nothingUnderWay(long written) {

@@ -2,25 +2,48 @@ package dev.tern.input.admission;
 
 import dev.tern.input.http.Deadlines;
 
-/** What {@link Admission} remembers of the times at which it had too little room. */
+/** Tells an overload, in which changes are refused, from a burst or a stall, in which they wait. */
 final class Shedding {
-  private long firstShedNanos;
+  /** So many changes may wait, however slowly the last ones came, until the queue is timed. */
+  private static final int UNTIMED_QUEUE = 5000;
+
+  private long untimedQueue = UNTIMED_QUEUE;
+  private long crowdedFromNanos;
+  private long timedFromNanos;
   private long lastShedNanos;
-  private long floodNanos;
   private long firstKeptNanos;
   private long lastKeptNanos;
   private long laneFloodNanos;
 
   Shedding(long now) {
-    firstShedNanos = lastShedNanos = floodNanos = now - 2 * Deadlines.AVERAGE;
+    crowdedFromNanos = timedFromNanos = now;
+    lastShedNanos = now - 2 * Deadlines.AVERAGE;
     firstKeptNanos = lastKeptNanos = laneFloodNanos = lastShedNanos;
   }
 
   /** A change was refused for want of room. */
   void shed(long now) {
-    firstShedNanos = goesOn(now) ? firstShedNanos : now;
     lastShedNanos = now;
-    floodNanos = now - firstShedNanos >= Deadlines.LASTING ? now : floodNanos;
+  }
+
+  /** Takes how many changes wait for room. More than can be served in time are an overload. */
+  void queued(long changes, boolean crowded, Unwritten backlog, long now) {
+    if (!crowded) {
+      untimedQueue = Math.max(UNTIMED_QUEUE, backlog.own().growthIn(Deadlines.BURST));
+      crowdedFromNanos = timedFromNanos = now;
+      return;
+    }
+    // Work that drains in long steps never stops looking stalled.
+    if (backlog.stalled(now) && now - crowdedFromNanos < 2 * Deadlines.LASTING) {
+      timedFromNanos = now;
+    }
+    long most =
+        now - timedFromNanos >= Deadlines.MEASURE
+            ? backlog.own().growthIn(Deadlines.BURST, timedFromNanos)
+            : untimedQueue;
+    if (changes > Math.max(Payer.MOST_UNSAVED, most)) {
+      shed(now);
+    }
   }
 
   /**
@@ -44,16 +67,7 @@ final class Shedding {
     return now - laneFloodNanos < Deadlines.AVERAGE;
   }
 
-  boolean goesOn(long now) {
-    return now - lastShedNanos < Deadlines.LASTING;
-  }
-
   boolean overloaded(long now) {
     return now - lastShedNanos < Deadlines.AVERAGE;
-  }
-
-  /** Whether the overload has lasted. */
-  boolean flood(long now) {
-    return now - floodNanos < Deadlines.AVERAGE;
   }
 }

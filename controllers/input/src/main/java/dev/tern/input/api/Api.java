@@ -80,9 +80,17 @@ public final class Api implements RequestHandler {
       identify(request)
           .thenCompose(identity -> dispatch(request, identity))
           .exceptionally(Responses::failure)
-          .thenAccept(answer -> respond.accept(excuse(answer, request)));
+          .thenAccept(answer -> send(excuse(answer, request), request, respond));
     } else {
       admin.handle(request, respond);
+    }
+  }
+
+  private void send(Response answer, Request request, Consumer<Response> respond) {
+    if (answer.status() == 429 || answer.status() == 503) {
+      open.refusals().send(request.ageNanos(), request.thread(), () -> respond.accept(answer));
+    } else {
+      respond.accept(answer);
     }
   }
 

@@ -46,19 +46,16 @@ public final class Deadlines {
   /** Requests that lay unread for this long are late. After a pause the next ones soon are not. */
   public static final long READ_LATE = millis(100);
 
-  /** A controller whose threads are this late has no time to spare for what it will refuse. */
-  public static final long BUSY = millis(30);
-
   /** If reading stays late for this long, it can catch up only by refusing. */
   public static final long CATCH_UP = millis(500);
 
-  /** How long the queue may be, by the speed at which it is served. */
+  /** A queue that is longer than this, by the speed at which it is served, is an overload. */
   public static final long BURST = millis(1500);
 
-  /** The same, once the overload has lasted. */
+  /** In an overload, a deferred change waits no longer than this for its turn. */
   public static final long FLOOD = millis(250);
 
-  /** Refusals that go on for this long show a flood, unless they have a gap this long. */
+  /** A condition lasts as long as it has no gap this long. */
   public static final long LASTING = millis(1000);
 
   /**
@@ -67,7 +64,7 @@ public final class Deadlines {
    */
   public static final long VERDICT = millis(700);
 
-  /** In a flood, a change that others have passed for this long is refused. */
+  /** In an overload, a change that others have passed for this long is refused. */
   public static final long FLOOD_VERDICT = millis(400);
 
   /** Nothing drained for this long: there is a stall, which says nothing of the speed. */

@@ -17,12 +17,19 @@ public final class OpenRequests {
       Response.problem(429, "this tenant has too many unanswered requests");
 
   private final Map<Integer, Integer> open = new ConcurrentHashMap<>();
+  private final RefusalPace refusals;
   private final long most;
   private final long holdMillis;
 
   public OpenRequests(Tuning tuning) {
     most = tuning.get(Tunable.TENANT_OPEN_REQUESTS);
     holdMillis = tuning.get(Tunable.LOG_WAIT_MS);
+    refusals = new RefusalPace(tuning, System::nanoTime);
+  }
+
+  /** The requests that are refused, but not yet told so. */
+  public RefusalPace refusals() {
+    return refusals;
   }
 
   /**

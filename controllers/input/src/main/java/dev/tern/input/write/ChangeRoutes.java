@@ -161,7 +161,11 @@ public record ChangeRoutes(
 
   private CompletableFuture<Result> submit(Call call, Change change) {
     String tenant = Cost.tenantOf(call.access(), change.ops());
-    return new Submitter(configuration, settler, workers, gate(call, tenant))
+    return new Submitter(
+            configuration,
+            settler,
+            workers,
+            gate(call, tenant, change.ops().stream().allMatch(Operation::plainlyRevokes)))
         .submit(call, change, admission.isWide(tenant));
   }
 
@@ -193,7 +197,7 @@ public record ChangeRoutes(
   /** A retry gets its first answer, though a port has come up since, or Tern has grown stricter. */
   private CompletableFuture<Result> refuse(Call call, Change change, Problem problem) {
     var earlier = new EarlierAnswers(configuration, workers);
-    return gate(call, Cost.tenantOf(call.access(), change.ops()))
+    return gate(call, Cost.tenantOf(call.access(), change.ops()), false)
         .pass(
             _ ->
                 completedFuture(change)
@@ -267,9 +271,11 @@ public record ChangeRoutes(
   }
 
   /** A node that is not ready lets the log say so: a 503 sends the client to another. */
-  private Submitter.Gate gate(Call call, String tenant) {
+  private Submitter.Gate gate(Call call, String tenant, boolean revokes) {
     long since = System.nanoTime() - call.request().unreadNanos();
-    var ask = new Admission.Ask(tenant, call.access().isOperator(), since, call.request().over());
+    var ask =
+        new Admission.Ask(
+            tenant, call.access().isOperator(), revokes, since, call.request().over());
     return configuration.ready()
         ? save -> admission.admit(ask, save)
         : save -> admission.pass(ask, save);

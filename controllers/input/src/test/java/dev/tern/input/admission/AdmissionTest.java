@@ -466,6 +466,38 @@ class AdmissionTest {
     assertThat(modest).noneMatch(Sent::refused);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"heavy", "/heavy"})
+  void theHeaviestPayersRevocationsPassAFlood(String heavy) {
+    cluster.changesWrittenASecond = 1000;
+    List<Sent> revocations = new ArrayList<>();
+    List<Sent> others = new ArrayList<>();
+    for (int ms = 0; ms < 10_000; ms++) {
+      others.add(cluster.send(0, Job.small(heavy, 0)));
+      for (int node = 0; node < 3; node++) {
+        cluster.send(node, Job.small("/t" + ms % 500, ms % 50));
+      }
+      if (ms > 3000 && ms % 1500 == 0) {
+        revocations.add(cluster.send(0, Job.small(heavy, 0), true));
+      }
+      cluster.run(1);
+    }
+    cluster.run(5000);
+    assertThat(others.stream().filter(Sent::refused).count()).isGreaterThan(9000);
+    assertThat(revocations).allMatch(Sent::installed);
+  }
+
+  @Test
+  void aFloodOfRevocationsKeepsNobodyElseOut() {
+    cluster.changesWrittenASecond = 1000;
+    List<Sent> modest = cluster.keepSending(0, Job.small("/modest", 0));
+    for (int i = 0; i < 24_000; i++) {
+      cluster.send(0, Job.small("/t" + i % 10, i % 50), true);
+      cluster.run(i % 3 == 0 ? 1 : 0);
+    }
+    assertThat(modest).hasSizeGreaterThan(3).noneMatch(Sent::refused);
+  }
+
   @Test
   void aBurstWaitsForTheLogAndIsNotRefused() {
     cluster.changesSavedASecond = 2500;

@@ -207,11 +207,16 @@ public final class ModelCluster {
   }
 
   public Sent send(int node, Job job) {
+    return send(node, job, false);
+  }
+
+  Sent send(int node, Job job, boolean revokes) {
     var sent = new Sent();
     sent.startMs = ms;
     sent.ended.thenRun(() -> sent.endMs = ms);
     var ask =
-        new Admission.Ask(job.tenant(), job.byOperator(), MILLISECONDS.toNanos(ms), sent.over);
+        new Admission.Ask(
+            job.tenant(), job.byOperator(), revokes, MILLISECONDS.toNanos(ms), sent.over);
     nodes
         .get(node)
         .admit(
