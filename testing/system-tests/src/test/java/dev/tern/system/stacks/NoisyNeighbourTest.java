@@ -2,6 +2,7 @@ package dev.tern.system.stacks;
 
 import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
@@ -12,6 +13,8 @@ import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,10 +158,45 @@ class NoisyNeighbourTest {
   /** The kernel queues every port's cache misses together. */
   @Test
   @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  @KnownBug(value = "flood-stops-other-tenants-new-flows", sometimes = true)
+  @KnownBug("flood-stops-other-tenants-new-flows")
   void onTheKernelAFloodStopsNoOtherTenantsNewFlows() {
-    bully.floodDuring(
-        newFlows(), () -> KnownBugs.demand(this::assertQuietTenantWorksWithNothingCached));
+    assertQuietTenantWorks();
+    assertThat(bully.pings(bully.port().gateway(), 56)).isTrue();
+    assertThat(passesBehind(10)).isTrue();
+    boolean passed = passesBehind(20_000);
+    KnownBugs.demand(() -> assertThat(passed).isTrue());
+  }
+
+  /** The switch is paused meanwhile, so the bully outruns it on any machine. */
+  private boolean passesBehind(int misses) {
+    String text = "behind-" + misses;
+    site.forgetCachedVerdicts();
+    server.overheard();
+    site.rack().call("signal_switch", "hv-0", "SIGSTOP");
+    try {
+      sendOnFirstCore(bully, bully.port().gateway(), text, misses);
+      sendOnFirstCore(client, server.port().ip(), text, 1);
+    } finally {
+      site.rack().call("signal_switch", "hv-0", "SIGCONT");
+    }
+    String hex = HexFormat.of().formatHex(text.getBytes(UTF_8));
+    String witness = HexFormat.of().formatHex("witness".getBytes(UTF_8));
+    List<String> heard = new ArrayList<>();
+    Site.await(
+        "a later packet has passed the same queue",
+        () -> {
+          sendOnFirstCore(client, server.port().ip(), "witness", 1);
+          heard.addAll(server.overheard());
+          return heard.stream().anyMatch(frame -> frame.contains(witness));
+        });
+    return heard.stream().anyMatch(frame -> frame.contains(hex));
+  }
+
+  private static void sendOnFirstCore(Vm from, String to, String text, int times) {
+    String script =
+        "exec >/dev/udp/%s/9; for ((i = 0; i < %d; i++)); do printf %s; done"
+            .formatted(to, times, text);
+    site.rack().run(from.device(), List.of("taskset", "-c", "0", "bash", "-c", script));
   }
 
   /** On the kernel datapath only cached flows are safe. */
