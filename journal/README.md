@@ -57,6 +57,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [bundle-window](bundle-window.md) | Switches wait where their updates still merge |
 | [narrow-first](narrow-first.md) | The tail was narrow changes behind wide ones; designs that take turns within one run |
 | [sharing-one-machine](sharing-one-machine.md) | The baseline; cores, drivers and collectors for 4,000 switches on one machine |
+| [backlogs](backlogs.md) | Refusals by age and at a pace; where a cold cluster's time goes |
 | [cold-start](cold-start.md) | A class archive and not the AOT cache; less inlining; a heap that follows the state |
 | [wide-tenants](wide-tenants.md) | What breaks as a tenant widens; 20,000 switches on one machine |
 | [scale-out](scale-out.md) | Each bottleneck on the way to 40,000 switches on separate machines |
