@@ -1,6 +1,6 @@
 # With no room for answers, a repeated revocation gets a 429
 
-Status: open
+Status: fixed
 
 **Found by** a trial in which ten tenants filled the room for kept answers.
 
@@ -9,8 +9,7 @@ The same command, which the manual offers as the way to wait again, then got 429
 
 **Cause** The repeat changes nothing, so it takes no access away, and its long answer needs room like any other. The first change stays saved and gets installed.
 
-**Not tried** A change that alters nothing could also be answered without its resources. But every `put` of a client that keeps Tern in step is such a change, and would lose its `resources` where it now waits.
+**Fix** From level 7, a change that states something and alters nothing passes as a revocation does. Nothing tells a repeat from the `put` of a client that keeps Tern in step, so that passes too, where it got a 429.
+This ends once the tenant's own answers have filled its room for refusals, so such changes leave it room to revoke.
 
-**Way round** Follow the first change's group in the events, or send the repeat without a key.
-
-**Test** `RevocationRoomTest.aRevocationCanBeRepeatedToWaitForIt`.
+**Test** `RevocationRoomTest.aRevocationCanBeRepeatedToWaitForIt`, which was an expected failure.
