@@ -129,6 +129,7 @@ class HeldBytesTest {
     for (int i = 0; i < 100; i++) {
       sendAndReadNothing("GET " + GROUPS, "");
     }
+    assertThat(Waiting.until(Duration.ofSeconds(20), () -> held() >= 32 * MIB)).isTrue();
     assertThat(big.get(GROUPS + "/g0").expect(429).get("detail").asString()).contains("unread");
     assertThat(held()).isBetween(32 * MIB, 34 * MIB);
     api.get(GROUPS).ok();
