@@ -13,4 +13,4 @@ The loss comes before any rule is consulted.
 **Fix.** None in the rules. [Meters](../ordinary-hypervisors.md#meters) were tried: they cannot stop packets of new kinds, and they broke `ovs-ctl restart`.
 Policing the interface comes early enough, but it replaces the interface's qdisc and caps the guest's allowed traffic too, so that is left to the operator.
 
-**Test.** `NoisyNeighbourTest.onTheKernelAFloodStopsNoOtherTenantsNewFlows`, in `tools/kernel-test`, is expected to fail.
+**Test.** `NoisyNeighbourTest.onTheKernelAFloodStopsNoOtherTenantsNewFlows`, in `tools/kernel-test`, is expected to fail. It pauses the switch while the bully sends, so the queue fills on any machine.
