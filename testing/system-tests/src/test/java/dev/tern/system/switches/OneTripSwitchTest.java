@@ -98,7 +98,7 @@ class OneTripSwitchTest {
     int accepted = 0;
     int rejected = 0;
     try (var c = new RawController(switches.real())) {
-      for (Rule each : new RandomRules(SEED).next(RULES)) {
+      for (Rule each : new RandomRules(SEED).next(3 * RULES / 2)) {
         EncodedRule whole = each.encode();
         for (EncodedRule rule :
             List.of(whole, spoil(whole, random.nextInt(whole.bytes().length)))) {
