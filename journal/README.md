@@ -23,6 +23,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [merely-stuck](merely-stuck.md) | Logs that nobody reads, a leader that applies nothing, descriptors and name servers |
 | [receipts](receipts.md) | The lower layers as witnesses against a log that has gone back |
 | [restart-gate](restart-gate.md) | The proofs that let a member vote after its disk may have forgotten |
+| [returning](returning.md) | A large member's return, stage by stage; what a change costs the log's threads |
 | [coming-back](coming-back.md) | Frequent snapshots that share their answers; what else made a restart take 17 s |
 | [state-machine](state-machine.md) | Checking a change against its end state; remembered answers as pages of bytes |
 | [apply-thread](apply-thread.md) | Overlapping cache misses on one thread, against a second thread; the input controllers' collector |

@@ -16,4 +16,6 @@ On real processes, with the leader sending at 10 Mbit/s, short changes beside on
 
 **Test.** `NarrowLeaderTest`, which was expected to fail. `ReplicatedLogTest.anEntryCrossesSlowLinks` has all lines slow.
 
+A slower answer may only have met a busy peer, so the ping is repeated after six times as long as it took.
+
 **Limits.** Followers that are over 40 ms apart do not act. Nor does a stream of shorter entries that fills the line depose the leader.
