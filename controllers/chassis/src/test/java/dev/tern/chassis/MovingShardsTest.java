@@ -121,13 +121,16 @@ class MovingShardsTest {
     Bed bed = new TwinStory(1, 40, 4).bed;
     bed.add(NEW);
     bed.hosts.get(NEW).kill();
-    var rules = bed.machine(2).rules();
+    var rules = bed.machine(4).rules();
+    bed.machine(2).host().pause();
+    long unconfirmed = bed.plug(9, 2, 7);
+    bed.world.run(ofSeconds(1));
 
     bed.place(0, new Copies(NEW, null, null));
-    bed.world.run(ofMillis(5));
 
-    assertThat(bed.waitFor(bed.plug(1, 2, 7), 1, ofSeconds(12)).installed()).isFalse();
-    assertThat(bed.machine(2).rules()).isNotEmpty().isEqualTo(rules);
+    assertThat(bed.waitFor(unconfirmed, 9, ofSeconds(12)).installed()).isFalse();
+    assertThat(bed.waitFor(bed.plug(8, 4, 7), 8, ofSeconds(1)).installed()).isFalse();
+    assertThat(bed.machine(4).rules()).isNotEmpty().isEqualTo(rules);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.tern.config.command.Command;
 import dev.tern.confirm.tier.Settled;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import dev.tern.node.map.ShardMap;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.pipeline.CompiledTenant;
 import dev.tern.pipeline.Pipeline;
@@ -50,6 +51,12 @@ final class CommittedLog {
 
   /** The group before the first change. */
   final long start;
+
+  /** The last map that was logged. Null unless a planner runs. */
+  ShardMap map;
+
+  /** The input controller whose plans are logged. */
+  String leader = "input-0";
 
   /**
    * @param recovered whether it begins with a new history, whose groups have 16 digits

@@ -21,11 +21,6 @@ class PipelineSimulationTest {
   }
 
   @Test
-  void noMapBreaksAPromiseHoweverStaleOrWild() {
-    Seeds.play(SEEDS / 3, seed -> Story.inZones(seed, seed % 4 == 0 ? 8 : 1024).withAnyMaps());
-  }
-
-  @Test
   void changesAreInstalledWithOneControllerDownInEachLayer() {
     Seeds.play(SEEDS, seed -> new Story(seed).withOneFaultInEachLayer());
   }

@@ -6,8 +6,12 @@ import dev.tern.logical.LogicalController;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Layers;
+import dev.tern.node.Loop;
 import dev.tern.node.Member;
+import dev.tern.node.Scope;
 import dev.tern.node.Tuning;
+import dev.tern.node.map.Layer;
+import dev.tern.node.map.MapLinks;
 import dev.tern.node.map.MapPost;
 import dev.tern.node.map.ShardMap;
 import dev.tern.node.sim.SimHost;
@@ -16,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** All three layers and their switches in one {@link SimWorld}. Each node is its own machine. */
 final class SimulatedCluster {
@@ -39,12 +44,11 @@ final class SimulatedCluster {
   final List<ModelSwitch> switches = new ArrayList<>();
   final ClusterFile file;
 
-  /**
-   * Where each logical and chassis node gets its maps. One that restarts begins with the file's.
-   */
+  /** Where each logical and chassis node gets its maps. */
   final Map<String, MapPost> posts = new LinkedHashMap<>();
 
   private final int promptRules;
+  private final Map<SimHost, List<Scope>> scopes = new LinkedHashMap<>();
 
   SimulatedCluster(SimWorld world, int logical, int chassis, int switchCount, Tuning tuning) {
     this(world, new CommittedLog(false), file(logical, chassis, tuning), switchCount);
@@ -78,14 +82,18 @@ final class SimulatedCluster {
 
   /** Each letter is a node, and names its zone. The input controllers are in a, b and c. */
   static ClusterFile file(String logical, String chassis, Tuning tuning) {
+    return file(Layers.inZones("logical", logical), Layers.inZones("chassis", chassis), tuning);
+  }
+
+  private static ClusterFile file(List<Member> logical, List<Member> chassis, Tuning tuning) {
     return new ClusterFile(
         ClusterFile.FORMAT,
         "",
         null,
         true,
         Layers.inZones("input", "abc"),
-        Layers.inZones("logical", logical),
-        Layers.inZones("chassis", chassis),
+        logical,
+        chassis,
         tuning);
   }
 
@@ -101,27 +109,43 @@ final class SimulatedCluster {
     }
     SimHost host = world.host(name);
     hosts.put(name, host);
-    Member member = file.member(name);
-    if (file.inputs().contains(member)) {
+    ShardMap map = log.map == null ? ShardMap.of(file) : log.map;
+    ShardMap.Node node = map.node(name).orElse(null);
+    if (node == null) {
       int onDisk = world.random().nextInt(log.size() + 1);
-      inputs.put(name, new SimulatedInput(host, file, member, log, onDisk));
-    } else if (file.logical().contains(member)) {
-      SimHost builder = world.host(name + "-builders");
-      builders.put(name, builder);
-      LogicalController.start(
-          loop -> (loop.contains("bulk") ? builder : host).newLoop(loop),
-          file,
-          name,
-          newPost(name),
-          promptRules);
+      inputs.put(name, new SimulatedInput(host, file, file.member(name), log, onDisk));
+    } else if (log.map == null) {
+      start(host, file, node, new MapPost(map));
     } else {
-      chassis.put(name, ChassisController.start(host, file, name, newPost(name)));
+      ClusterFile own = file(map.members(Layer.LOGICAL), map.members(Layer.CHASSIS), file.tuning());
+      var _ = new MapLinks(host.newLoop("map"), own, name, post -> start(host, own, node, post));
     }
   }
 
-  private MapPost newPost(String name) {
-    posts.put(name, new MapPost(ShardMap.of(file)));
-    return posts.get(name);
+  /** Ends any controller that the process has run, as the daemon does. */
+  private void start(SimHost host, ClusterFile own, ShardMap.Node node, MapPost post) {
+    String name = node.name();
+    posts.put(name, post);
+    List<Scope> loops = scopes.computeIfAbsent(host, _ -> new ArrayList<>());
+    loops.forEach(Scope::end);
+    UnaryOperator<Loop> scoped =
+        loop -> {
+          loops.add(new Scope(loop));
+          return loops.getLast();
+        };
+    if (node.layer() == Layer.LOGICAL) {
+      SimHost builder = world.host(name + "-builders");
+      builders.put(name, builder);
+      LogicalController.start(
+          loop -> scoped.apply((loop.contains("bulk") ? builder : host).newLoop(loop)),
+          own,
+          name,
+          post,
+          promptRules);
+    } else {
+      chassis.put(
+          name, ChassisController.start(loop -> scoped.apply(host.newLoop(loop)), own, name, post));
+    }
   }
 
   /** Ends every fault. */

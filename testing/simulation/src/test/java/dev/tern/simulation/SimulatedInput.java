@@ -11,6 +11,7 @@ import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** An input controller's real state machine, publisher and install tracker, over a given log. */
 final class SimulatedInput {
@@ -38,9 +39,13 @@ final class SimulatedInput {
     for (; applied < onDisk; applied++) {
       machine.apply(applied, log.entry(applied));
     }
+    UnaryOperator<Loop> sharing =
+        log.map == null
+            ? loop -> loop
+            : new SimulatedPlacer(applier, self.name(), log, () -> !cutFromLeader).desk::sharing;
     publisher =
         new GroupPublisher(
-            host.newLoop("groups"),
+            sharing.apply(host.newLoop("groups")),
             cluster.endpoint(self, Service.GROUPS),
             cluster.tuning(),
             machine,
@@ -50,7 +55,7 @@ final class SimulatedInput {
     publisher.restart();
     installs =
         new Installs(
-            host.newLoop("installs"),
+            sharing.apply(host.newLoop("installs")),
             cluster.endpoint(self, Service.CONFIRMATIONS),
             machine::appliedLog,
             this::askLeader);

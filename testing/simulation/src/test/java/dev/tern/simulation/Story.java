@@ -39,10 +39,10 @@ final class Story {
   private final SimWorld world;
   private final Random random;
   private final RandomChanges changes;
-  private final SimulatedCluster cluster;
+  final SimulatedCluster cluster;
 
   /** Nodes that take no question, because the story keeps them out of reach. */
-  private final List<String> away = new ArrayList<>();
+  final List<String> away = new ArrayList<>();
 
   Story(long seed) {
     this(seed, new CommittedLog(false));
@@ -72,6 +72,22 @@ final class Story {
         seed,
         new CommittedLog(false),
         random -> SimulatedCluster.file(zones(random), zones(random), tuning(1, historyKb)));
+  }
+
+  /** With a planner, and three to five nodes in each layer. */
+  static Story planned(long seed) {
+    var log = new CommittedLog(false);
+    List<String> shapes = List.of("abc", "aab", "abca", "abab", "abcab");
+    return new Story(
+        seed,
+        log,
+        random -> {
+          ClusterFile file =
+              SimulatedCluster.file(
+                  shapes.get(random.nextInt(5)), shapes.get(random.nextInt(4)), tuning(1, 1024));
+          log.map = ShardMap.of(file).numbered(1);
+          return file;
+        });
   }
 
   private static String zones(Random random) {
@@ -140,7 +156,7 @@ final class Story {
     expectInstalled(ofSeconds(20));
   }
 
-  private void playFaults(Runnable change) {
+  void playFaults(Runnable change) {
     world.maxDelay(ofNanos(50_000L << random.nextInt(7)));
     world.scramble(this::carriesGroups, random.nextInt(3) * 0.02);
     cluster.switches.forEach(machine -> machine.bundleIdleLimit(ofMillis(60)));
@@ -241,14 +257,14 @@ final class Story {
     world.after(ofMillis(20), this::forbidReloads);
   }
 
-  private void trickle(int groups) {
+  void trickle(int groups) {
     for (int group = 0; group < groups; group++) {
       commit(1 + random.nextInt(3));
       world.run(ofNanos(random.nextLong(50_000L << random.nextInt(11))));
     }
   }
 
-  private void expectInstalled(Duration limit) {
+  void expectInstalled(Duration limit) {
     var installs = pickInput().installs;
     long end = world.nanoTime() + limit.toNanos();
     while (world.nanoTime() < end
@@ -355,11 +371,15 @@ final class Story {
     }
   }
 
-  /** Only group streams promise to bear frames out of order; other links rest on TCP's. */
+  /**
+   * Only group streams promise to bear frames out of order; other links, such as those for maps,
+   * rest on TCP's.
+   */
   private boolean carriesGroups(Endpoint server) {
     Member input = cluster.file.inputs().getFirst();
     return server.host().startsWith("logical")
-        || (server.host().startsWith("input")
+        || (cluster.log.map == null
+            && server.host().startsWith("input")
             && server.port() == cluster.file.endpoint(input, Member.Service.GROUPS).port());
   }
 
@@ -373,7 +393,7 @@ final class Story {
     return pick(List.copyOf(cluster.hosts.keySet()));
   }
 
-  private <T> T pick(List<T> items) {
+  <T> T pick(List<T> items) {
     return items.get(random.nextInt(items.size()));
   }
 
