@@ -174,7 +174,7 @@ time.
 | Frame | Says |
 | --- | --- |
 | `SnapshotRequest` | Send the state for this shard. A cold receiver asks one sender, and leaves the others free. |
-| `Subscribe` | Send every group of one lane after this position. Both requests name the format (2, or 3 with a chassis node's fingerprint of the placement), and the [rules version](../docs/operations.md#a-release-that-changes-the-rules). A sender refuses any other. Towards an input controller it names the receiver's top feature level, and one below the cluster's is cut off. |
+| `Subscribe` | Send every group of one lane after this position. Both requests name the format (2, or 4 with a chassis node's [feed](feeds.md)), and the [rules version](../docs/operations.md#a-release-that-changes-the-rules). A sender refuses any other. Towards an input controller it names the receiver's top feature level, and one below the cluster's is cut off. |
 | `Answer` | Accepted, or why not: the sender is cold, its history starts later, or it follows another cluster or another chain. |
 | `Records` | Some records of a group or snapshot, and the first one's sequence number. |
 | `Marker` | The group's record count and digest, a hash chained over the log, and a group since which the stream was empty. One marker covers any run of empty groups. |
@@ -228,7 +228,7 @@ same bytes, whether they replayed the log or loaded a snapshot.
 ### Large parts
 
 One tenant's records in one group are a **part**. The replica counts each part's rules before it builds
-any, and builds the cheapest at once, up to 2,048 rules for the group, or 16,384 in parts of at most 256. For
+any, and builds the cheapest at once, up to 2,048 rules for the group, or 16,384 in parts of at most 256. Differences and whole tenants each get that much. For
 any further part it sends only **holds**, which name the switches that the part may write, and goes on to the next group.
 The part follows in the stream's [bulk lane](#group-streams), in order of group.
 
@@ -241,8 +241,8 @@ A starting replica only indexes the input layer's snapshot, and serves nothing u
 complete. A snapshot for a chassis replica copies references to resources, and its rules are built as
 the link takes them, between live groups. Shard 0 also sends the switches and the base rules.
 
-Output is divided for the placement that the cluster file gives. A chassis controller with
-another is refused.
+Each record carries a test for the feeds that get it, so the output depends on no placement. A chassis controller with
+another count of shards is refused.
 
 ### Two compilers
 
@@ -253,9 +253,8 @@ and the checker. They share only the functions in `Pipeline`, which give one res
 ## Chassis controllers
 
 Chassis controllers turn universal rules into OpenFlow bundles, and tell the input controllers what
-the switches have confirmed. They keep nothing on disk. A layer of n nodes has n × d shards, where d is
-n − 1 but at most 6. A switch belongs to the shard of its key modulo that number. Shard s has its first replica on node `s % n`, and its
-second on one of the next d nodes of other hosts (`Placement`). A node's replicas share one compute loop, one `RuleStore` and the drivers. Both
+the switches have confirmed. They keep nothing on disk. A layer that is founded with n nodes has n × d shards, where d is
+n − 1 but at most 6. A switch belongs to the shard of its key modulo that number. [The map](healing.md) says where its two replicas run. A node's replicas share one compute loop, one `RuleStore` and the drivers. Both
 compute every group and stay connected to every switch of the shard. Some times and bounds on this
 page are [tunable](../docs/tuning.md#chassis-controllers).
 
@@ -263,6 +262,7 @@ page are [tunable](../docs/tuning.md#chassis-controllers).
 
 | Part | Runs on | Job |
 | --- | --- | --- |
+| `Feeds`, `Intake` | the compute loop | Load the feed of the node's shards, and [replace it](feeds.md) when they change |
 | `RuleStore` | the compute loop | Holds each universal rule once. A switch is only its tenants and a digest |
 | `Fleet` | the compute loop | Spreads a replica's switches over the drivers, and puts their word together |
 | `Twin`, `Lead`, `Pulse` | the compute loop | Decide which replica leads |
