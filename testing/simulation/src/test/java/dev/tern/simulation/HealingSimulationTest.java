@@ -33,6 +33,11 @@ class HealingSimulationTest {
     Seeds.play(16, seed -> new MovingStory(seed).withNodesDyingUntilOneOfEachLayerIsLeft());
   }
 
+  @Test
+  void aZoneThatStaysAwayIsReplacedAndGetsItsShareBack() {
+    Seeds.play(6, seed -> new MovingStory(seed).withAZoneAwayUntilItIsReplaced());
+  }
+
   /** The seeds go through every layer, step and victim in turn. */
   @Test
   void aMoveSurvivesAnyDeathAtEachStep() {

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One seed's run on a cluster whose planner moves shards. */
 final class MovingStory {
@@ -93,6 +94,40 @@ final class MovingStory {
       kill(node);
       expectChangesWithin(HEALING);
     }
+  }
+
+  /**
+   * A zone is killed, paused or cut off until its replicas have been replaced. Then it returns,
+   * with the map that it had, and twins end up in different zones again.
+   */
+  void withAZoneAwayUntilItIsReplaced() {
+    begin();
+    String zone = story.pick(List.of("b", "c"));
+    story.takeAwayZone(zone);
+    expectChangesWithin(ofSeconds(2));
+    world.run(ofSeconds(35));
+    expectChangesWithin(ofSeconds(1));
+    for (Layer layer : Layer.values()) {
+      assertThat(settled(layer)).as("each %s shard has its replicas again", layer).isTrue();
+    }
+
+    story.away.clear();
+    cluster.mend();
+    expectChangesWithin(ofSeconds(5));
+    until(
+        "twins in different zones", () -> Stream.of(Layer.values()).allMatch(this::twinsAreApart));
+    expectChangesWithin(ofSeconds(5));
+  }
+
+  private boolean twinsAreApart(Layer layer) {
+    return log.map.shards(layer).stream()
+        .allMatch(
+            copies ->
+                copies.holders().stream()
+                        .map(name -> cluster.file.member(name).zone())
+                        .distinct()
+                        .count()
+                    == 2);
   }
 
   /** A node is drained into a new one, and at one step of a move somebody dies for good. */
@@ -187,7 +222,9 @@ final class MovingStory {
         (name, node) -> {
           for (var shard : node.status().shards()) {
             String replica = "shard " + shard.shard() + " on " + name;
-            if (shard.loaded()) {
+            if (!lives(name)) {
+              return;
+            } else if (shard.loaded()) {
               loaded.add(replica);
             } else {
               assertThat(loadedBefore.contains(replica)).as("%s loads again", replica).isFalse();
@@ -236,6 +273,6 @@ final class MovingStory {
   }
 
   private boolean lives(String node) {
-    return !cluster.hosts.get(node).dead();
+    return !cluster.hosts.get(node).dead() && !story.away.contains(node);
   }
 }

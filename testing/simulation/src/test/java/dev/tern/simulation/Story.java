@@ -198,11 +198,7 @@ final class Story {
       expectInstalled(ofSeconds(20));
       world.run(ofSeconds(1));
       trickle(5);
-      takeAway(
-          cluster.file.members().stream()
-              .filter(node -> zone.equals(node.zone()))
-              .map(Member::name)
-              .toList());
+      takeAwayZone(zone);
       trickle(8);
       expectInstalled(ofSeconds(2));
       away.clear();
@@ -344,6 +340,14 @@ final class Story {
       case 13 -> pickInput().cutFromLeader(true);
       default -> cluster.mend();
     }
+  }
+
+  void takeAwayZone(String zone) {
+    takeAway(
+        cluster.file.members().stream()
+            .filter(node -> zone.equals(node.zone()))
+            .map(Member::name)
+            .toList());
   }
 
   /** Nodes that are cut off together still reach each other. */
