@@ -51,10 +51,18 @@ kept switch's digest, record and tenants, and puts the new store under the live 
 - **No map can confirm anything.** A shard's switches follow from their keys, and each report names its shard. An heir says nothing until it has a place, and then starts cold. A dropped shard is taken back
   on the same link, before its lagging switches vanish from a report.
 
+On a busy machine, with 1,000 switches, 300 changes a second and six chassis nodes, one run of each scenario passed the checker with no reload.
+
+| `tern bench --scale 0.25 --rate 300 --zones 3 --chassis 6 --scenario` | Slowest change |
+| --- | --- |
+| `pair --targets chassis-shard-0` | 1.6 s, of which the planner waits 1 s |
+| `nodes` | 39 ms |
+
 ## What the simulation found
 
 `HealingSimulationTest` plays maps that no planner would make, with each node on a map of its own, among all other faults. It also runs the real planner, and kills the giver, the heir, the twin,
 both replicas, the leader or the input majority at each step of a move.
 
 - Three of the first 1,500 seeds stopped a node. A report that had been put off ran on a closed link, and looked for a shard that the node had gained since.
+- A new replica starts only while no part is held, since its backlog expects updates in order of group. Without that check 40 seeds still pass, so `tools/mutants` has no entry for it.
 - `BusyTwinsTest`'s story of jitter failed once after a change that only reordered events. Five of its 600 seeds fail without feeds too: a twin takes over once in vain.
