@@ -75,11 +75,10 @@ final class MovingStory {
   /** Both replicas of a shard die, in one layer or in both. Then the rest do, one by one. */
   void withNodesDyingUntilOneOfEachLayerIsLeft() {
     begin();
-    int spared = random.nextInt(3);
-    for (Layer layer : Layer.values()) {
-      if (layer.ordinal() != spared) {
-        story.pick(log.map.shards(layer)).holders().forEach(this::kill);
-      }
+    for (Layer layer :
+        story.pick(
+            List.of(List.of(Layer.CHASSIS), List.of(Layer.LOGICAL), List.of(Layer.values())))) {
+      story.pick(log.map.shards(layer)).holders().forEach(this::kill);
     }
     expectChangesWithin(HEALING);
     var doomed = new ArrayList<String>();
