@@ -53,6 +53,7 @@ public final class Features {
         new RivalPorts(),
         new Associations(),
         new CarelessGuests(),
+        new Services(),
         // Upheavals
         new Revocation(),
         new ColdMigration(),
