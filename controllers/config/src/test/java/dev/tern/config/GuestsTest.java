@@ -29,6 +29,20 @@ class GuestsTest {
   }
 
   @Test
+  void namesAreSavedAsDnsComparesThemAndTheServicesTakeNoPortsAddress() {
+    driver.accept(
+        "patch subnet acme/web {dns_domain: 'Shop.Internal.', metadata: false}",
+        "patch port acme/vm {hostname: 'Web-1'}");
+    driver.reload();
+    assertThat(driver.field("subnet acme/web", "dns_domain")).isEqualTo("shop.internal");
+    assertThat(driver.field("subnet acme/web", "metadata")).isEmpty();
+    assertThat(driver.field("port acme/vm", "hostname")).isEqualTo("web-1");
+    String taken = driver.field("port acme/vm", "ip");
+    assertThat(driver.refuse("patch subnet acme/web {service_ip: '" + taken + "'}"))
+        .contains("where a port could have it");
+  }
+
+  @Test
   void tenantsShareAPoolAndNoAddress() {
     driver.accept(
         "patch router acme/edge {external_network: 'public', external_ip: '203.0.113.3'}",

@@ -52,6 +52,16 @@ class RuleBoundsTest {
     }
   }
 
+  @Test
+  void aTenantThatServesNothingKeepsItsRules() {
+    var before = PlainCompiler.compile(saved.resourcesOf("t")).rules();
+    saved.accept(
+        """
+        [{'op':'patch','kind':'subnet','tenant':'t','name':'s','service_ip':'192.0.2.254'},
+         {'op':'patch','kind':'port','tenant':'t','name':'a','instance_id':'i','project_id':'p'}]""");
+    assertThat(PlainCompiler.compile(saved.resourcesOf("t")).rules()).hasSameElementsAs(before);
+  }
+
   /** Stored logs were accepted and refused by these figures. */
   @Test
   void theFrozenEstimateKeepsItsValues() {

@@ -91,6 +91,20 @@ class NotesTest {
   }
 
   @Test
+  void aTenantCanNeitherSetNorShedItsPortsInstance() {
+    Token acme = token(Role.TENANT, "acme");
+    driver.accept("put port acme/p {subnet: 'web'}");
+    String ids = "patch port acme/p {instance_id: 'vm-1', project_id: 'acme'}";
+    Driver.accepted(driver.send(token(Role.COMPUTE, "nova"), null, ids));
+    for (String field : List.of("instance_id: 'other'", "project_id: null")) {
+      assertThat(Driver.refused(driver.send(acme, null, "patch port acme/p {" + field + "}")))
+          .startsWith("403");
+    }
+    Driver.accepted(driver.send(acme, null, "put port acme/p {subnet: 'web', hostname: 'a'}"));
+    assertThat(driver.field("port acme/p", "instance_id")).isEqualTo("vm-1");
+  }
+
+  @Test
   void aComputeServiceOnlyBindsPorts() {
     Token nova = token(Role.COMPUTE, "nova");
     driver.accept("put port acme/p {subnet: 'web'}");

@@ -36,9 +36,7 @@ final class Rations {
   private final Map<Integer, Account> accounts = new HashMap<>();
   private int open;
 
-  /**
-   * Past {@code openInAll}, only a guest that has nothing open gets in, so none is ever shut out.
-   */
+  /** Past {@code openInAll}, each guest still has a quarter of its places, so none is shut out. */
   Rations(LongSupplier nanos, int perSecond, int openEach, int openInAll) {
     this.nanos = nanos;
     this.price = SECOND / perSecond;
@@ -53,7 +51,7 @@ final class Rations {
   /** Whether the guest may have one more request open. If so, it must {@link #leave}. */
   synchronized boolean enter(int alias) {
     Account account = of(alias);
-    if (account.open >= (open < openInAll ? openEach : 1)) {
+    if (account.open >= (open < openInAll ? openEach : openEach / 4)) {
       return false;
     }
     account.open++;

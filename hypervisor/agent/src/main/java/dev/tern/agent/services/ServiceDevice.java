@@ -36,11 +36,7 @@ record ServiceDevice(ServerSocket metadata, ServerSocket nameStreams, DatagramSo
   static ServiceDevice plugInto(LocalSwitch ovs, ServiceSettings settings)
       throws IOException, InterruptedException {
     ovs.vsctl(List.of("--if-exists", "del-port", NAME));
-    try {
-      run("ip link delete " + NAME);
-    } catch (IOException _) {
-      // Only connections that are still closing keep an earlier process's device.
-    }
+    delete();
     var making = new FutureTask<>(ServiceDevice::make);
     Thread.ofPlatform().start(making);
     ServiceDevice device;
@@ -49,6 +45,7 @@ record ServiceDevice(ServerSocket metadata, ServerSocket nameStreams, DatagramSo
     } catch (ExecutionException e) {
       throw new IOException(making.exceptionNow().getMessage(), e);
     }
+    Runtime.getRuntime().addShutdownHook(new Thread(ServiceDevice::delete));
     run("ip link set " + NAME + " arp off up");
     var words =
         new ArrayList<>(List.of("add-port", ovs.bridge(), NAME, "--", "set", "interface", NAME));
@@ -57,6 +54,18 @@ record ServiceDevice(ServerSocket metadata, ServerSocket nameStreams, DatagramSo
     settings.ids().forEach((key, value) -> words.add("external_ids:" + key + "=\"" + value + "\""));
     ovs.vsctl(words);
     return device;
+  }
+
+  /**
+   * The namespace outlasts the process while connections close. It would refuse guests meanwhile,
+   * where without the device they just ask again until the next process is there.
+   */
+  private static void delete() {
+    try {
+      run("ip link delete " + NAME);
+    } catch (IOException _) {
+      // There is none.
+    }
   }
 
   /** Moves its thread into the namespace for good, and with it the programs that it runs. */

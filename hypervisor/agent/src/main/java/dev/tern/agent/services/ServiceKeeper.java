@@ -1,6 +1,7 @@
 package dev.tern.agent.services;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.agent.ovs.Bridge;
@@ -120,6 +121,8 @@ public final class ServiceKeeper implements Runnable {
 
   private void stop() {
     if (child != null) {
+      child.process.destroy();
+      child.process.onExit().completeOnTimeout(child.process, SETTLING_NANOS, NANOSECONDS).join();
       child.process.destroyForcibly().onExit().join();
       child = null;
     }

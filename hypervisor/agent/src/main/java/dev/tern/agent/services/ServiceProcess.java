@@ -32,7 +32,7 @@ public final class ServiceProcess {
     } catch (IOException | RuntimeException e) {
       tell(unableToStart(e));
     }
-    Runtime.getRuntime().halt(1);
+    System.exit(1);
   }
 
   static String unableToStart(Exception cause) {

@@ -141,14 +141,16 @@ class ServicesTest {
     Site.await("it has ended", () -> !first.isAlive());
     assertThat(curl(vm, "-f --retry 100 --retry-delay 1 --retry-all-errors")).contains("red-web");
     assertThat(servicesOf(agent)).isNotEqualTo(first);
+    ProcessHandle second = servicesOf(agent);
     site.withoutAgent(
         "hv-1",
-        () ->
-            Site.await(
-                "they end with the agent",
-                () ->
-                    !shell(vm, "dig +tries=1 +time=1 @" + SERVICE + " a.test || true")
-                        .contains("status:")));
+        () -> {
+          Site.await("they end with the agent", () -> second.info().command().isEmpty());
+          assertThat(site.shell("hv-1", "ip link"))
+              .as("nothing is left to refuse a guest")
+              .doesNotContain("tern-services");
+        });
+    assertThat(instanceOf(vm)).isEqualTo("red-web");
     assertThat(dig(vm, "+short web.shop.internal")).isEqualTo("10.0.1.2");
   }
 
