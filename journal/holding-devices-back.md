@@ -34,6 +34,19 @@ A held port counts as `up`. A hypervisor may keep its guest paused until then.
 | 0.5.0, one run | 4 of 2,187 | 990, up to 15 s late |
 | with the hold, three runs | 1, 4 and 6 of about 2,100 | 0 |
 
+**Where they go.** `experiments/migration-gap` migrated that guest 14 times under a datagram every 2 ms or so, and timed each lost one against the first frame out of the destination's tap. QEMU reported pauses of 11 to 20 ms.
+
+| Sent | Lost, in all | Span |
+| --- | --- | --- |
+| before that frame, while the guest ran nowhere | 112 | the last 16 to 23 ms |
+| after it, until the agent had lifted the hold | 31 | 1 to 10 ms |
+
+None came twice. In the last six migrations the source's tap was watched too: the switch had given it every one of the 58 that were lost. They lie in its queue, which the paused QEMU never reads again.
+
+A `learn` action might shorten the second span, but not the first. To save those, the destination must be given frames from before the guest announces itself, and only QEMU knows from which one on.
+A tap's queue can be read only by whoever holds it. So the destination's agent would have to keep a copy of all the guest's traffic for the whole migration, and replay a guessed span of it.
+A span that is too long brings old packets again, which is the fault that the hold mended. That was not built.
+
 ## A delivery that is bound to the device
 
 No hold helps before the agent has heard of the new device. A `tc` filter names a device by its index, which a namesake does not inherit.

@@ -18,9 +18,23 @@ Whatever serves those must work with no controller, must tell apart two tenants'
 | The HTTP client | `java.net.http`; `HttpURLConnection` | The latter, which is in the release's runtime already, and streams on a virtual thread |
 | An unknown name in a tenant's domain | upstream; NXDOMAIN | NXDOMAIN with no SOA. Upstream's would be cached for hours, although the port may come in a second, and a deleted port's name would fall to whoever owns the public domain |
 
+## A misbehaving neighbour
+
+One run of `testing/cloud-guest/crowd`, on three cores of a machine with a load above 100, so the times are only hints. The guest lost no request.
+
+| Its neighbour | Requests of each kind | Names: median, worst | Metadata: median, worst |
+| --- | --- | --- | --- |
+| rests | 220 | 6.5 ms, 25 ms | 12.0 ms, 45 ms |
+| sends up to 10,000 queries a second | 180 | 5.3 ms, 239 ms | 11.6 ms, 105 ms |
+| polls on 15 connections | 211 | 5.6 ms, 70 ms | 10.5 ms, 59 ms |
+| opens up to 500 connections a second, and says nothing | 256 | 3.8 ms, 17 ms | 7.9 ms, 31 ms |
+
+A flood that saturates the switch itself was not tried: that is for a port's limits.
+
 ## Wrong guesses
 
 - The estimates count rules by resource, and a port does not know its subnet's services. Copying a flag to each port would have given every port an event.
   Instead a tenant with any serving subnet counts one more rule for each seat.
 - A rate in the process does not protect others from a flood: all guests share the socket's queue. So a flood is handed back to the switch, in the table that already hushes DHCP.
-- A killed process seemed to cost only a retransmission. Its namespace lingers while connections close, and meanwhile answers with resets. The next process deletes that device.
+- When all places were taken, each further guest at first kept one. A stub resolver asks for A and AAAA at once, so eight guests with slow queries could have cost all others a timeout. Each now keeps a quarter of its own.
+- A killed process seemed to cost only a retransmission. Its namespace lingers while connections close, and meanwhile answers with resets. The packet model met that after an agent's restart, with seed 3. The process now deletes its device as it ends; only after a SIGKILL of its own is that left to the next.
