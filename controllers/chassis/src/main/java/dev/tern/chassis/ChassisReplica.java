@@ -4,6 +4,7 @@ import dev.tern.chassis.ChassisController.ShardStatus;
 import dev.tern.chassis.table.Delta;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.RuleEdit;
+import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.report.Adoption;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.Progress;
@@ -200,6 +201,11 @@ final class ChassisReplica implements InputLinks.Reporter {
   @Override
   public boolean standby() {
     return twin.servesAll();
+  }
+
+  @Override
+  public boolean finished(AwaitedChange change) {
+    return fleet != null && fleet.finished(change);
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.tern.chassis.drive.TwinWord;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.RuleStore;
 import dev.tern.chassis.table.Update;
+import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.report.Adoption;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.Progress;
@@ -261,6 +262,20 @@ final class Fleet {
         held > head ? held : 0,
         whole(),
         false);
+  }
+
+  /** Whether only lagging switches can lack the change. */
+  boolean finished(AwaitedChange change) {
+    long first =
+        change.switches().length > 0 ? firstOwed(AwaitedChange.SYSTEM_TENANT) : Long.MAX_VALUE;
+    for (int tenant : change.tenants()) {
+      first = Math.min(first, firstOwed(tenant));
+    }
+    return change.group() <= Math.min(head, first - 1);
+  }
+
+  private long firstOwed(int tenant) {
+    return Math.min(inFlight.firstGroup(tenant), store.waiting().firstGroup(tenant));
   }
 
   private void setLagging(int switchKey, @Nullable LaggingSwitch entry) {

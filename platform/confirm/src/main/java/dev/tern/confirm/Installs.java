@@ -306,7 +306,9 @@ public final class Installs {
     long since = loop.nanoTime();
     loop.execute(
         () -> {
-          demand.await(change.group(), since);
+          if (change.group() > installedThrough) {
+            demand.await(change, since);
+          }
           add(
               new Waits.Wait(marked(change), since, timeoutNanos, abandoned, answer, leftToAbsent),
               since);

@@ -73,4 +73,9 @@ public final class InFlight {
   public Int2LongMap firstGroups() {
     return firstGroups.clone();
   }
+
+  /** The tenant's first group that is not finished, or {@link Long#MAX_VALUE}. */
+  public long firstGroup(int tenant) {
+    return firstGroups.getOrDefault(tenant, Long.MAX_VALUE);
+  }
 }

@@ -40,6 +40,11 @@ public final class WaitingLines {
     counts.forEach((tenant, groups) -> first.mergeLong(tenant, groups.firstLongKey(), Math::min));
   }
 
+  /** The same for one tenant, or {@link Long#MAX_VALUE}. */
+  public long firstGroup(int tenant) {
+    return counts.containsKey(tenant) ? counts.get(tenant).firstLongKey() : Long.MAX_VALUE;
+  }
+
   /** The first group that waits here, or {@link Long#MAX_VALUE}. */
   public long firstGroup() {
     long first = Long.MAX_VALUE;

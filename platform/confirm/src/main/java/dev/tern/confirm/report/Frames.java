@@ -60,8 +60,8 @@ public final class Frames {
   public static final int SHARD = 15;
 
   /**
-   * Input: somebody waits for this group or an earlier one. A chassis node that has been told so
-   * reports its progress beyond the group only now and then.
+   * Input: a {@link Demand}. A chassis node that has had one reports anything else only now and
+   * then.
    */
   public static final int AWAITED = 16;
 

@@ -1,11 +1,14 @@
 package dev.tern.confirm.report;
 
+import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.function.Predicate;
 
 /**
  * Writes a replica's reports for one link, to be read by a {@link ReplicaView}. A lagging switch or
@@ -13,6 +16,9 @@ import it.unimi.dsi.fastutil.ints.IntSet;
  * that skips reports owes at most one entry for each switch.
  */
 public final class ReportWriter {
+  private static final int MOST_WANTED = 256;
+
+  private final ArrayDeque<AwaitedChange> wanted = new ArrayDeque<>(0);
   private final Int2ObjectMap<LaggingSwitch> lagging;
   private IntSet changed;
   private Progress sent = Progress.COLD;
@@ -29,8 +35,27 @@ public final class ReportWriter {
     changed.add(switchKey);
   }
 
-  /** Whether the next report can help somebody who waits for a group up to this one. */
-  public boolean matters(long awaited) {
+  /** Somebody waits for the change. */
+  public void want(AwaitedChange change) {
+    if (!told(change)) {
+      if (wanted.size() == MOST_WANTED) {
+        wanted.removeFirst();
+      }
+      wanted.add(change);
+    }
+  }
+
+  private boolean told(AwaitedChange change) {
+    return Progress.promptSwitchesHave(change, sent.head(), sentFrontier, sent.inFlight());
+  }
+
+  /** Whether the next report can end a wait: one that was named, or any for a group up to this. */
+  public boolean matters(long awaited, Predicate<AwaitedChange> finished) {
+    for (AwaitedChange change : wanted) {
+      if (finished.test(change)) {
+        return true;
+      }
+    }
     return sentFrontier < awaited || !changed.isEmpty();
   }
 
@@ -52,6 +77,7 @@ public final class ReportWriter {
     Progress before = sent;
     sent = progress;
     sentFrontier = progress.frontier();
+    wanted.removeIf(this::told);
     return Wire.frame(
         out, Frames.PROGRESS_CHANGE, body -> progress.write(body, before, recovered, sentFrontier));
   }

@@ -2,6 +2,7 @@ package dev.tern.confirm.tier;
 
 import dev.tern.confirm.log.CommitPoint;
 import dev.tern.confirm.report.Adoption;
+import dev.tern.confirm.report.Demand;
 import dev.tern.confirm.report.Frames;
 import dev.tern.confirm.report.Stamp;
 import dev.tern.confirm.report.StampQuestion.Verdict;
@@ -221,8 +222,8 @@ public final class ChassisLink implements LinkHandler {
     replica.seats.closed();
   }
 
-  void tellAwaited(long group) {
-    send(Frames.AWAITED, out -> out.writeLong(group));
+  void tellAwaited(Demand wanted) {
+    send(Frames.AWAITED, wanted::write);
   }
 
   private void add(Shard shard) {

@@ -3,8 +3,10 @@ package dev.tern.confirm.uplink;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.CommitPoint;
 import dev.tern.confirm.report.Adoption;
+import dev.tern.confirm.report.Demand;
 import dev.tern.confirm.report.Frames;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.Progress;
@@ -56,6 +58,11 @@ public final class InputLinks {
   public interface Reporter {
 
     Progress progress();
+
+    /** False only if the progress would not show the change as done. It is asked often. */
+    default boolean finished(AwaitedChange change) {
+      return true;
+    }
 
     /** Whether its reports would only repeat its twin's. */
     default boolean standby() {
@@ -362,7 +369,8 @@ public final class InputLinks {
 
     private boolean matters() {
       for (var each : reporters.entrySet()) {
-        if (writer(each.getKey()).matters(awaited) && !each.getValue().standby()) {
+        if (!each.getValue().standby()
+            && writer(each.getKey()).matters(awaited, each.getValue()::finished)) {
           return true;
         }
       }
@@ -432,7 +440,11 @@ public final class InputLinks {
             answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
         case Frames.ECHO -> link.send(Wire.frame(owedSeats(), Frames.ECHO, _ -> {}));
         case Frames.AWAITED -> {
-          awaited = frame.readLong();
+          Demand demand = Demand.read(frame);
+          awaited = demand.through();
+          if (demand.change() instanceof AwaitedChange change) {
+            writers.values().forEach(writer -> writer.want(change));
+          }
           if (putOff) {
             reportIfDue();
           }
