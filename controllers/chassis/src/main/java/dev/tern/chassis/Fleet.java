@@ -56,6 +56,7 @@ final class Fleet {
   private final InFlight inFlight = new InFlight();
 
   private RuleStore store;
+  private @Nullable TwinWord lastWord;
   private long head;
   private long chain;
   private long held;
@@ -196,6 +197,11 @@ final class Fleet {
     surveysOwed = posts.size();
   }
 
+  /** One driver sleeps through this tick. */
+  void excuseSurvey() {
+    surveysOwed--;
+  }
+
   boolean twinAhead() {
     return twin.passed(cluster, head);
   }
@@ -203,9 +209,12 @@ final class Fleet {
   /** Passes the twin's latest word on to the drivers. */
   void hearTwin() {
     TwinWord word = twin.word(cluster, whole());
-    for (Post post : posts) {
-      post.sector.twinSays(word);
-      post.sector.hurry();
+    if (!word.equals(lastWord)) {
+      lastWord = word;
+      for (Post post : posts) {
+        post.sector.twinSays(word);
+        post.sector.hurry();
+      }
     }
     twin.takeChanges(tables.keySet(), this::tellOfTwin);
     writes = !twin.servesAll();
@@ -214,6 +223,7 @@ final class Fleet {
   private void tellOfTwin(int switchKey) {
     if (tables.containsKey(switchKey)) {
       postOf(switchKey).sector.twinSays(switchKey, twin.cover(switchKey), twin.entry(switchKey));
+      postOf(switchKey).sector.hurry();
     }
   }
 

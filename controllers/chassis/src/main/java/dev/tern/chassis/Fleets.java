@@ -167,18 +167,24 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
     drivers.forEach(Driver::flush);
   }
 
-  void tick() {
+  /** Returns whether nothing has been going on since the last. */
+  boolean tick() {
     pulse.tick(context.loop.nanoTime());
     long mostLack = mostLack();
     all.forEach(fleet -> fleet.tick(pulse, mostLack, context.loop.nanoTime()));
     long whole = whole();
     pinger = (pinger + 1) % drivers.size();
+    boolean quiet = whole == head();
     for (int i = 0; i < drivers.size(); i++) {
-      drivers
-          .get(i)
-          .tick(new Driver.Tick(whole, pulse.pathNanos(), commitPoints.overdue(), i == pinger));
+      Driver driver = drivers.get(i);
+      quiet &= driver.quiet(whole);
+      if (!driver.tick(
+          new Driver.Tick(whole, pulse.pathNanos(), commitPoints.overdue(), i == pinger))) {
+        all.forEach(Fleet::excuseSurvey);
+      }
     }
     flush();
+    return quiet;
   }
 
   /**

@@ -16,6 +16,11 @@ final class Reports {
   /** A standby only repeats its twin, so it is heard this seldom. */
   private static final int TICKS_PER_STANDBY_REPORT = 5;
 
+  /** A node with nothing going on only shows that it is alive. */
+  private static final int TICKS_PER_QUIET_REPORT = 10;
+
+  private static final int REPEATING_TICKS = 2;
+
   private final Loop loop;
   private final InputLinks inputs;
   private final long pauseNanos;
@@ -24,6 +29,7 @@ final class Reports {
   private boolean scheduled;
   private boolean standbysDue;
   private long ticks;
+  private long stirredAt;
 
   Reports(Loop loop, InputLinks inputs, long pauseNanos) {
     this.loop = loop;
@@ -37,10 +43,17 @@ final class Reports {
     inputs.changed(switchKey);
   }
 
-  /** Reports even without news, as TCP notices a lost packet quickly only if another follows. */
-  void tick() {
-    standbysDue |= ++ticks % TICKS_PER_STANDBY_REPORT == 0;
-    sendSoon();
+  /**
+   * Repeats the last news for a moment, as TCP notices a lost packet quickly only if another
+   * follows.
+   */
+  void tick(boolean quiet) {
+    ticks++;
+    stirredAt = quiet && laggingChanges == 0 ? stirredAt : ticks;
+    if (ticks - stirredAt <= REPEATING_TICKS || ticks % TICKS_PER_QUIET_REPORT == 0) {
+      standbysDue |= ticks % TICKS_PER_STANDBY_REPORT == 0;
+      sendSoon();
+    }
   }
 
   void sendAllSoon() {

@@ -77,6 +77,8 @@ public final class Driver {
   /** With fewer switches than this on the node, not every tick has a ping. */
   private static final int FEW_SWITCHES = 10;
 
+  private static final int MOST_TICKS_RESTED = 4;
+
   private final Listener listener;
   private final List<Sector> sectors = new ArrayList<>();
   private final Outlet outlet;
@@ -98,6 +100,7 @@ public final class Driver {
 
   boolean leaderless;
   private @Nullable Tick tick;
+  private int ticksDue;
   private boolean settleQueued;
   private boolean hasNews;
   private boolean newsUrgent;
@@ -109,6 +112,12 @@ public final class Driver {
     final List<Sector> sectors = new ArrayList<>();
     boolean urgent;
     boolean ticking;
+    long sends;
+    long tickedWhole;
+    int ticksRested;
+
+    /** Its last tick found nothing going on, and it has been sent nothing since. */
+    boolean quiet;
 
     Outlet(Loop loop) {
       work = new Mailbox(loop);
@@ -161,18 +170,43 @@ public final class Driver {
     }
     if (outlet.urgent) {
       outlet.urgent = false;
+      outlet.quiet = false;
+      outlet.sends++;
       long handedAt = loop.nanoTime();
       outlet.work.send(this::beginBatch, () -> took(group, handedAt));
     }
   }
 
-  /** Skipped while the last is unanswered, so a driver that was held up blames no switch. */
-  public void tick(Tick next) {
+  /**
+   * Skipped while the last is unanswered, so a driver that was held up blames no switch. A driver
+   * with nothing going on sleeps until its turn to ping, and makes up for the ticks then.
+   *
+   * @return false if it sleeps, and so owes no survey
+   */
+  public boolean tick(Tick next) {
+    if (quiet(next.whole) && !next.pings && outlet.ticksRested < MOST_TICKS_RESTED) {
+      outlet.ticksRested++;
+      return false;
+    }
     if (!outlet.ticking) {
+      int ticks = 1 + outlet.ticksRested;
+      outlet.ticksRested = 0;
       outlet.ticking = true;
-      post(() -> tick = next);
+      outlet.tickedWhole = next.whole;
+      outlet.sends = 0;
+      post(
+          () -> {
+            tick = next;
+            ticksDue = ticks;
+          });
       outlet.sectors.forEach(Sector::hurry);
     }
+    return true;
+  }
+
+  /** Whether its last survey, which found nothing going on, still stands for this group. */
+  public boolean quiet(long whole) {
+    return outlet.quiet && outlet.tickedWhole == whole;
   }
 
   private void post(Runnable task) {
@@ -245,8 +279,10 @@ public final class Driver {
 
   private void runTick(Tick due) {
     leaderless = due.leaderless;
-    allowance.tick(due.pathNanos);
-    rounds.sweep();
+    for (int i = 0; i < ticksDue; i++) {
+      allowance.tick(due.pathNanos);
+      rounds.sweep();
+    }
     SwitchControl pinged =
         due.pings ? rounds.pick(Math.ceilDiv(FEW_SWITCHES, pace.drivers())) : null;
     if (pinged != null && pinged.ping()) {
@@ -306,9 +342,11 @@ public final class Driver {
     if (ended != null) {
       sectors.forEach(sector -> sector.survey(ended.whole));
       long usualNanos = allowance.usualNanos();
+      boolean quiet = sectors.stream().allMatch(Sector::quiet);
       news.add(
           () -> {
             outlet.ticking = false;
+            outlet.quiet = quiet && outlet.sends == 1;
             listener.ticked(usualNanos);
           });
     }

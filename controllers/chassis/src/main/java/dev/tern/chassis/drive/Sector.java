@@ -223,6 +223,10 @@ public final class Sector {
     driver.hasNews();
   }
 
+  boolean quiet() {
+    return toTick.stream().allMatch(SwitchControl::quiet);
+  }
+
   /** Visits only the switches that have something going on. */
   void tick() {
     toTick.removeIf(control -> !control.tick());

@@ -133,6 +133,13 @@ final class SwitchControl implements Session.Listener {
     return mode == Mode.WRITING && backlog.isEmpty() && jobs.idle();
   }
 
+  /** Whether it needs no tick for now. It may just have been probed. */
+  boolean quiet() {
+    return mode != Mode.UNSETTLED
+        && backlog.isEmpty()
+        && (session == null || session.quietTicks() <= 1);
+  }
+
   /** Whether it is working through its updates, as far as either replica knows. */
   boolean answers() {
     LaggingSwitch twins = duty.twinsEntry();
