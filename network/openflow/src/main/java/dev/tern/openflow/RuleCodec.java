@@ -16,6 +16,8 @@ final class RuleCodec {
   static final int APPLY_ACTIONS = 4;
   static final int OXM_MATCH = 1;
 
+  private static final int DUMPED_MATCH = 24;
+
   private RuleCodec() {}
 
   static EncodedRule encode(Rule rule) {
@@ -42,16 +44,20 @@ final class RuleCodec {
    * Copies one entry of a flow dump, with the order and spelling that the switch gave its fields.
    */
   static EncodedRule readDumped(ByteBuf dump) {
-    ByteBuf in = dump.readSlice(dump.getUnsignedShort(dump.readerIndex()));
-    int table = in.skipBytes(4).readUnsignedByte();
-    int priority = in.skipBytes(1).readUnsignedShort();
-    int timeouts = in.readInt();
-    long cookie = in.skipBytes(4).readLong();
-    ByteBuf match = readPadded(in);
-    readPadded(in); // The counters.
-    byte[] bytes = new byte[EncodedRule.MATCH + match.readableBytes() + in.readableBytes()];
-    ByteBuf out = Unpooled.wrappedBuffer(bytes).clear();
-    begin(out, cookie, timeouts, table, priority).writeBytes(match).writeBytes(in);
+    int start = dump.readerIndex();
+    int end = dump.skipBytes(dump.getUnsignedShort(start)).readerIndex();
+    int match = start + DUMPED_MATCH;
+    int matchBytes = paddedLength(dump, match);
+    int instructions =
+        match + matchBytes + paddedLength(dump, match + matchBytes); // Past the counters.
+    unless(instructions <= end, "a listed rule is cut short");
+    byte[] bytes = new byte[EncodedRule.MATCH + matchBytes + end - instructions];
+    dump.getBytes(start + 16, bytes, 0, 8); // The cookie.
+    dump.getBytes(start + 8, bytes, 8, 4); // The timeouts.
+    bytes[13] = dump.getByte(start + 4); // The table.
+    dump.getBytes(start + 6, bytes, 14, 2); // The priority.
+    dump.getBytes(match, bytes, EncodedRule.MATCH, matchBytes);
+    dump.getBytes(instructions, bytes, EncodedRule.MATCH + matchBytes, end - instructions);
     return new EncodedRule(bytes);
   }
 
@@ -93,9 +99,13 @@ final class RuleCodec {
 
   /** Takes a structure whose length, at offset 2, leaves out its padding. */
   private static ByteBuf readPadded(ByteBuf in) {
-    int length = in.getUnsignedShort(in.readerIndex() + 2);
+    return in.readSlice(paddedLength(in, in.readerIndex()));
+  }
+
+  private static int paddedLength(ByteBuf in, int at) {
+    int length = in.getUnsignedShort(at + 2);
     unless(length >= 4, "a match has an impossible length");
-    return in.readSlice((length + 7) & ~7);
+    return (length + 7) & ~7;
   }
 
   private static Match readMatch(ByteBuf in) {
