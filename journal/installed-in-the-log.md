@@ -16,6 +16,8 @@ Any member may be the one that stays away, so it must be saved at a majority.
 A member has one such command under way, and every answer, event and read that comes meanwhile shares the next. What the log has already costs nothing. The group for all switches follows within half a second, and swallows the spans.
 While a dead switch holds it back, a member joins a tenant's spans wherever the changes between them are confirmed too. So only a change that is held up parts two spans. A tenant keeps 1,024, and those older than 16 million groups go, since no history reaches so far.
 
+A change that changed nothing may repeat any earlier one, so its span starts at 0. A member that had lost its history took every old change for such a one, which its span then did not cover. So a kept answer now says if its change had an effect.
+
 **Cost.** An answer with `installed: true` comes one commit later. The rules reach the switches as soon as before. `wait=up` already waited for a commit after the confirmation. An answer that is only `reached` logs nothing.
 If the log takes nothing for 5 s, the member answers as one that cannot tell.
 

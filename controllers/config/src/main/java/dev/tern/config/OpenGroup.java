@@ -118,11 +118,12 @@ final class OpenGroup implements Transaction.Effects {
     try {
       transaction.commit(this);
       succeed();
-      answers.add(transaction.answer());
+      Result.Accepted answer = transaction.answer();
       if (state.historyBegan != 0 && transaction.mayCutOff(state.historyBegan)) {
         revoking.add(altered.size());
       }
       altered.add(transaction.altered(change.ops()));
+      answers.add(answer.after(altered.getLast(), change.ops().size(), state.levels));
     } catch (Refusal refusal) {
       throw new IllegalStateException("a change was refused after it took effect", refusal);
     }

@@ -327,7 +327,9 @@ public final class Installs {
 
   /** The change as it is waited for, which is as a repeat if it changed nothing. */
   public AwaitedChange marked(AwaitedChange change) {
-    return change.tenants().length > 0 && repeats.count(change) == change.tenants().length
+    return !change.effective()
+            && change.tenants().length > 0
+            && repeats.count(change) == change.tenants().length
         ? change.asRepeat()
         : change;
   }

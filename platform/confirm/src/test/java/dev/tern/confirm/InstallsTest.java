@@ -358,6 +358,16 @@ class InstallsTest {
   }
 
   @Test
+  void unlessItsAnswerSaysThatItChangedSomething() {
+    installs.skippedTo(9, 9);
+    new Replica(0, 1).lags(3, new Lack(7, 5, 5)).at(9, Map.of());
+    List<Boolean> installed = new ArrayList<>();
+    installs.ask(new AwaitedChange(8, new int[] {7}, new int[0], 8, true, false), installed::add);
+    world.run(ofMillis(10));
+    assertThat(installed).containsExactly(true);
+  }
+
+  @Test
   void anHeirThatIsGoneHoldsUpNothing() {
     log = new AppliedLog(CLUSTER, 9, List.of(new Succession(3, 8, List.of(2), List.of(7))));
     new Replica(0, 1).lists(3, LaggingSwitch.Condition.GONE, new Lack(0, 8, 8)).at(9, Map.of());

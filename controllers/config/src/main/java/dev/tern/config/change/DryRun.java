@@ -66,7 +66,8 @@ public record DryRun(
     transaction.report(effect);
     List<View> changed = new ArrayList<>();
     List<ResourceName> deleted = new ArrayList<>();
-    for (Altered.Step step : transaction.altered(ops).others()) {
+    Altered altered = transaction.altered(ops);
+    for (Altered.Step step : altered.others()) {
       Resource now = copy.store.find(step.target());
       var _ =
           now == null
@@ -75,6 +76,11 @@ public record DryRun(
     }
     var catalog = new Catalog(copy.position, before);
     return new DryRun(
-        transaction.answer(), catalog, effect.records(), changed, deleted, transaction.cutoffs());
+        transaction.answer().after(altered, ops.size(), copy.levels),
+        catalog,
+        effect.records(),
+        changed,
+        deleted,
+        transaction.cutoffs());
   }
 }

@@ -28,11 +28,14 @@ final class AnswerCodec {
   /** What was left out of the answer, in bytes. The rest of it follows. */
   private static final int ABRIDGED = 4;
 
+  private static final int EFFECTIVE = 5;
+
   private AnswerCodec() {}
 
   static void write(ByteBuf out, List<Operation> ops, Result result) {
     switch (result) {
-      case Result.Accepted accepted -> writeAccepted(out.writeByte(ACCEPTED), ops, accepted);
+      case Result.Accepted accepted ->
+          writeAccepted(out.writeByte(accepted.effective() ? EFFECTIVE : ACCEPTED), ops, accepted);
       case Result.Refused(Problem problem) -> writeProblem(out.writeByte(REFUSED), problem);
       case Result.Done _ -> out.writeByte(DONE);
       case Result.Granted(Grant grant) -> Grant.write(out.writeByte(GRANTED), grant);
@@ -45,7 +48,9 @@ final class AnswerCodec {
    * answer.
    */
   static Result writeAbridged(ByteBuf out, Result.Accepted whole, int length) {
-    var rest = new Result.Accepted(whole.group(), List.of(), whole.tenants(), whole.switches());
+    var rest =
+        new Result.Accepted(
+            whole.group(), List.of(), whole.tenants(), whole.switches(), whole.effective());
     Wire.writeVarLong(out.writeByte(ABRIDGED), length);
     write(out, List.of(), rest);
     return rest;
@@ -62,6 +67,7 @@ final class AnswerCodec {
       case REFUSED -> new Result.Refused(readProblem(in));
       case DONE -> new Result.Done();
       case GRANTED -> new Result.Granted(Grant.read(in));
+      case EFFECTIVE -> readAccepted(in, ops).asEffective();
       default -> readAccepted(in, ops);
     };
   }
@@ -69,10 +75,11 @@ final class AnswerCodec {
   /** The group that an answer gives, or 0 if it is not that of a saved change. */
   static long groupOf(ByteBuf in) {
     var _ = readLeftOut(in);
-    return in.readByte() == ACCEPTED ? Wire.readVarLong(in) : 0;
+    int type = in.readByte();
+    return type == ACCEPTED || type == EFFECTIVE ? Wire.readVarLong(in) : 0;
   }
 
-  private static Result readAccepted(ByteBuf in, List<Operation> ops) {
+  private static Result.Accepted readAccepted(ByteBuf in, List<Operation> ops) {
     return new Result.Accepted(
         Wire.readVarLong(in),
         Wire.readList(

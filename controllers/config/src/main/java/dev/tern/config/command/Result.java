@@ -2,6 +2,7 @@ package dev.tern.config.command;
 
 import dev.tern.config.field.Problem;
 import dev.tern.config.schema.View;
+import dev.tern.node.FeatureLevel;
 import java.util.List;
 
 /** The state machine's answer to one command. */
@@ -13,9 +14,31 @@ public sealed interface Result {
    * @param tenants the keys of the tenants whose resources changed; never the system tenant
    * @param switches the keys of the switches that were themselves written or deleted, and of the
    *     datapaths that a move which it repeats has left
+   * @param effective it is known to have changed something, and so is no repeat of an earlier one
    */
-  record Accepted(long group, List<View> resources, List<Integer> tenants, List<Integer> switches)
-      implements Result {}
+  record Accepted(
+      long group,
+      List<View> resources,
+      List<Integer> tenants,
+      List<Integer> switches,
+      boolean effective)
+      implements Result {
+    public Accepted(
+        long group, List<View> resources, List<Integer> tenants, List<Integer> switches) {
+      this(group, resources, tenants, switches, false);
+    }
+
+    /** As the log keeps it at this level. */
+    public Accepted after(Altered altered, int operations, Levels levels) {
+      return levels.current() >= FeatureLevel.REGION && !altered.isNothing(operations)
+          ? asEffective()
+          : this;
+    }
+
+    Accepted asEffective() {
+      return new Accepted(group, resources, tenants, switches, true);
+    }
+  }
 
   /** Nothing was applied. */
   record Refused(Problem problem) implements Result {}

@@ -168,7 +168,7 @@ public final class FinishedMigrations implements Consumer<Group> {
       List<Port.Binding> running =
           sources.stream().filter(at -> !(overdue(moved) && lost.test(at.switchKey()))).toList();
       return waits
-          .installed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()), worker)
+          .confirmed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()), worker)
           .thenAccept(
               everywhere -> {
                 if (everywhere || !running.equals(sources)) {

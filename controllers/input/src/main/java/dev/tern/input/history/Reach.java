@@ -3,31 +3,44 @@ package dev.tern.input.history;
 import dev.tern.config.command.Result;
 import dev.tern.confirm.log.AwaitedChange;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The keys of the tenants and switches that a change, or a whole group, wrote.
  *
  * @param since see {@link AwaitedChange#since}
+ * @param effective see {@link AwaitedChange#effective}
  */
-public record Reach(long group, List<Integer> tenants, List<Integer> switches, long since) {
+public record Reach(
+    long group, List<Integer> tenants, List<Integer> switches, long since, boolean effective) {
   public Reach(long group, List<Integer> tenants, List<Integer> switches) {
-    this(group, tenants, switches, group);
+    this(group, tenants, switches, group, false);
   }
 
   public static Reach of(Result.Accepted answer) {
-    return new Reach(answer.group(), answer.tenants(), answer.switches());
+    return new Reach(
+        answer.group(), answer.tenants(), answer.switches(), answer.group(), answer.effective());
   }
 
   public static Reach union(long group, List<Reach> parts) {
     return new Reach(
         group,
         parts.stream().flatMap(part -> part.tenants.stream()).distinct().toList(),
-        parts.stream().flatMap(part -> part.switches.stream()).distinct().toList());
+        parts.stream().flatMap(part -> part.switches.stream()).distinct().toList(),
+        group,
+        anyTenantOnlyAltered(parts));
+  }
+
+  private static boolean anyTenantOnlyAltered(List<Reach> parts) {
+    Set<Integer> repeated = new HashSet<>();
+    parts.stream().filter(part -> !part.effective).forEach(part -> repeated.addAll(part.tenants));
+    return !parts.stream().allMatch(part -> repeated.containsAll(part.tenants));
   }
 
   public AwaitedChange awaited() {
-    return new AwaitedChange(group, array(tenants), array(switches), since, false);
+    return new AwaitedChange(group, array(tenants), array(switches), since, effective, false);
   }
 
   private static int[] array(List<Integer> keys) {

@@ -110,9 +110,10 @@ public record SavedChange(
   }
 
   static SavedChange read(ByteBuf in, long group, int index) {
-    var reach =
-        new Reach(group, Wire.readList(in, Wire::readVarInt), Wire.readList(in, Wire::readVarInt));
+    List<Integer> tenants = Wire.readList(in, Wire::readVarInt);
+    List<Integer> switches = Wire.readList(in, Wire::readVarInt);
     int flags = in.readByte();
+    var reach = new Reach(group, tenants, switches, group, (flags & IDLE) == 0);
     List<Altered.Placed> placed =
         (flags & PLACED) == 0
             ? null

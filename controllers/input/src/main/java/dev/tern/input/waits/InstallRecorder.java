@@ -161,7 +161,7 @@ public final class InstallRecorder {
 
   private CompletableFuture<List<InstalledSpan>> ifConfirmed(InstalledSpan gap) {
     return confirmed
-        .apply(new Reach(gap.through(), gap.tenants(), gap.switches(), gap.from()))
+        .apply(new Reach(gap.through(), gap.tenants(), gap.switches(), gap.from(), true))
         .thenApply(yes -> yes ? List.of(gap) : List.<InstalledSpan>of())
         .exceptionally(_ -> List.of());
   }

@@ -1,0 +1,54 @@
+package dev.tern.config;
+
+import static dev.tern.config.command.Caller.OPERATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.command.Command;
+import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.confirm.log.InstalledSpan;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class InstalledRecordTest {
+  private final Driver driver = Driver.withTenants();
+
+  private boolean covers(AwaitedChange change) {
+    return driver.machine.appliedLog().installed().covers(change);
+  }
+
+  @Test
+  void itCoversJustWhatWasRecordedAndOutlastsASnapshotButNoRestore() {
+    driver.apply(
+        new Command.Installed(
+            2,
+            List.of(
+                new InstalledSpan(7, 5, 6),
+                new InstalledSpan(8, 0, 6),
+                new InstalledSpan(~9, 6, 6))));
+    driver.apply(new Command.Installed(1, List.of(new InstalledSpan(7, 8, 8))));
+    driver.reload();
+    assertThat(List.of(2, 3, 4, 5, 6, 7, 8, 9))
+        .filteredOn(group -> covers(new AwaitedChange(group, 7)))
+        .containsExactly(2, 5, 6, 8);
+    assertThat(covers(new AwaitedChange(6, 7).asRepeat())).isFalse();
+    assertThat(covers(new AwaitedChange(6, 8).asRepeat())).isTrue();
+    assertThat(covers(new AwaitedChange(6, new int[] {7, 8}, new int[] {9}))).isTrue();
+    assertThat(covers(new AwaitedChange(6, 7, 9))).isFalse();
+    driver.restore();
+    assertThat(covers(new AwaitedChange(2, 7))).isFalse();
+    assertThat(covers(new AwaitedChange(6, 7))).isFalse();
+  }
+
+  @Test
+  void aKeptAnswerSaysWhetherItsChangeCouldBeARepeat() {
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(
+              Driver.accepted(driver.send(OPERATOR, "first", "put network acme/new")).effective())
+          .isTrue();
+      assertThat(
+              Driver.accepted(driver.send(OPERATOR, "again", "put network acme/new")).effective())
+          .isFalse();
+      driver.reload();
+    }
+  }
+}
