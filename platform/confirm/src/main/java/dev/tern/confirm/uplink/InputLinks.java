@@ -442,7 +442,8 @@ public final class InputLinks {
         case Frames.AWAITED -> {
           Demand demand = Demand.read(frame);
           awaited = demand.through();
-          if (demand.change() instanceof AwaitedChange change) {
+          AwaitedChange change = demand.change();
+if (change != null) {
             writers.values().forEach(writer -> writer.want(change));
           }
           if (putOff) {
