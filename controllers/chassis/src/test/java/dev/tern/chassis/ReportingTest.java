@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Chassis nodes report and tick seldom while nobody waits, which must delay nobody who does. */
+/** Chassis nodes report and tick seldom while nobody waits, and write seldom under heavy load. */
 class ReportingTest {
   /** Few waits are named one by one, and many are not. */
   @ParameterizedTest
@@ -29,5 +30,28 @@ class ReportingTest {
       bed.world.run(ofMillis(millisApart));
       assertThat(bed.status().knowsAll()).isTrue();
     }
+  }
+
+  @Test
+  void underHeavyLoadUpdatesShareBundlesAndTheLastOneStillGoes() {
+    var bed = new Bed(1, 200, Map.of("chassis_drivers", 1L));
+    bed.hosts.get("chassis-1").kill();
+    bed.world.maxDelay(Duration.ofNanos(20_000));
+    for (int key = 1; key <= 200; key++) {
+      bed.cloud.ports.put(new Cloud.Slot(key, 1), 1 + key % 50);
+    }
+    bed.commit();
+    bed.converge();
+    int before = 0;
+    for (int step = 0; step < 300; step++) {
+      before = step == 200 ? bed.commits : before;
+      for (int tenant = 1; tenant <= 50; tenant++) {
+        bed.cloud.policies.put(tenant, 1 + step % 7);
+      }
+      bed.commit();
+      bed.world.run(ofMillis(3));
+    }
+    assertThat(bed.commits - before).as("bundles for 20,000 updates").isLessThan(7000);
+    assertThat(bed.install(bed.group(), 1)).isLessThan(ofMillis(60));
   }
 }

@@ -89,6 +89,7 @@ public final class Driver {
   final Sessions sessions;
   final Allowance allowance;
   final Rounds rounds = new Rounds();
+  final BundleRest rest = new BundleRest();
   final Mailbox news;
   private final BundleWindow smallBundles;
   private final BundleWindow bulkyBundles;
@@ -279,6 +280,7 @@ public final class Driver {
 
   private void runTick(Tick due) {
     leaderless = due.leaderless;
+    rest.tick(now);
     for (int i = 0; i < ticksDue; i++) {
       allowance.tick(due.pathNanos);
       rounds.sweep();

@@ -389,6 +389,9 @@ final class SwitchControl implements Session.Listener {
 
   /** Returns whether it needs the next tick too. */
   boolean tick() {
+    if (mode == Mode.WRITING && backlog.hasUpdates() && jobs.idle()) {
+      queue(); // Its rest may be over.
+    }
     boolean awaiting = false;
     if (session != null) {
       session.tick();

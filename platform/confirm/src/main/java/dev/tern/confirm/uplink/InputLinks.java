@@ -443,7 +443,7 @@ public final class InputLinks {
           Demand demand = Demand.read(frame);
           awaited = demand.through();
           AwaitedChange change = demand.change();
-if (change != null) {
+          if (change != null) {
             writers.values().forEach(writer -> writer.want(change));
           }
           if (putOff) {
