@@ -35,6 +35,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [streams](streams.md) | Markers that prove a group whole, whichever replica sends it |
 | [away-switches](away-switches.md) | `wait=reachable`; keeping the last word of replicas that have gone |
 | [installed-in-the-log](installed-in-the-log.md) | Why a change is logged as installed before anybody is told |
+| [chassis-turns](chassis-turns.md) | A rest between bundles under load; reports that end a wait; idle ticks; slow switches |
 | [write-first](write-first.md) | A replica that has just started takes a switch's version at its word |
 | [table-memory](table-memory.md) | Resyncs lease bytes, from a share for prompt switches and one for slow ones |
 | [two-senders](two-senders.md) | Every replica sends, against asking the peer when late |

@@ -18,7 +18,7 @@ While a dead switch holds it back, a member joins a tenant's spans wherever the 
 
 A change that changed nothing may repeat any earlier one, so its span starts at 0. A member that had lost its history took every old change for such a one, which its span then did not cover. So a kept answer now says if its change had an effect.
 
-**Cost.** An answer with `installed: true` comes one commit later. The rules reach the switches as soon as before. `wait=up` already waited for a commit after the confirmation. An answer that is only `reached` logs nothing.
+**Cost.** An answer with `installed: true` comes one commit later. Under the usual load, [in turns within three runs](chassis-turns.md#measuring), its median went from 7.5, 5.8 and 5.7 ms to 12.6, 9.4 and 9.5. The rules reach the switches as soon as before. `wait=up` already waited for a commit after the confirmation, and was not timed. An answer that is only `reached` logs nothing.
 If the log takes nothing for 5 s, the member answers as one that cannot tell.
 
 Below feature level 7 nothing is logged, since a member of 0.5.0 could not read it.

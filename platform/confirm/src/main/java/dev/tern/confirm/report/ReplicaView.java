@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * holds after each frame: a switch stops lagging only in the frame whose progress covers it.
  */
 public final class ReplicaView {
-  /** One second of an input controller's ticks. A replica reports 20 times as often. */
+  /** One second of an input controller's ticks. A replica reports ten times as often. */
   public static final int SILENT_TICKS = 100;
 
   public static final int NO_SWITCH = -1;
