@@ -7,7 +7,7 @@ const document = JSON.parse(readFileSync('openapi.json'));
 const tenant = 't';
 const resources = [
   ['switch', 'switches', {address: 'tcp:127.0.0.1:1', datapath_id: '00000000000000aa', tunnel_ip: '192.0.2.1'}],
-  ['external_network', 'external_networks', {cidr: '198.51.100.0/24', gateway_ip: '198.51.100.1', switches: ['hv-0']}],
+  ['external_network', 'external_networks', {cidr: '198.51.100.0/24', gateway_ip: '198.51.100.1', switches: ['hv-0'], ranges: [{cidr: '203.0.113.0/24', gateway_ip: '203.0.113.1', pool: '203.0.113.0/25'}]}],
   ['tenant', 'tenants', {quota: {ports: 9}}],
   ['network', 'networks', {}],
   ['router', 'routers', {external_network: 'external_network', routes: [{destination: '10.9.0.0/16', nexthop: '10.0.0.9'}]}],
@@ -50,6 +50,7 @@ const calls = [
   {id: 'listEverywhere', query: {kind: 'port'}},
   {id: 'listSwitchPorts', path: {name: 'hv-1'}},
   {id: 'getSwitchRules', path: {name: 'hv-1'}},
+  {id: 'listAddresses', path: {name: 'external_network'}, query: {status: 'used'}, has: {used: 4}},
   {id: 'trace', path: port, query: {to: '10.0.0.1'}},
   {id: 'listTokens', path: {tenant}},
   {id: 'issueToken', path: {tenant}},

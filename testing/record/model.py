@@ -29,7 +29,7 @@ KEPT = dict(
     subnet=["gateway_ip"],
     router=["external_ip"],
     floating_ip=["ip"],
-    external_network=["down_switches"],
+    external_network=["down_switches", "tenants"],
     tenant=["quota"],
     port=["ip", "mac", "ofport", "locked", "switch", "migrating_to", "migrated_from", "earlier_sources", "iface_id"]
     + ["instance_id", "project_id"],
@@ -38,7 +38,7 @@ REFS = dict(
     subnet=dict(network="network", router="router"),
     router=dict(external_network="external_network"),
     floating_ip=dict(external_network="external_network", port="port"),
-    external_network=dict(switches="switch"),
+    external_network=dict(switches="switch", tenants="tenant"),
     port=dict(
         subnet="subnet",
         security_groups="security_group",
@@ -176,6 +176,9 @@ def apply(state, ops, revision, deleted, shown=lambda key: {}):
             put(key, None)
             if op.get("cascade") and kind == "tenant":
                 [put(k, None) for k in list(new[key[2]])]
+                for k, it in everything("external_network"):
+                    if key[2] in it.get("tenants", ()):
+                        put(k, dict(it, tenants=[t for t in it["tenants"] if t != key[2]]))
             elif op.get("cascade"):
                 for k, it in everything("port"):
                     gone = ["migrating_to"] * (it.get("migrating_to") == key[2])
@@ -261,6 +264,8 @@ def apply(state, ops, revision, deleted, shown=lambda key: {}):
             it.setdefault("gateway_ip", address(base(it["cidr"]) + 1))
         if kind == "external_network":
             it["down_switches"] = [s for s in it["down_switches"] if s in it["switches"]]
+            if ranges := it.pop("ranges", None):
+                it["ranges"] = [{"gateway_ip": address(base(each["cidr"]) + 1), **each} for each in ranges]
         if kind in ("router", "floating_ip"):
             field = "ip" if kind == "floating_ip" else "external_ip"
             if "external_network" not in it:
@@ -305,6 +310,9 @@ def violations(state, before, reached):
             for other in referents(key, it):
                 if other not in state.get(home(other), {}):
                     yield "dangling", key, other
+            outside = state.get(None, {}).get(("external_network", None, it.get("external_network")), {})
+            if tenant not in outside.get("tenants", [tenant]):
+                yield "not admitted", key
             claims = []
             if key[0] == "port" and (subnet := part.get(("subnet", tenant, it["subnet"]))):
                 claims = [

@@ -302,9 +302,12 @@ class Traffic(Client):
                         cidr="198.%d.0.0/22" % (18 + x),
                         mtu=rng.choice([1400, 1500]),
                         switches=sorted(rng.sample(self.switches, 3)),
+                        ranges=[dict(cidr="198.%d.%d.0/24" % (18 + x, 8 + i)) for i in range(rng.randrange(3))],
                     )
                 ],
             )
+            admitted = None if rng.random() < 0.4 else [t for t in self.tenants if t != tenant]
+            self.change(rng, [dict(op="patch", kind="external_network", name="x1", tenants=admitted)])
         elif draw in (7, 8, 9):
             count, subnet = (
                 rng.randrange(self.o.large // 2, self.o.large),

@@ -23,6 +23,7 @@ import dev.tern.cli.operate.MembersCommand;
 import dev.tern.cli.operate.NodeCommand;
 import dev.tern.cli.operate.RestoreCommand;
 import dev.tern.cli.operate.TokenCommand;
+import dev.tern.cli.read.AddressesCommand;
 import dev.tern.cli.read.AuditCommand;
 import dev.tern.cli.read.GetCommand;
 import dev.tern.cli.read.QuotaCommand;
@@ -79,6 +80,7 @@ public final class Tern {
           RulesCommand.class,
           TokenCommand.class,
           QuotaCommand.class,
+          AddressesCommand.class,
           AdoptCommand.class,
           ForgetCommand.class,
           StatusCommand.class,

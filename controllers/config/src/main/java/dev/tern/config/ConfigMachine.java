@@ -1,5 +1,6 @@
 package dev.tern.config;
 
+import dev.tern.config.change.AddressUse;
 import dev.tern.config.change.DryRun;
 import dev.tern.config.change.GuestSight;
 import dev.tern.config.command.AnswerRooms;
@@ -241,6 +242,15 @@ public final class ConfigMachine {
         .after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "")
         .map(ExternalNetwork.class::cast)
         .toList();
+  }
+
+  /** How an external network's addresses are used. It may throw {@link Refusal}. */
+  public List<AddressUse> addressesOf(Access access, ResourceName network) {
+    State copy;
+    synchronized (this) {
+      copy = state.toTryOn();
+    }
+    return AddressUse.of(copy, access, network);
   }
 
   /** Tries a change on the caller's thread, in a copy, or throws its {@link Refusal}. */

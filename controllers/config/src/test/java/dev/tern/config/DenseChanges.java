@@ -119,6 +119,14 @@ public final class DenseChanges {
         maybe(40, () -> names(op, "down_switches", Kind.SWITCH));
         maybe(10, () -> op.put("pool", pick("203.0.113.8/29", null)));
         maybe(10, () -> op.put("mtu", 1400));
+        maybe(20, () -> names(op, "tenants", Kind.TENANT));
+        maybe(30, () -> op.putNull("tenants"));
+        maybe(
+            20,
+            () ->
+                op.putArray("ranges")
+                    .addObject()
+                    .put("cidr", pick("203.0.113.0/28", "192.0.2.0/29")));
       }
       case NETWORK -> maybe(30, () -> op.put("mtu", pick(1300, 8950, null)));
       case ROUTER -> {

@@ -9,6 +9,7 @@ import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,6 +154,16 @@ public final class RandomChanges {
             .put("mtu", chance(80) ? 1500 : 1400)
             .putArray("down_switches")
             .add(existing(Kind.SWITCH, ""));
+        if (machine.levels().current() >= FeatureLevel.REGION && chance(50)) {
+          network
+              .put("cidr", "192.0.2.0/30")
+              .putArray("ranges")
+              .addObject()
+              .put("cidr", "203.0.113.0/28");
+          ArrayNode users = network.putArray("tenants");
+          names(Kind.TENANT, "").stream().filter(_ -> chance(90)).forEach(users::add);
+          network.set("tenants", chance(50) ? users : null);
+        }
       }
       case 1, 2 ->
           op(ops, "patch", Kind.ROUTER, tenant, existing(Kind.ROUTER, tenant))

@@ -63,6 +63,17 @@ class TenantAccessTest {
         .allSatisfy(view -> assertThat(view.toJson()).doesNotContain("switch", "ofport"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"router acme/r {", "floating_ip acme/f {port: 'a', ip: '192.0.2.9', "})
+  void cannotTellAnExternalNetworkThatItMayNotUseFromNone(String start) {
+    String op = "put " + start + "external_network: 'private'}";
+    String ofNone = Driver.refused(driver.send(acme, null, op));
+    driver.accept(
+        "put external_network private {cidr: '203.0.113.0/24', switches: ['hv-1'], tenants: ['bolt']}");
+
+    assertThat(Driver.refused(driver.send(acme, null, op))).isEqualTo(ofNone);
+  }
+
   @Test
   void readsOnlyItsOwn() {
     assertThat(driver.list(acme, Kind.TENANT, "", null))

@@ -3,6 +3,9 @@ package dev.tern.model;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A physical network that all tenants share.
@@ -11,6 +14,8 @@ import java.util.List;
  * @param pool the part of the range that tenants get their addresses from
  * @param switches the keys of those with an uplink to it
  * @param downSwitches those of them that were last recorded as unreachable
+ * @param tenants the keys of those that may use it, or null if all may
+ * @param furtherRanges the other ranges on the same link. No two of all its ranges overlap
  */
 public record ExternalNetwork(
     int key,
@@ -21,9 +26,43 @@ public record ExternalNetwork(
     Cidr pool,
     int mtu,
     List<Integer> switches,
-    List<Integer> downSwitches)
+    List<Integer> downSwitches,
+    @Nullable List<Integer> tenants,
+    List<Range> furtherRanges)
     implements Resource {
   public static final int DEFAULT_MTU = 1500;
+  private static final int TENANTS_TAG = 1;
+  private static final int RANGES_TAG = 2;
+
+  /** A range with its physical router, and the part of it that tenants get addresses from. */
+  public record Range(Cidr cidr, int gatewayIp, Cidr pool) {
+    public boolean serves(int ip) {
+      return cidr.hasHost(ip) && pool.contains(ip);
+    }
+
+    private static void write(ByteBuf out, Range range) {
+      range.pool.writeTo(range.cidr.writeTo(out).writeInt(range.gatewayIp));
+    }
+
+    private static Range read(ByteBuf in) {
+      return new Range(Cidr.read(in), in.readInt(), Cidr.read(in));
+    }
+  }
+
+  /** Its first range, and then the others. */
+  public List<Range> ranges() {
+    return Stream.concat(Stream.of(new Range(cidr, gatewayIp, pool)), furtherRanges.stream())
+        .toList();
+  }
+
+  /** The one whose pool has the address as a host, if any. */
+  public Optional<Range> rangeOf(int ip) {
+    return ranges().stream().filter(range -> range.serves(ip)).findFirst();
+  }
+
+  public boolean isOpenTo(int tenant) {
+    return tenants == null || tenants.contains(tenant);
+  }
 
   @Override
   public Kind kind() {
@@ -45,6 +84,26 @@ public record ExternalNetwork(
     pool.writeTo(cidr.writeTo(out).writeInt(gatewayIp)).writeShort(mtu);
     Wire.writeList(out, switches, ByteBuf::writeInt);
     Wire.writeList(out, downSwitches, ByteBuf::writeInt);
+    if (tenants != null) {
+      Wire.writeList(out.writeByte(TENANTS_TAG), tenants, ByteBuf::writeInt);
+    }
+    if (!furtherRanges.isEmpty()) {
+      Wire.writeList(out.writeByte(RANGES_TAG), furtherRanges, Range::write);
+    }
+  }
+
+  @Override
+  public @Nullable ExternalNetwork withAddition(int tag, ByteBuf in) {
+    return switch (tag) {
+      case TENANTS_TAG -> with(List.copyOf(Wire.readList(in, ByteBuf::readInt)), furtherRanges);
+      case RANGES_TAG -> with(tenants, List.copyOf(Wire.readList(in, Range::read)));
+      default -> null;
+    };
+  }
+
+  private ExternalNetwork with(@Nullable List<Integer> users, List<Range> further) {
+    return new ExternalNetwork(
+        key, name, revision, cidr, gatewayIp, pool, mtu, switches, downSwitches, users, further);
   }
 
   static ExternalNetwork read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -57,6 +116,8 @@ public record ExternalNetwork(
         Cidr.read(in),
         in.readUnsignedShort(),
         List.copyOf(Wire.readList(in, ByteBuf::readInt)),
-        List.copyOf(Wire.readList(in, ByteBuf::readInt)));
+        List.copyOf(Wire.readList(in, ByteBuf::readInt)),
+        null,
+        List.of());
   }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param at the gateway switch, and a zone there that serves only this use of the address. Null if
  *     the address leads nowhere, or the network has no switch
+ * @param firstRange the network's own, if {@code cidr} is one of its further ranges
  */
 public record Outlet(
     int network,
@@ -19,28 +20,44 @@ public record Outlet(
     int gatewayIp,
     int mtu,
     int ip,
-    Port.@Nullable Binding at) {
+    Port.@Nullable Binding at,
+    @Nullable Cidr firstRange) {
+  private static final int PLACED = 1;
+  private static final int FURTHER = 2;
+
   public List<Port.Binding> bindings() {
     return at == null ? List.of() : List.of(at);
   }
 
   void writeTo(ByteBuf out) {
     Wire.writeString(out.writeInt(network), label);
-    cidr.writeTo(out).writeInt(gatewayIp).writeShort(mtu).writeInt(ip).writeBoolean(at != null);
+    cidr.writeTo(out).writeInt(gatewayIp).writeShort(mtu).writeInt(ip);
+    out.writeByte((at == null ? 0 : PLACED) | (firstRange == null ? 0 : FURTHER));
     if (at != null) {
       at.writeTo(out);
+    }
+    if (firstRange != null) {
+      firstRange.writeTo(out);
     }
   }
 
   static Outlet read(ByteBuf in) {
+    int network = in.readInt();
+    String label = Wire.readString(in);
+    Cidr cidr = Cidr.read(in);
+    int gatewayIp = in.readInt();
+    int mtu = in.readUnsignedShort();
+    int ip = in.readInt();
+    int flags = in.readByte();
     return new Outlet(
-        in.readInt(),
-        Wire.readString(in),
-        Cidr.read(in),
-        in.readInt(),
-        in.readUnsignedShort(),
-        in.readInt(),
-        in.readBoolean() ? Port.Binding.read(in) : null);
+        network,
+        label,
+        cidr,
+        gatewayIp,
+        mtu,
+        ip,
+        (flags & PLACED) == 0 ? null : Port.Binding.read(in),
+        (flags & FURTHER) == 0 ? null : Cidr.read(in));
   }
 
   /** The outlet of a router or a floating IP. */

@@ -44,6 +44,6 @@ record FloatingIpRecipe(FloatingIp floating) implements Recipe {
 
   @Override
   public int mostLocal() {
-    return 8;
+    return floating.outlet().firstRange() == null ? 8 : 9;
   }
 }

@@ -49,7 +49,7 @@ record RouterRecipe(Router router) implements Recipe {
 
   @Override
   public int mostLocal() {
-    return 7;
+    return router.outlet() == null || outlet().firstRange() == null ? 7 : 8;
   }
 
   @Override

@@ -23,6 +23,7 @@ import dev.tern.universal.Seat;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -157,9 +158,7 @@ final class WayOut {
             Register.QUESTION.set(0),
             Table.TRANSLATE.call()));
     rules.add(
-        Table.ON_LINK.rule(
-            Packets.within(own, MatchField.IP_DST, outlet.cidr()),
-            ADDRESS.copyFrom(MatchField.IP_DST)));
+        onLink(0, router.key(), Objects.requireNonNullElse(outlet.firstRange(), outlet.cidr())));
     rules.add(Translations.replies(zone(at)));
     return rules;
   }
@@ -192,26 +191,39 @@ final class WayOut {
     leave.add(Action.set(MatchField.ETH_SRC, OUTSIDE_MACS | ip));
     leave.add(Register.LABEL_MARK.set(mark));
     leave.addAll(Sizes.measure(outlet.mtu()));
-    return new ArrayList<>(
-        List.of(
-            Table.OUTSIDE
-                .rule(
-                    at.zone(),
-                    Register.LABEL_MARK.is(mark).and(ADDRESS.is(ip)),
-                    Register.choose(owner, at),
-                    ROUTER.set(router),
-                    Register.IDENTITY.set(OUTSIDE_MACS | ip),
-                    Table.FLAGS.call(),
-                    Table.ENTRANCE.call())
-                .withCookie(unsigned(outlet.gatewayIp())),
-            Translations.outward(zone(at), outlet.ip()),
-            new Rule(
-                Table.TRANSLATED.id(),
-                0,
-                IP.and(zone(at)).and(LEAVING.is(1)).with(MatchField.IP_SRC, ip),
-                leave),
-            Table.DELIVER.rule(
-                zone(at), Register.LABEL_MARK.set(mark), Table.TO_INTERFACE.call())));
+    var rules =
+        new ArrayList<>(
+            List.of(
+                Table.OUTSIDE
+                    .rule(
+                        at.zone(),
+                        Register.LABEL_MARK.is(mark).and(ADDRESS.is(ip)),
+                        Register.choose(owner, at),
+                        ROUTER.set(router),
+                        Register.IDENTITY.set(OUTSIDE_MACS | ip),
+                        Table.FLAGS.call(),
+                        Table.ENTRANCE.call())
+                    .withCookie(unsigned(outlet.gatewayIp())),
+                Translations.outward(zone(at), outlet.ip()),
+                new Rule(
+                    Table.TRANSLATED.id(),
+                    0,
+                    IP.and(zone(at)).and(LEAVING.is(1)).with(MatchField.IP_SRC, ip),
+                    leave),
+                Table.DELIVER.rule(
+                    zone(at), Register.LABEL_MARK.set(mark), Table.TO_INTERFACE.call())));
+    if (outlet.firstRange() != null) {
+      rules.add(onLink(at.zone(), router, outlet.cidr()));
+    }
+    return rules;
+  }
+
+  /** A router reaches the network's first range directly, and each in which it has an address. */
+  private static Rule onLink(int priority, int router, Cidr range) {
+    return Table.ON_LINK.rule(
+        priority,
+        Packets.within(IP.and(ROUTER.is(router)), MatchField.IP_DST, range),
+        ADDRESS.copyFrom(MatchField.IP_DST));
   }
 
   private static Match zone(Port.Binding at) {

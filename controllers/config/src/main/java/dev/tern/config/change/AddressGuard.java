@@ -41,9 +41,9 @@ final class AddressGuard {
         || rangesOf(network).stream().anyMatch(held -> held.range().contains(ip));
   }
 
-  boolean holdsAll(ExternalNetwork network) {
-    Cidr pool = network.pool();
-    return rangesOf(network).stream().anyMatch(held -> held.range().prefix() <= pool.prefix());
+  boolean holdsAll(ExternalNetwork network, Cidr pool) {
+    return rangesOf(network).stream()
+        .anyMatch(held -> held.range().overlaps(pool) && held.range().prefix() <= pool.prefix());
   }
 
   /**

@@ -329,6 +329,9 @@ public final class Drafts {
   private void delete(Draft draft, boolean cascade) {
     draft.live = false;
     draft.replaced = true;
+    if (draft.before instanceof Tenant) {
+      leaveExternalNetworks(draft, draft.before, cascade);
+    }
     if (!cascade) {
       return;
     }
@@ -340,6 +343,21 @@ public final class Drafts {
         Fields left = PortEdits.without(draft.name.name(), dependant.fields());
         dependant.revised |= !left.equals(dependant.fields());
         dependant.set(left);
+      }
+    }
+  }
+
+  /** Without a cascade, they go on naming the tenant. */
+  private void leaveExternalNetworks(Draft draft, Resource tenant, boolean cascade) {
+    for (long id : store.referrerIds(tenant).longStream().sorted().toArray()) {
+      var _ = reach(store.get(id), draft);
+    }
+    for (Draft network : of(Kind.EXTERNAL_NETWORK)) {
+      List<String> names = network.fields().getOr(ExternalNetworkSchema.TENANTS, List.of());
+      if (cascade && names.contains(tenant.name())) {
+        List<String> left = names.stream().filter(name -> !name.equals(tenant.name())).toList();
+        network.set(network.fields().with(ExternalNetworkSchema.TENANTS, left));
+        network.revised = true;
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.tern.config.change;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.tern.config.field.Allocation;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.Problem;
@@ -17,6 +19,7 @@ import dev.tern.config.table.SmallMap;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
+import dev.tern.model.ExternalNetwork.Range;
 import dev.tern.model.Kind;
 import dev.tern.model.Outlet;
 import dev.tern.model.Port.Binding;
@@ -134,7 +137,11 @@ final class Outlets {
       vouched = false;
       ip = avoidHeld(it, network, address, allocate(it, network, reference));
     } else if (!serves(network, ip)) {
-      String pool = level < FeatureLevel.MENDED || drafts.byOperator() ? network.pool() + ", " : "";
+      String pools =
+          network.ranges().stream()
+              .map(range -> range.pool().toString())
+              .collect(joining(" or ", "", ", "));
+      String pool = level < FeatureLevel.MENDED || drafts.byOperator() ? pools : "";
       throw Refusal.invalid(
               Addresses.ip(ip) + " is not a host in " + pool + "the pool of " + network.name())
           .in(address);
@@ -167,12 +174,21 @@ final class Outlets {
   }
 
   private static Outlet outlet(ExternalNetwork network, int ip, @Nullable Binding at) {
+    Range range = network.rangeOf(ip).orElseThrow();
+    Cidr first = range.cidr().equals(network.cidr()) ? null : network.cidr();
     return new Outlet(
-        network.key(), network.label(), network.cidr(), network.gatewayIp(), network.mtu(), ip, at);
+        network.key(),
+        network.label(),
+        range.cidr(),
+        range.gatewayIp(),
+        network.mtu(),
+        ip,
+        at,
+        first);
   }
 
   private static boolean serves(ExternalNetwork network, int ip) {
-    return network.cidr().hasHost(ip) && network.pool().contains(ip);
+    return network.rangeOf(ip).isPresent();
   }
 
   private @Nullable Binding place(Written it, ExternalNetwork network, @Nullable Outlet old) {
@@ -231,7 +247,7 @@ final class Outlets {
     VACATED_AND_HELD
   }
 
-  private record Search(int network, Skipping skipping) {}
+  private record Search(int network, Cidr pool, Skipping skipping) {}
 
   /** What the change itself gives up comes last, since only its own tenant may take that. */
   private int allocate(Written it, ExternalNetwork network, Field<?> field) {
@@ -251,9 +267,7 @@ final class Outlets {
    */
   private int avoidHeld(Writing it, ExternalNetwork network, Field<Integer> address, int ip) {
     Integer other =
-        it.draft().writtenBy >= 0
-                && guard.holds(network, ip, it.tenant())
-                && !guard.holdsAll(network)
+        it.draft().writtenBy >= 0 && guard.holds(network, ip, it.tenant())
             ? search(it, network, Skipping.VACATED_AND_HELD)
             : null;
     if (other == null) {
@@ -263,22 +277,37 @@ final class Outlets {
     return other;
   }
 
+  private @Nullable Integer search(Written it, ExternalNetwork network, Skipping skipping) {
+    for (Range range : network.ranges()) {
+      Integer ip =
+          skipping == Skipping.VACATED_AND_HELD && guard.holdsAll(network, range.pool())
+              ? null
+              : search(it, network, range, skipping);
+      if (ip != null) {
+        return ip;
+      }
+    }
+    return null;
+  }
+
   /**
    * It starts at a place that the change decides, so that a released address seldom returns soon.
    */
-  private @Nullable Integer search(Written it, ExternalNetwork network, Skipping skipping) {
-    Cidr pool = network.pool();
+  private @Nullable Integer search(
+      Written it, ExternalNetwork network, Range range, Skipping skipping) {
+    Cidr pool = range.pool();
     long start = Digests.HASH.hashLongLongToLong(it.revision(), it.key()) & (pool.size() - 1);
     rings = rings == null ? new HashMap<>() : rings;
     long offset =
         rings
-            .computeIfAbsent(new Search(network.key(), skipping), _ -> new FillingRing(pool.size()))
-            .firstFree(start, at -> isFree(network, pool.base() | (int) at, skipping));
+            .computeIfAbsent(
+                new Search(network.key(), pool, skipping), _ -> new FillingRing(pool.size()))
+            .firstFree(start, at -> isFree(network, range, pool.base() | (int) at, skipping));
     return offset == FillingRing.FULL ? null : pool.base() | (int) offset;
   }
 
-  private boolean isFree(ExternalNetwork network, int ip, Skipping skipping) {
-    return serves(network, ip)
+  private boolean isFree(ExternalNetwork network, Range range, int ip, Skipping skipping) {
+    return range.serves(ip)
         && !store.isTaken(OutletFields.ADDRESSES.claim(network.key(), ip))
         && !spokenFor().contains(ip)
         && (skipping == Skipping.NOTHING || !vacated.containsKey(ip))

@@ -12,6 +12,7 @@ import dev.tern.config.store.Draft;
 import dev.tern.config.store.Store;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
+import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
@@ -119,9 +120,25 @@ public record Resolver(
     int key = from.resolved.getOrDefault(reference.id(), Resource.NO_KEY);
     if (name != null && key == Resource.NO_KEY) {
       key = key(from, reference.name(), reference, name);
+      if (reference.target == Kind.EXTERNAL_NETWORK) {
+        checkOpen((ExternalNetwork) store.get(Kind.EXTERNAL_NETWORK, key), from, reference);
+      }
       from.resolved.put(reference.id(), key);
     }
     return name == null ? Resource.NO_KEY : key;
+  }
+
+  /** A tenant does not learn that a network exists which it may not use. */
+  private void checkOpen(ExternalNetwork network, Draft from, Field<?> reference) {
+    if (!network.isOpenTo(tenantOf(from))) {
+      ResourceName name = store.nameOf(network);
+      String reason = "%s is not among the tenants of %s".formatted(from.name.tenant(), name);
+      if (from.writtenBy < 0) {
+        throw new Refusal(Code.IN_USE, reason + ", which " + from.name + " still uses");
+      }
+      throw (drafts.byOperator() ? new Refusal(Code.CONFLICT, reason) : drafts.missing(name))
+          .in(reference);
+    }
   }
 
   /** The key of a name that the draft has at this path. */

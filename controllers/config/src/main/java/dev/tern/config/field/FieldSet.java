@@ -109,16 +109,16 @@ public final class FieldSet<R> {
         });
   }
 
-  /** A list of up to {@code most} references. */
+  /** A list of up to {@code most} references. It is left out where {@code keysOf} gives null. */
   public Field<List<String>> references(
-      int id, String name, Kind target, int most, Function<R, List<Integer>> keysOf) {
+      int id, String name, Kind target, int most, Function<R, @Nullable List<Integer>> keysOf) {
     Field<List<String>> field = add(id, name, ValueType.list(ValueType.NAME, most));
     field.target = target;
     lists.add(new Listed<>(field, ValueType.NAME));
     referring.add(
         (saved, references) -> {
           List<Integer> keys = keysOf.apply(saved);
-          for (int i = 0; i < keys.size(); i++) {
+          for (int i = 0; keys != null && i < keys.size(); i++) {
             references.add(target, keys.get(i));
           }
         });
@@ -126,6 +126,9 @@ public final class FieldSet<R> {
         field,
         (saved, others) -> {
           List<Integer> keys = keysOf.apply(saved);
+          if (keys == null) {
+            return null;
+          }
           String[] names = new String[keys.size()];
           for (int i = 0; i < names.length; i++) {
             names[i] = others.name(target, keys.get(i));

@@ -76,7 +76,7 @@ public final class KindFields<R> {
 
   /** See {@link FieldSet#references}. */
   public Undeclared<List<Integer>, List<String>> references(
-      int id, String name, Kind target, int most, Function<R, List<Integer>> keysOf) {
+      int id, String name, Kind target, int most, Function<R, @Nullable List<Integer>> keysOf) {
     return new Undeclared<>(
         set.references(id, name, target, most, keysOf), (saved, _) -> keysOf.apply(saved));
   }

@@ -40,6 +40,8 @@ public final class Limits {
   public static final int DNS_SERVERS = 5;
   public static final int HOST_ROUTES = 20;
   public static final int UPLINKS = 64;
+  public static final int FURTHER_RANGES = 64;
+  public static final int TENANTS_PER_EXTERNAL_NETWORK = 1_000;
   public static final int TOKENS_PER_TENANT = 32;
   public static final int NAMED_TOKENS = 1_000;
 

@@ -63,7 +63,7 @@ public final class HeldRanges implements Section {
   }
 
   /**
-   * What is held of the network's pool. The store may be in the middle of a change.
+   * What is held of the network's pools. The store may be in the middle of a change.
    *
    * @param unknown tells the gateways that count as suspects although that is not noted yet
    */
@@ -75,7 +75,7 @@ public final class HeldRanges implements Section {
     byDatapath.forEach(
         (datapath, suspect) -> {
           for (Cidr range : suspect.ranges) {
-            if (range.overlaps(network.pool())) {
+            if (network.ranges().stream().anyMatch(own -> range.overlaps(own.pool()))) {
               found.add(new Held(datapath, range, suspect.lost));
             }
           }
@@ -90,7 +90,9 @@ public final class HeldRanges implements Section {
       if (store.find(Kind.SWITCH, key) instanceof Switch node) {
         Suspect suspect = byDatapath.get(node.datapathId());
         if ((suspect != null && suspect.lost) || unknown.test(node)) {
-          found.add(new Held(node.datapathId(), network.cidr(), true));
+          network
+              .ranges()
+              .forEach(range -> found.add(new Held(node.datapathId(), range.cidr(), true)));
         }
       }
     }

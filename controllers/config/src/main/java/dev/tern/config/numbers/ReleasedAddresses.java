@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -166,6 +167,13 @@ public final class ReleasedAddresses implements Section {
       }
     }
     return null;
+  }
+
+  /** Each address that some datapath may still hold, perhaps more than once. */
+  public IntStream all() {
+    return byDatapath.values().stream()
+        .flatMap(held -> held.keySet().stream())
+        .mapToInt(place -> (int) (place >> Integer.SIZE));
   }
 
   public void settle(long group, LongStream laggingDatapaths) {

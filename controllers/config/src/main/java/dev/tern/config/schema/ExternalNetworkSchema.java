@@ -3,6 +3,8 @@ package dev.tern.config.schema;
 import dev.tern.config.field.Allocation;
 import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
+import dev.tern.config.field.FieldSet;
+import dev.tern.config.field.Fields;
 import dev.tern.config.field.KindFields;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.Literals;
@@ -10,10 +12,15 @@ import dev.tern.config.field.Loss;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
+import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
+import dev.tern.model.ExternalNetwork.Range;
 import dev.tern.model.Kind;
+import dev.tern.node.FeatureLevel;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** An external network in the API. {@code Drafts} rewrites its {@code Outlets} with it. */
 public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
@@ -60,6 +67,51 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
           .about(
               "Those that serve no tenant while another is left. Tern writes this as they fail and return.");
 
+  public static final Field<List<String>> TENANTS =
+      FIELDS
+          .references(
+              6,
+              "tenants",
+              Kind.TENANT,
+              Limits.TENANTS_PER_EXTERNAL_NETWORK,
+              ExternalNetwork::tenants)
+          .is(
+              Dependants.REFERRERS,
+              Allocation.GIVEN,
+              (old, now) -> now != null && (old == null || !Set.copyOf(now).containsAll(old)))
+          .since(FeatureLevel.REGION)
+          .kept()
+          .noColumn()
+          .about("Those that may name it. By default all may. Kept if left out.");
+
+  private static final FieldSet<Range> RANGE = new FieldSet<>();
+  private static final Field<Cidr> RANGE_CIDR =
+      RANGE.value(0, "cidr", ValueType.range(Literals::subnetCidr), Range::cidr).required();
+  private static final Field<Integer> RANGE_GATEWAY_IP =
+      RANGE.value(1, "gateway_ip", ValueType.IP, Range::gatewayIp);
+  private static final Field<Cidr> RANGE_POOL =
+      RANGE.value(
+          2,
+          "pool",
+          ValueType.range(Literals::cidr),
+          range -> range.pool().equals(range.cidr()) ? null : range.pool());
+  static final Field<List<Fields>> RANGES =
+      FIELDS
+          .objects(
+              7,
+              "ranges",
+              RANGE,
+              Limits.FURTHER_RANGES,
+              ExternalNetwork::furtherRanges,
+              ExternalNetworkSchema::check,
+              _ -> {})
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byRemoval())
+          .since(FeatureLevel.REGION)
+          .sparse()
+          .noColumn()
+          .about(
+              "Further ranges behind the same uplinks. Each gives addresses once those before it are used up.");
+
   static final ExternalNetworkSchema INSTANCE = new ExternalNetworkSchema();
 
   private ExternalNetworkSchema() {
@@ -80,9 +132,7 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
       throw it.outside(GATEWAY_IP, cidr);
     }
     Cidr pool = it.fields().getOr(POOL, cidr);
-    if (pool.prefix() < cidr.prefix() || !cidr.contains(pool.base())) {
-      throw Refusal.invalid(pool + " is not within " + cidr).in(POOL);
-    }
+    checkPool(pool, cidr);
     List<Integer> switches = it.keysOf(SWITCHES);
     List<String> names = it.get(SWITCHES).stream().distinct().toList();
     List<Integer> down =
@@ -92,11 +142,63 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
             .map(name -> switches.get(names.indexOf(name)))
             .toList();
     return new ExternalNetwork(
-        it.key(), it.name(), it.revision(), cidr, gateway, pool, it.get(MTU), switches, down);
+        it.key(),
+        it.name(),
+        it.revision(),
+        cidr,
+        gateway,
+        pool,
+        it.get(MTU),
+        switches,
+        down,
+        it.fields().get(TENANTS) == null ? null : it.keysOf(TENANTS),
+        furtherRanges(it, cidr));
+  }
+
+  private static void checkPool(Cidr pool, Cidr cidr) {
+    if (pool.prefix() < cidr.prefix() || !cidr.contains(pool.base())) {
+      throw Refusal.invalid(pool + " is not within " + cidr).in(POOL);
+    }
+  }
+
+  private static Range range(Fields given) {
+    Cidr cidr = given.require(RANGE_CIDR);
+    return new Range(
+        cidr, given.getOr(RANGE_GATEWAY_IP, cidr.base() + 1), given.getOr(RANGE_POOL, cidr));
+  }
+
+  private static void check(Fields given) {
+    Range range = range(given);
+    if (!range.cidr().hasHost(range.gatewayIp())) {
+      throw Refusal.invalid(Addresses.ip(range.gatewayIp()) + " is not a host in " + range.cidr())
+          .in(RANGE_GATEWAY_IP);
+    }
+    checkPool(range.pool(), range.cidr());
+  }
+
+  private static List<Range> furtherRanges(Written it, Cidr first) {
+    List<Range> ranges =
+        it.fields().getOr(RANGES, List.of()).stream().map(ExternalNetworkSchema::range).toList();
+    List<Cidr> earlier = new ArrayList<>(List.of(first));
+    for (int i = 0; i < ranges.size(); i++) {
+      Cidr cidr = ranges.get(i).cidr();
+      for (Cidr other : earlier) {
+        if (other.overlaps(cidr)) {
+          throw Refusal.invalid(cidr + " overlaps " + other)
+              .in(RANGE_CIDR)
+              .in("[" + i + "]")
+              .in(RANGES);
+        }
+      }
+      earlier.add(cidr);
+    }
+    return ranges;
   }
 
   @Override
   List<Claim> claims(ExternalNetwork network, Resources others) {
-    return List.of(OutletFields.ADDRESSES.claim(network.key(), network.gatewayIp()));
+    return network.ranges().stream()
+        .map(range -> OutletFields.ADDRESSES.claim(network.key(), range.gatewayIp()))
+        .toList();
   }
 }

@@ -4,6 +4,7 @@ import dev.tern.config.table.SharedTable;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.FloatingIp;
 import dev.tern.model.Network;
+import dev.tern.model.Outlet;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Router;
@@ -18,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running count of one tenant's rules, which {@code Limits} bound. It is frozen: stored logs must
@@ -194,7 +196,11 @@ public final class RuleEstimate {
   /** What a resource puts on its own switches alone, in all. */
   public static int localRules(Resource resource) {
     return resource.bindings().size()
-        * (resource instanceof Port port ? localRules(port) : LOCAL_PER_OUTLET);
+        * (resource instanceof Port port ? localRules(port) : localRules(Outlet.of(resource)));
+  }
+
+  private static int localRules(@Nullable Outlet outlet) {
+    return LOCAL_PER_OUTLET + (outlet == null || outlet.firstRange() == null ? 0 : 1);
   }
 
   private static int localRules(Port port) {

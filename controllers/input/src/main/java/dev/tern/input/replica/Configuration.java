@@ -1,6 +1,7 @@
 package dev.tern.input.replica;
 
 import dev.tern.config.ConfigMachine;
+import dev.tern.config.change.AddressUse;
 import dev.tern.config.change.DryRun;
 import dev.tern.config.command.Caller;
 import dev.tern.config.command.Command;
@@ -117,6 +118,12 @@ public final class Configuration {
     call.access().checkRead(name);
     return read(
         call, worker, () -> machine.lookUp(call.access(), name), found -> query.apply(found.get()));
+  }
+
+  /** The same for an external network's addresses. */
+  public <T> CompletableFuture<T> readAddresses(
+      Call call, Executor worker, ResourceName network, Function<List<AddressUse>, T> query) {
+    return read(call, worker, () -> machine.addressesOf(call.access(), network), query);
   }
 
   private <S, T> CompletableFuture<T> read(

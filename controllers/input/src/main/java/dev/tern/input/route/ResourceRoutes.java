@@ -56,6 +56,7 @@ public record ResourceRoutes(
     routes.forOperators(
         "GET " + Routes.item(Kind.SWITCH) + "/ports?" + filters(Kind.PORT), this::portsOn);
     routes.forOperators("GET " + Routes.item(Kind.SWITCH) + "/rules", this::rules);
+    new AddressRoutes(configuration, workers).addTo(routes);
   }
 
   private static String filters(Kind kind) {
@@ -133,7 +134,7 @@ public record ResourceRoutes(
                 last -> catalog.get(Kind.TENANT, last.tenant()).name() + "/" + last.name()));
   }
 
-  private static int limit(Call call) {
+  static int limit(Call call) {
     return (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE));
   }
 

@@ -172,25 +172,24 @@ final class NextHops {
   }
 
   private boolean isRouter(Key key) {
-    return Integer.valueOf(key.ip).equals(addresses.routers().get(key.mark));
+    return key.ip != 0
+        && addresses.routers().contains(new OutsideAddresses.Router(key.mark, key.ip));
   }
 
   /** Those that are not known. */
   void askForRouters() {
-    addresses
-        .routers()
-        .forEach(
-            (mark, ip) -> {
-              OutsideAddresses.Address own = addresses.on(mark);
-              if (own != null && !known.containsKey(new Key(mark, ip))) {
-                out.toInterface(mark, own.ask(Headers.BROADCAST, ip));
-              }
-            });
+    for (OutsideAddresses.Router router : addresses.routers()) {
+      var key = new Key(router.mark(), router.ip());
+      OutsideAddresses.Address own = addresses.near(key.mark, key.ip);
+      if (own != null && isRouter(key) && !known.containsKey(key)) {
+        out.toInterface(key.mark, own.ask(Headers.BROADCAST, key.ip));
+      }
+    }
   }
 
   /** Returns whether it is kept. One that missed the last request may have another MAC by now. */
   private boolean refresh(Key key, Known neighbour, IntPredicate used, long now) {
-    OutsideAddresses.Address own = addresses.on(key.mark);
+    OutsideAddresses.Address own = addresses.near(key.mark, key.ip);
     if (own == null || now - neighbour.heardAt > SILENCE_MILLIS) {
       out.remove(key.rule(0));
       return false;

@@ -5,6 +5,7 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +37,9 @@ final class OutsideAddresses {
     }
   }
 
+  /** The physical router of a range behind the uplink with this mark. Older rules name 0. */
+  record Router(long mark, int ip) {}
+
   private static final int CALLS = 3;
   private static final long APART_MILLIS = 500;
 
@@ -45,8 +49,11 @@ final class OutsideAddresses {
   private final Consumer<Set<Long>> uplinks;
   private final Map<Address, Integer> callsLeft = new HashMap<>();
   private Set<Address> held = Set.of();
-  private Map<Long, Address> byUplink = Map.of();
-  private Map<Long, Integer> routers = Map.of();
+  private Set<Long> marks = Set.of();
+
+  /** One address of each range. */
+  private Map<Router, Address> byRouter = Map.of();
+
   private Map<Long, InterfaceMap.Entry> interfaces = Map.of();
   private Set<Long> mapped = Set.of();
 
@@ -60,14 +67,16 @@ final class OutsideAddresses {
     this.out = out;
   }
 
-  /** Any one of those on an uplink. */
-  @Nullable Address on(long mark) {
-    return byUplink.get(mark);
+  /** One on this uplink to ask for a host from: in the host's own range, if there is one. */
+  @Nullable Address near(long mark, int host) {
+    return byRouter.values().stream()
+        .filter(address -> address.mark == mark)
+        .min(Comparator.comparingLong(address -> Integer.toUnsignedLong(address.ip ^ host)))
+        .orElse(null);
   }
 
-  /** The physical router's address, by the mark of its uplink. */
-  Map<Long, Integer> routers() {
-    return routers;
+  Set<Router> routers() {
+    return byRouter.keySet();
   }
 
   boolean busy() {
@@ -87,13 +96,13 @@ final class OutsideAddresses {
     Set<Address> before = held;
     List<Rule> known = rules.stream().flatMap(rule -> rule.decode().stream()).toList();
     held = known.stream().flatMap(OutsideAddresses::given).collect(Collectors.toSet());
-    routers = new HashMap<>();
-    known.stream()
-        .filter(rule -> rule.cookie() != 0)
-        .forEach(rule -> routers.put(rule.match().value(InterfaceMap.MARK), (int) rule.cookie()));
-    byUplink = new HashMap<>();
-    held.forEach(address -> byUplink.put(address.mark, address));
-    uplinks.accept(byUplink.keySet());
+    byRouter = new HashMap<>();
+    for (Rule rule : known) {
+      given(rule)
+          .forEach(address -> byRouter.put(new Router(address.mark, (int) rule.cookie()), address));
+    }
+    marks = held.stream().map(Address::mark).collect(Collectors.toSet());
+    uplinks.accept(marks);
     for (Address address : Stream.concat(before.stream(), held.stream()).toList()) {
       if (before.contains(address) != held.contains(address)) {
         startCalling(address, now);
@@ -109,7 +118,7 @@ final class OutsideAddresses {
   void mapHas(List<EncodedRule> rules, long now) {
     Map<Long, InterfaceMap.Entry> before = interfaces;
     interfaces = new HashMap<>(before);
-    interfaces.keySet().retainAll(byUplink.keySet());
+    interfaces.keySet().retainAll(marks);
     mapped = new HashSet<>();
     for (EncodedRule rule : rules) {
       InterfaceMap.Entry entry = InterfaceMap.Entry.of(rule);

@@ -247,6 +247,27 @@ class GatewayTest extends AtAGateway {
   }
 
   @Test
+  void anAddressOfAFurtherRangeLeavesByThatRangesRouter() {
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+    Vm other = site.vm("red", "other", "10.0.1.3", "hv-2", ALL_OUT);
+    outside.run("ip address replace 192.0.2.9/24 dev eth0");
+    site.install(
+        """
+        {'op':'patch','kind':'external_network','name':'public','ranges':[{'cidr':'192.0.2.0/24','gateway_ip':'192.0.2.9'}]},
+        {'op':'put','kind':'floating_ip','tenant':'red','name':'f','external_network':'public','ip':'192.0.2.30','port':'vm'}
+        """);
+
+    assertThat(List.of(vm, other)).allMatch(each -> each.pings(FAR, 56));
+    assertThat(outside.pings("192.0.2.30", 56, Site.PATIENCE_SECONDS)).isTrue();
+    assertThat(other.pings("192.0.2.30", 56)).isTrue();
+    assertThat(site.shell("hv-1", "ovs-ofctl dump-flows br-int table=243"))
+        .contains("reg8=0xc0000209");
+    assertThat(site.cluster().cli("addresses", "public", "--status", "used").ok().out())
+        .containsPattern("192.0.2.30 +used +red +floating_ip +f")
+        .contains("4 used");
+  }
+
+  @Test
   void aGuestOnItsGatewayGetsFragmentsThatHaveToBeCut() {
     site.vm("red", "vm", "10.0.1.2", "hv-1", PINGS_IN);
     outside.floatTo("vm");

@@ -72,9 +72,19 @@ final class ExternalNetwork implements Feature {
   }
 
   private void put(World world) {
+    String fields =
+        gateway.equals(GATEWAYS.getFirst())
+            ? "'tenants':null,'cidr':'%s'".formatted(RANGE)
+            : restricted();
     world.change(
-        "{'op':'put','kind':'external_network','name':'%s','cidr':'%s','mtu':%d,'down_switches':[],'switches':['%s']}"
-            .formatted(NAME, RANGE, mtu(gateway), gateway));
+        "{'op':'put','kind':'external_network','name':'%s',%s,'mtu':%d,'down_switches':[],'switches':['%s']}"
+            .formatted(NAME, fields, mtu(gateway), gateway));
+  }
+
+  /** With its second gateway, all addresses are of a further range, and the tenants are listed. */
+  private static String restricted() {
+    return "'tenants':['%s','%s'],'cidr':'198.18.0.0/30','ranges':[{'cidr':'%s'}]"
+        .formatted(Witnesses.TENANT, String.join("','", Estates.TENANTS), RANGE);
   }
 
   /** It changes with the gateway, so that either side is at times the narrower. */
