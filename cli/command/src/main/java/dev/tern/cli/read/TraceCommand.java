@@ -23,18 +23,23 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "trace",
-    description = "Follow a packet from a port through the rules, and show what decides its fate.",
+    description = "Follow a packet through the rules, and show what decides its fate.",
     footerHeading = "%nExamples:%n",
     footer = {
       "  tern trace acme/web-1 db-1 --tcp 5432",
+      "  tern trace acme/web-1 --from 198.51.100.7 --tcp 22    (from outside)",
       "  tern trace acme/web-1 10.0.0.1 --rules    (a ping, with each OpenFlow rule)"
     })
 public final class TraceCommand implements Runnable {
-  @Parameters(index = "0", paramLabel = "[TENANT/]PORT", description = "The port that sends.")
+  @Parameters(
+      index = "0",
+      paramLabel = "[TENANT/]PORT",
+      description = "The port that sends, or with --from receives.")
   String from = "";
 
   @Parameters(
       index = "1",
+      arity = "0..1",
       paramLabel = "TO",
       description = "An IPv4 address, or a port of the same tenant.")
   String to = "";
@@ -47,6 +52,14 @@ public final class TraceCommand implements Runnable {
   @Mixin OutputOptions output = new OutputOptions();
 
   private final Map<String, String> query = new LinkedHashMap<>();
+
+  @Option(
+      names = "--from",
+      paramLabel = "IP",
+      description = "Start at this address outside, and go to the port's floating IP.")
+  void outside(String ip) {
+    query.put("from", ip);
+  }
 
   @Option(names = "--tcp", paramLabel = "N", description = "Open a TCP connection to this port.")
   void tcp(String port) {
@@ -114,10 +127,15 @@ public final class TraceCommand implements Runnable {
       throw new IllegalArgumentException(
           "give only one of --tcp, --udp, --icmp, --arp and --protocol");
     }
+    if (to.isEmpty() != query.containsKey("from")) {
+      throw new IllegalArgumentException("give either TO, or --from for a packet from outside");
+    }
     try (TernClient api = client.connect()) {
       ResourceName port = new ResourceFinder(api).resolve(Kind.PORT, from, tenant.name);
       String ownTenant = port.tenant() + "/";
-      query.put("to", to.startsWith(ownTenant) ? to.substring(ownTenant.length()) : to);
+      if (!to.isEmpty()) {
+        query.put("to", to.startsWith(ownTenant) ? to.substring(ownTenant.length()) : to);
+      }
       JsonNode answer =
           api.get(
               KindName.path(Kind.PORT, port.tenant(), port.name())

@@ -15,6 +15,7 @@ import dev.tern.input.waits.InstallWaits.Standing;
 import dev.tern.model.Addresses;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
+import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.node.http.Response;
 import dev.tern.pipeline.trace.Probe;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -54,7 +56,7 @@ public record TraceRoutes(
   public void addTo(Routes routes) {
     routes.forTenants(
         "GET /v1/tenants/{tenant}/ports/{name}/trace"
-            + "?to&protocol&dst_port&src_port&src_ip&src_mac&dst_mac&ttl",
+            + "?to&from&protocol&dst_port&src_port&src_ip&src_mac&dst_mac&ttl",
         this::trace);
   }
 
@@ -73,14 +75,18 @@ public record TraceRoutes(
   }
 
   private Traced trace(Call call, Catalog catalog) {
-    Probe probe = probe(call, catalog);
-    int tenant = probe.from().tenant();
+    boolean inward = call.request().parameter("from") != null;
+    Port port = port(call, catalog, call.variable("name"));
+    int tenant = port.tenant();
+    List<Resource> resources = catalog.resourcesOf(tenant);
+    IntFunction<String> switchName = key -> catalog.get(Kind.SWITCH, key).name();
     Trace trace =
-        Tracer.trace(
-            catalog.resourcesOf(tenant), key -> catalog.get(Kind.SWITCH, key).name(), probe);
-    trace = unlessNamesake(call, catalog, trace);
+        inward
+            ? Tracer.traceFromOutside(resources, switchName, inward(call, port))
+            : unlessNamesake(
+                call, catalog, Tracer.trace(resources, switchName, outward(call, catalog, port)));
     List<String> down =
-        Stream.of(probe.from().name(), trace.port())
+        Stream.of(port.name(), trace.port())
             .filter(Objects::nonNull)
             .distinct()
             .filter(
@@ -140,12 +146,31 @@ public record TraceRoutes(
         traced.printed);
   }
 
-  private static Probe probe(Call call, Catalog catalog) {
-    Port from = port(call, catalog, call.variable("name"));
+  private static Probe inward(Call call, Port port) {
+    for (String name : List.of("to", "src_ip", "src_mac", "dst_mac")) {
+      String given = call.request().parameter(name);
+      if (given != null) {
+        throw Call.invalid(name, "none beside from", given);
+      }
+    }
+    return probe(call, port, call.parameter("from", Literals::ip, 0), 0);
+  }
+
+  private static Probe outward(Call call, Catalog catalog, Port from) {
     String to = call.parameter("to", Literals::composed, "");
     if (to.isEmpty()) {
       throw Call.invalid("to", "a port's name or an IPv4 address", to);
     }
+    return probe(
+        call,
+        from,
+        call.parameter("src_ip", Literals::ip, from.ip()),
+        ADDRESS_LIKE.matcher(to).matches()
+            ? call.parameter("to", Literals::ip, 0)
+            : port(call, catalog, to).ip());
+  }
+
+  private static Probe probe(Call call, Port from, int source, int destination) {
     boolean hasPort = call.request().parameter("dst_port") != null;
     Probe.Protocol protocol = protocol(call, hasPort);
     boolean needsPort = protocol == Probe.Protocol.TCP || protocol == Probe.Protocol.UDP;
@@ -159,12 +184,10 @@ public record TraceRoutes(
         from,
         protocol,
         call.parameter("src_mac", Literals::mac, from.mac()),
-        call.parameter("src_ip", Literals::ip, from.ip()),
+        source,
         (int) call.number("src_port", DEFAULT_SOURCE_PORT, 1, LAST_PORT),
         call.parameter("dst_mac", mac -> OptionalLong.of(Literals.mac(mac)), OptionalLong.empty()),
-        ADDRESS_LIKE.matcher(to).matches()
-            ? call.parameter("to", Literals::ip, 0)
-            : port(call, catalog, to).ip(),
+        destination,
         (int) call.number("dst_port", 0, 1, LAST_PORT),
         (int) call.number("ttl", DEFAULT_TTL, 0, 255));
   }

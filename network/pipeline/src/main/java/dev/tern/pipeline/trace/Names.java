@@ -1,12 +1,15 @@
 package dev.tern.pipeline.trace;
 
+import dev.tern.model.FloatingIp;
 import dev.tern.model.Kind;
+import dev.tern.model.Outlet;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
 import java.util.Collection;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the keys and numbers in rules back into one tenant's resources and words. */
 record Names(Collection<? extends Resource> resources) {
@@ -28,6 +31,14 @@ record Names(Collection<? extends Resource> resources) {
 
   Subnet subnetOf(Port port) {
     return (Subnet) find(Kind.SUBNET, port.subnet());
+  }
+
+  @Nullable Outlet floatingIpOf(Port port) {
+    return resources.stream()
+        .filter(each -> each instanceof FloatingIp floating && floating.port() == port.key())
+        .findFirst()
+        .map(Outlet::of)
+        .orElse(null);
   }
 
   Port portAt(int switchKey, int seat) {

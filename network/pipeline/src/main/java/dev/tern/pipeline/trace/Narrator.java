@@ -105,6 +105,8 @@ record Narrator(Names names, Port sender) {
       case FLOATING -> Names.of(sender) + " has " + name;
       case TRANSLATED ->
           name + " translates the source to " + ip((int) packet.get(MatchField.IP_SRC));
+      case INWARD ->
+          name + " translates the destination to " + ip((int) packet.get(MatchField.IP_DST));
       case OUTSIDE -> address(packet) + " belongs to " + name;
       case DHCP, ADMIT -> name + " sends " + describe(packet);
       case ROUTER -> name + " is on " + names.of(Kind.ROUTER, ((Subnet) cause.resource()).router());
@@ -198,7 +200,7 @@ record Narrator(Names names, Port sender) {
   /** Whether an address is looked up for its MAC, not for its security groups. */
   private static boolean resolving(Packet packet) {
     return packet.get(Register.GROUP) == 0
-        && packet.get(MatchField.CT_STATE) == 0
+        && (packet.get(MatchField.CT_STATE) == 0 || packet.get(Register.TRANSLATING) == 1)
         && (packet.get(Register.ROUTER) != 0
             || packet.get(MatchField.ETH_TYPE) == Packets.ETH_TYPE_ARP);
   }

@@ -2,6 +2,7 @@ package dev.tern.pipeline.trace;
 
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
+import dev.tern.model.Outlet;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Router;
@@ -16,6 +17,7 @@ import dev.tern.pipeline.trace.Interpreter.Walk;
 import dev.tern.pipeline.trace.Trace.Step;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
+import dev.tern.universal.Seat;
 import dev.tern.universal.ServedPort;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,6 +54,35 @@ public final class Tracer {
   public static Trace trace(
       Collection<? extends Resource> resources, IntFunction<String> switchName, Probe probe) {
     return new Tracer(resources, switchName).trace(probe);
+  }
+
+  /**
+   * The same for a probe that a host outside sends to the floating IP of the probe's port. Its MACs
+   * and its destination IP count for nothing.
+   */
+  public static Trace traceFromOutside(
+      Collection<? extends Resource> resources, IntFunction<String> switchName, Probe probe) {
+    return new Tracer(resources, switchName).fromOutside(probe);
+  }
+
+  private Trace fromOutside(Probe probe) {
+    Port port = probe.from();
+    var story = new Story();
+    Outlet outlet = names.floatingIpOf(port);
+    if (outlet == null) {
+      story.fail(Names.of(port) + " has no floating IP, so only replies reach it from outside");
+      return story.dropped();
+    }
+    if (outlet.at() == null) {
+      story.fail("no gateway serves " + Addresses.ip(outlet.ip()));
+      return story.dropped();
+    }
+    Packet packet =
+        Packet.ip(probe, Packets.BROADCAST)
+            .set(MatchField.IP_DST, outlet.ip())
+            .set(InterfaceMap.MARK, Seat.mark(outlet.label()));
+    return story.end(
+        port, packet, story.follow(port, outlet.at().switchKey(), Interpreter.UPLINK, packet));
   }
 
   private Trace trace(Probe probe) {
@@ -115,7 +146,10 @@ public final class Tracer {
 
     /** Sends the last packet of this story, and its reply if it is a request that arrives. */
     Trace end(Port from, Packet packet) {
-      Exit exit = follow(from, packet);
+      return end(from, packet, follow(from, packet));
+    }
+
+    Trace end(Port from, Packet packet, @Nullable Exit exit) {
       if (exit == null) {
         return dropped();
       }

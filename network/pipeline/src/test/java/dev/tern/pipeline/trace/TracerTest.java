@@ -178,13 +178,63 @@ class TracerTest {
         .isEqualTo("nothing is sent outside to UDP port 6081, which tunnels use");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          b       | b       | 198.51.100.7 | it reaches port b
+          b       | a       | 198.51.100.7 | port a has no floating IP, so only replies reach it from outside
+          b       | b       | 10.0.1.77    | 10.0.1.77 lies inside router r, and cannot come from outside
+          closed  | closed  | 198.51.100.7 | port closed is filtered and has no security group
+          off     | off     | 198.51.100.7 | no enabled, plugged-in port has 10.0.1.
+          unbound | unbound | 198.51.100.7 | no enabled, plugged-in port has 10.0.1.
+          """)
+  void startsOutside(String floating, String target, String source, String reason) {
+    saved.accept(
+        """
+        [{'op':'put','kind':'external_network','name':'public','cidr':'203.0.113.0/24','switches':['hv-0'],
+          'ranges':[{'cidr':'192.0.2.0/24'}]},
+         {'op':'patch','kind':'router','tenant':'t','name':'r','routes':[],'external_network':'public'},
+         {'op':'put','kind':'floating_ip','tenant':'t','name':'f','external_network':'public',
+          'ip':'192.0.2.30','port':'%s'}]
+        """
+            .formatted(floating));
+    var probe =
+        new Probe(
+            port(target),
+            Probe.Protocol.TCP,
+            2,
+            Literals.ip(source),
+            9,
+            OptionalLong.empty(),
+            0,
+            22,
+            64);
+
+    Trace trace = Tracer.traceFromOutside(saved.resourcesOf("t"), _ -> "hv-0", probe);
+
+    assertThat(trace.reason()).startsWith(reason);
+    if (trace.port() != null) {
+      assertThat(trace.reply().reason()).isEqualTo("it leaves for the outside, from 192.0.2.30");
+      assertThat(trace("a", Probe.Protocol.TCP, "192.0.2.30", 64).reply().port()).isEqualTo("a");
+      saved.accept(
+          "[{'op':'patch','kind':'router','tenant':'t','name':'r','external_network':null}]");
+      assertThat(Tracer.traceFromOutside(saved.resourcesOf("t"), _ -> "hv-0", probe).reason())
+          .isEqualTo("192.0.2.30 leads to a subnet with no way out to that network");
+    }
+  }
+
+  private Port port(String name) {
+    return (Port) saved.machine.resource(Caller.OPERATOR, new ResourceName(Kind.PORT, "t", name));
+  }
+
   private Trace trace(String from, Probe.Protocol protocol, String to, int ttl) {
     return trace(from, protocol, to, 80, ttl);
   }
 
   private Trace trace(String from, Probe.Protocol protocol, String to, int service, int ttl) {
-    var port =
-        (Port) saved.machine.resource(Caller.OPERATOR, new ResourceName(Kind.PORT, "t", from));
+    Port port = port(from);
     return Tracer.trace(
         saved.resourcesOf("t"),
         _ -> "hv-0",

@@ -18,17 +18,19 @@ public final class Traces {
 
   static void compare(
       World world, Opening opening, Packet packet, Dialogue dialogue, List<Way> ways, int number) {
-    if (number % ONE_IN != 0
-        || world.lagging()
-        || !(opening.client() instanceof Party.Guest guest)) {
+    if (number % ONE_IN != 0 || world.lagging()) {
       return;
     }
-    Machine sender = guest.was();
     Service service = dialogue.service(false);
     String query = "protocol=%s&ttl=%d".formatted(service.protocol(), packet.ttl());
     if (service.port() >= 0) {
       query += "&src_port=%d&dst_port=%d".formatted(dialogue.service(true).port(), service.port());
     }
+    if (!(opening.client() instanceof Party.Guest guest)) {
+      compareFromOutside(world, packet, query, ways, service);
+      return;
+    }
+    Machine sender = guest.was();
     JsonNode trace = ask(world, sender, packet.from(), packet.to(), query);
     // A trace sees one tenant, and does not know who has announced a shared address.
     boolean abroad =
@@ -49,15 +51,36 @@ public final class Traces {
                   List.of(Groups.letOut(way, false, service) ? "delivered" : "dropped")));
       return;
     }
-    List<String> possible =
-        ways.stream()
-            .map(way -> Groups.allow(way, false, service) ? told(way) : "dropped")
-            .toList();
-    demand(world, trace, possible.isEmpty() ? List.of("dropped") : possible);
+    demand(world, trace, possible(ways, service));
     if (trace.hasNonNull("reply")
         && ways.stream().anyMatch(way -> way.promised && told(way).equals(told(trace)))) {
       Way way = ways.stream().filter(each -> each.promised).findAny().orElseThrow();
       compareReply(world, trace.get("reply"), way, dialogue);
+    }
+  }
+
+  private static List<String> possible(List<Way> ways, Service service) {
+    return ways.isEmpty()
+        ? List.of("dropped")
+        : ways.stream()
+            .map(way -> Groups.allow(way, false, service) ? told(way) : "dropped")
+            .toList();
+  }
+
+  private static void compareFromOutside(
+      World world, Packet packet, String query, List<Way> ways, Service service) {
+    for (JsonNode floating : world.intent().all("floating_ip").toList()) {
+      if (text(floating, "ip").equals(packet.to().address()) && floating.hasNonNull("port")) {
+        String path =
+            "/v1/tenants/%s/ports/%s/trace?%s&from=%s"
+                .formatted(
+                    text(floating, "tenant"),
+                    text(floating, "port"),
+                    query,
+                    packet.from().address());
+        demand(world, world.site().client().get(path).get("trace"), possible(ways, service));
+        world.note("traced from outside");
+      }
     }
   }
 

@@ -265,6 +265,8 @@ class GatewayTest extends AtAGateway {
     assertThat(site.cluster().cli("addresses", "public", "--status", "used").ok().out())
         .containsPattern("192.0.2.30 +used +red +floating_ip +f")
         .contains("4 used");
+    assertThat(site.cluster().cli("trace", "red/vm", "--from", FAR, "--tcp", "22").ok().out())
+        .contains("delivered: it reaches port vm", "leaves for the outside, from 192.0.2.30");
   }
 
   @Test
