@@ -32,8 +32,9 @@ KEPT = dict(
     external_network=["down_switches", "tenants"],
     tenant=["quota"],
     port=["ip", "mac", "ofport", "locked", "switch", "migrating_to", "migrated_from", "earlier_sources", "iface_id"]
-    + ["instance_id", "project_id"],
+    + ["instance_id", "project_id", "limits"],
 )
+SHOWN_IF_SET = "labels quota limits description locked dns_servers host_routes metadata allowed_address_pairs".split()
 REFS = dict(
     subnet=dict(network="network", router="router"),
     router=dict(external_network="external_network"),
@@ -203,7 +204,7 @@ def apply(state, ops, revision, deleted, shown=lambda key: {}):
         was = was or {}
         it = dict(was) if verb == "patch" else {k: was[k] for k in KEPT.get(kind, ()) if k in was}
         for k, v in op.items():
-            if k in ("labels", "quota") and v is not None:
+            if k in ("labels", "quota", "limits") and v is not None:
                 v = {a: b for a, b in {**(it.get(k, {}) if verb == "patch" else {}), **v}.items() if b is not None}
             if k not in META:
                 it.pop(k, None) if v is None else it.__setitem__(k, v)
@@ -288,7 +289,7 @@ def apply(state, ops, revision, deleted, shown=lambda key: {}):
                 else []
             )
             it = with_sources(it, [s for s in may if s in sources(it) and s != it.get("migrating_to")])
-        for k in ("labels", "quota", "description", "locked", "dns_servers", "host_routes", "metadata", "allowed_address_pairs"):
+        for k in SHOWN_IF_SET:
             if not it.get(k, True):
                 del it[k]
         it.pop("revision", None)

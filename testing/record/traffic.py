@@ -93,7 +93,9 @@ class Traffic(Client):
                     return dict(switch=was["migrating_to"]) if r() < 0.8 else dict(migrating_to=None)
                 return dict(migrating_to=switch()) if r() < 0.6 else dict(switch=switch())
             if role == "operator":
+                rates = ["egress_kbps", "ingress_kbps", "egress_kpps"]
                 makers.update(locked=lambda: r() < 0.3)
+                makers.update(limits=lambda: {k: rng.choice([80, 900] + [None] * (not put)) for k in rng.sample(rates, 2)})
             required = required + ["switch"] * (r() < 0.9)
         if role == "operator" and kind == "tenant":
             makers.update(quota=lambda: dict(ports=rng.choice([12, 500, 5000, 5000]), subnets=rng.choice([3, 10, 10])))

@@ -237,6 +237,9 @@ class Rack:
     def hoard(self, client, server, *arguments):
         return noise.hoard(self._machines[client], self._machines[server], *arguments)
 
+    def rate(self, sender, receiver, name, *arguments):
+        return noise.rate(self._ends[sender], self._ends[receiver], self._machines[name], *arguments)
+
     def start_flood(self, name, frames):
         self._floods[name] = noise.Flood(self._machines[name].wire, [bytes.fromhex(each) for each in frames])
 

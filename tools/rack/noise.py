@@ -3,8 +3,10 @@
 import contextlib
 import itertools
 import os
+import select
 import signal
 import socket
+import time
 
 from host import end_with_parent
 
@@ -57,3 +59,28 @@ class Flood:
     def stop(self):
         os.kill(self._process, signal.SIGKILL)
         os.waitpid(self._process, 0)
+
+
+def _received(machine):
+    """The time, and the bytes and packets that have reached its interface."""
+    with machine.entered(), open("/proc/thread-self/net/dev", encoding="ascii") as devices:
+        counts = devices.read().split("eth0:")[1].split()
+    return time.monotonic(), int(counts[0]), int(counts[1])
+
+
+def rate(sender, receiver, machine, size, seconds):
+    """Sends pieces of that size without a pause. Returns what reaches the machine in a second, once any burst is spent."""
+    sender.setblocking(True)
+    flood, readings = Flood(sender, [bytes(size)]), []
+    try:
+        for period in seconds / 4, seconds:
+            end = time.monotonic() + period
+            while time.monotonic() < end:
+                time.sleep(0.05)
+                if select.select([receiver], [], [], 0)[0]:
+                    receiver.recv(1 << 20)
+            readings.append(_received(machine))
+    finally:
+        flood.stop()
+    took, octets, packets = (last - first for first, last in zip(*readings))
+    return {"kbps": octets / 125 / took, "kpps": packets / 1000 / took}

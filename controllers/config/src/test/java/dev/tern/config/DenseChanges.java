@@ -175,6 +175,11 @@ public final class DenseChanges {
     maybe(5, () -> op.put("mac", "fa:16:3e:00:00:0" + random.nextInt(2)));
     maybe(5, () -> op.put("ofport", 1 + random.nextInt(3)));
     maybe(5, () -> op.put("iface_id", "id" + random.nextInt(3)));
+    maybe(
+        10,
+        () ->
+            op.putObject("limits")
+                .put(pick("egress_kbps", "ingress_kbps", "egress_kpps"), pick(8, 100, null)));
     maybe(10, () -> op.put(pick("hostname", "instance_id", "project_id"), pick("web", "Db")));
     maybe(25, () -> names(op, "security_groups", Kind.SECURITY_GROUP));
     maybe(15, () -> op.put(pick("enabled", "filtered", "locked"), chance(50)));

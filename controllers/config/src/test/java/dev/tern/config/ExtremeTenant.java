@@ -68,7 +68,7 @@ public final class ExtremeTenant {
     int few = Math.min(n, 30);
     int salt = random.nextInt(1, 100);
     Request request =
-        switch (random.nextInt(24)) {
+        switch (random.nextInt(25)) {
           case 0 ->
               repeat("create ports", n, i -> port(name(20_000 + 100 * salt + i), i + salt, false));
           case 1 -> repeat("delete ports", Math.min(n, ports), i -> "delete " + portName(i));
@@ -125,6 +125,11 @@ public final class ExtremeTenant {
                   i ->
                       "patch subnet t/s0 {metadata: %s, dns_domain: 'd%d.test'}"
                           .formatted(salt % 2 == 0, salt + i));
+          case 23 ->
+              patchPorts(
+                  "limit ports",
+                  n,
+                  i -> "limits: {egress_kpps: " + (1 + Math.floorMod(salt + i, 1000)) + "}");
           case 22 ->
               patchPorts(
                   "name guests", n, i -> "instance_id: 'i', hostname: 'h" + (salt + i) + "'");

@@ -175,7 +175,11 @@ public final class RandomChanges {
       case 5 -> op(ops, "delete", Kind.FLOATING_IP, tenant, existing(Kind.FLOATING_IP, tenant));
       case 6, 7 ->
           op(ops, "patch", Kind.PORT, tenant, port)
-              .put("migrating_to", chance(85) ? existing(Kind.SWITCH, "") : null);
+              .put("migrating_to", chance(85) ? existing(Kind.SWITCH, "") : null)
+              .putObject("limits")
+              .put(
+                  pick(List.of("egress_kbps", "ingress_kbps", "egress_kpps")),
+                  chance(50) ? Integer.valueOf(1_000_000) : null);
       case 8 -> {
         String to = existing(Kind.SWITCH, "");
         if (machine.catalog().find(new ResourceName(Kind.PORT, tenant, port)) instanceof Port saved

@@ -9,6 +9,7 @@ import dev.tern.config.command.Result;
 import dev.tern.config.field.ResourceName;
 import dev.tern.model.Kind;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,28 @@ class TenantAccessTest {
         "put external_network private {cidr: '203.0.113.0/24', switches: ['hv-1'], tenants: ['bolt']}");
 
     assertThat(Driver.refused(driver.send(acme, null, op))).isEqualTo(ofNone);
+  }
+
+  @Test
+  void seesItsPortsLimitsAndCannotLiftThem() {
+    driver.accept("patch port acme/a {limits: {egress_kbps: 500}}");
+    driver.accept("patch port acme/a {limits: {egress_kpps: 2}}");
+    for (String limits :
+        List.of("null", "{egress_kpps: null}", "{egress_kbps: 501, egress_kpps: 2}")) {
+      assertThat(
+              Driver.refused(driver.send(acme, null, "patch port acme/a {limits: " + limits + "}")))
+          .startsWith("403");
+    }
+    Driver.accepted(
+        driver.send(
+            acme,
+            null,
+            "put port acme/a {subnet: 'web', limits: {egress_kpps: 2, egress_kbps: 500}}",
+            "put port acme/a {subnet: 'web'}"));
+    driver.reload();
+
+    assertThat(driver.list(acme, Kind.PORT, "acme", null).getFirst().toJson())
+        .contains("\"limits\":{\"egress_kbps\":500,\"egress_kpps\":2}");
   }
 
   @Test

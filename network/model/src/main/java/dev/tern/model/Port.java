@@ -35,7 +35,8 @@ public record Port(
     List<AddressPair> pairs,
     @Nullable Binding migratingTo,
     List<Binding> sources,
-    Instance instance)
+    Instance instance,
+    RateLimits limits)
     implements Resource {
   private static final int IFACE_ID_TAG = 2;
   private static final int SEAT_TAG = 3;
@@ -44,6 +45,7 @@ public record Port(
   private static final int MIGRATED_TAG = 6;
   private static final int EARLIER_TAG = 7;
   private static final int INSTANCE_TAG = 12;
+  private static final int LIMITS_TAG = 13;
 
   public Port(
       int tenant,
@@ -74,7 +76,8 @@ public record Port(
         List.of(),
         null,
         List.of(),
-        Instance.NONE);
+        Instance.NONE,
+        RateLimits.NONE);
   }
 
   /**
@@ -147,7 +150,8 @@ public record Port(
         pairs,
         migratingTo,
         sources,
-        instance);
+        instance,
+        limits);
   }
 
   public Port with(List<AddressPair> allowed, @Nullable Binding to, List<Binding> from) {
@@ -167,10 +171,11 @@ public record Port(
         allowed,
         to,
         from,
-        instance);
+        instance,
+        limits);
   }
 
-  private Port with(Instance guest) {
+  private Port with(Instance guest, RateLimits rates) {
     return new Port(
         tenant,
         key,
@@ -187,7 +192,8 @@ public record Port(
         pairs,
         migratingTo,
         sources,
-        guest);
+        guest,
+        rates);
   }
 
   public @Nullable Binding migratedFrom() {
@@ -227,7 +233,8 @@ public record Port(
         pairs,
         migratingTo,
         sources,
-        instance);
+        instance,
+        limits);
   }
 
   @Override
@@ -266,6 +273,9 @@ public record Port(
     if (!instance.equals(Instance.NONE)) {
       instance.writeTo(out.writeByte(INSTANCE_TAG));
     }
+    if (!limits.equals(RateLimits.NONE)) {
+      limits.writeTo(out.writeByte(LIMITS_TAG));
+    }
   }
 
   static Port read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -303,7 +313,8 @@ public record Port(
               pairs,
               migratingTo,
               Stream.concat(sources.stream(), Wire.readList(in, Binding::read).stream()).toList());
-      case INSTANCE_TAG -> with(Instance.read(in));
+      case INSTANCE_TAG -> with(Instance.read(in), limits);
+      case LIMITS_TAG -> with(instance, RateLimits.read(in));
       default -> null;
     };
   }

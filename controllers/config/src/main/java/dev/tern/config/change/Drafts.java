@@ -52,6 +52,10 @@ public final class Drafts {
 
   private static final int MOST_SCANNED = 8;
 
+  /** Operators set these. A tenant may write back what it has read. */
+  private static final List<Field<?>> SHOWN_TO_TENANTS =
+      List.of(TenantSchema.QUOTA, PortSchema.LIMITS);
+
   /** Of the same class as the other lists, so that loops over them compile to less. */
   private static final ArrayList<Draft> NONE = new ArrayList<>(0);
 
@@ -312,9 +316,10 @@ public final class Drafts {
 
   /** A tenant's put cannot name the port's switch, and so must not unbind the port. */
   private static Operation asOperator(Operation op, Draft draft) {
-    if (op.fields().mentions(TenantSchema.QUOTA)
-        && !op.fields().sameIn(draft.fields(), TenantSchema.QUOTA)) {
-      throw Access.operatorsOnly(TenantSchema.QUOTA);
+    for (Field<?> field : SHOWN_TO_TENANTS) {
+      if (op.fields().mentions(field) && !op.fields().sameIn(draft.fields(), field)) {
+        throw Access.operatorsOnly(field);
+      }
     }
     if (op.verb() != Verb.PUT || !draft.live) {
       return op;

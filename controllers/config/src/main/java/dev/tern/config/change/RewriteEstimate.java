@@ -382,7 +382,7 @@ final class RewriteEstimate {
    * and the pattern stops compiling when they get a field that must be judged too.
    */
   private boolean sameRules(Resource before, Resource after) {
-    return before instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _, _)
+    return before instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _, _, _)
         ? sameAddress((Port) before, (Port) after) && sameLocation((Port) before, (Port) after)
         : store.sameFields(before, after);
   }
@@ -399,6 +399,7 @@ final class RewriteEstimate {
   private boolean sameLocation(Port old, Port now) {
     return old.bindings().equals(now.bindings())
         && old.filtered() == now.filtered()
+        && old.limits().equals(now.limits())
         && sameInterface(old, now);
   }
 

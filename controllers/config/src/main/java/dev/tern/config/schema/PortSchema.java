@@ -3,6 +3,7 @@ package dev.tern.config.schema;
 import dev.tern.config.field.Allocation;
 import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
+import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.KindFields;
 import dev.tern.config.field.Limits;
@@ -17,6 +18,7 @@ import dev.tern.model.Instance;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
+import dev.tern.model.RateLimits;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
@@ -24,6 +26,7 @@ import dev.tern.node.Digests;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A port in the API. {@code PortAllocator} and {@code Seating} choose what a caller leaves out. */
@@ -175,6 +178,30 @@ public final class PortSchema extends Schema<Port> {
           .operatorsOnly()
           .noColumn()
           .about("The compute service's id for the owner of that instance.");
+
+  /** Open vSwitch has 32 bits for a rate in bytes, and for the time that a burst lasts. */
+  private static final ValueType<Integer> KBPS = ValueType.number(8, 32_000_000);
+
+  private static final FieldSet<RateLimits> RATES = new FieldSet<>();
+  private static final Field<Integer> EGRESS_KBPS =
+      rate(0, "egress_kbps", KBPS, RateLimits::egressKbps);
+  private static final Field<Integer> INGRESS_KBPS =
+      rate(1, "ingress_kbps", KBPS, RateLimits::ingressKbps);
+  private static final Field<Integer> EGRESS_KPPS =
+      rate(2, "egress_kpps", ValueType.number(1, 1_000_000), RateLimits::egressKpps);
+  public static final Field<Fields> LIMITS =
+      FIELDS
+          .object(
+              25,
+              "limits",
+              RATES,
+              port -> port.limits().equals(RateLimits.NONE) ? null : port.limits())
+          .is(Dependants.NONE, Allocation.GIVEN, (old, now) -> now != null && !now.equals(old))
+          .since(FeatureLevel.REGION)
+          .kept()
+          .noColumn()
+          .about(
+              "Set by operators: the most that the guest may send and receive. Kept if left out.");
   static final Field<Boolean> UP =
       FIELDS
           .readOnly(34, "up", ValueType.FLAG)
@@ -257,7 +284,21 @@ public final class PortSchema extends Schema<Port> {
         new Instance(
             it.fields().getOr(HOSTNAME, ""),
             it.fields().getOr(INSTANCE_ID, ""),
-            it.fields().getOr(PROJECT_ID, "")));
+            it.fields().getOr(PROJECT_ID, "")),
+        limits(it.fields().getOr(LIMITS, Fields.EMPTY)));
+  }
+
+  private static RateLimits limits(Fields given) {
+    return given.isEmpty()
+        ? RateLimits.NONE
+        : new RateLimits(
+            given.getOr(EGRESS_KBPS, 0), given.getOr(INGRESS_KBPS, 0), given.getOr(EGRESS_KPPS, 0));
+  }
+
+  private static Field<Integer> rate(
+      int id, String name, ValueType<Integer> type, ToIntFunction<RateLimits> of) {
+    return RATES.value(
+        id, name, type, limits -> of.applyAsInt(limits) == 0 ? null : of.applyAsInt(limits));
   }
 
   /** Such a MAC ends in the shared address that it stands for. */

@@ -24,7 +24,7 @@ public final class Database implements Runnable {
    */
   public record Reading(Bridge bridge, long ticket) {}
 
-  private static final String NAME = "Open_vSwitch";
+  static final String NAME = "Open_vSwitch";
   private static final String TOPIC = "database";
   private static final Duration REDIAL = Duration.ofMillis(50);
   private static final long PATIENCE_NANOS = SECONDS.toNanos(3);

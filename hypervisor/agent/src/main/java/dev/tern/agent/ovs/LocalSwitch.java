@@ -82,6 +82,21 @@ public record LocalSwitch(Path folder, String bridge) {
     Program.run(command);
   }
 
+  /** Runs operations on the database as one transaction, and gives the result of each. */
+  JsonNode transact(List<?> operations) throws IOException {
+    try (var link = new JsonRpc(database())) {
+      link.call(
+          0, "transact", Stream.concat(Stream.of(Database.NAME), operations.stream()).toList());
+      JsonNode answer = link.receive();
+      for (JsonNode error : answer.findValues("error")) {
+        if (!error.isNull()) {
+          throw new IOException("the database refuses: " + error);
+        }
+      }
+      return answer.path("result");
+    }
+  }
+
   private static boolean isControlSocket(Path file) {
     String name = file.getFileName().toString();
     return name.startsWith("ovs-vswitchd.") && name.endsWith(".ctl");

@@ -1,5 +1,7 @@
 package dev.tern.agent.upkeep;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
@@ -41,6 +43,8 @@ public final class Upkeep implements Runnable {
             new Renewal(),
             "authorities",
             new Retirement(ovs),
+            "ports' limits",
+            new PortLimits(ovs, zones),
             "connection table",
             connections);
   }
@@ -56,7 +60,9 @@ public final class Upkeep implements Runnable {
       if (reading != null) {
         chores.forEach((topic, chore) -> complaints.set(topic, tend(topic, chore, reading)));
       }
-      LockSupport.parkNanos(connections.restNanos());
+      long rest = connections.restNanos();
+      boolean watching = reading != null && FloodGuard.watches(reading.bridge());
+      LockSupport.parkNanos(watching ? Math.min(rest, SECONDS.toNanos(1)) : rest);
     }
   }
 

@@ -3,8 +3,10 @@ package dev.tern.agent.upkeep;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.node.Pause;
+import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
+import dev.tern.universal.LimitsNote;
 import dev.tern.universal.Seat;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +15,6 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public final class Zones implements Runnable {
   private volatile Runnable listener = () -> {};
   private @Nullable Known known;
   private int run;
+  private volatile Map<Seat, LimitsNote> limits = Map.of();
 
   public Zones(LocalSwitch ovs) {
     this.ovs = ovs;
@@ -68,6 +70,11 @@ public final class Zones implements Runnable {
   /** Null while the switch is away. */
   synchronized @Nullable Known known() {
     return known;
+  }
+
+  /** Those of every seat, as last read. */
+  Map<Seat, LimitsNote> limits() {
+    return limits;
   }
 
   /** These former ports have no connections left. */
@@ -112,15 +119,18 @@ public final class Zones implements Runnable {
     while (true) {
       Messages.barrier(Messages.dumpFlows(link.out(), XID, Seat.TABLE), XID);
       Map<Integer, Seat> seats = new HashMap<>();
+      Map<Seat, LimitsNote> noted = new HashMap<>();
       boolean edited = false;
       for (Reply reply = null; !(reply instanceof Reply.Barrier); reply = link.receive(patience)) {
         switch (reply) {
           case Reply.Flows part -> {
             edited = false; // The dump has every edit that was reported before it.
-            part.rules().stream()
-                .map(Seat::givenBy)
-                .filter(Objects::nonNull)
-                .forEach(seat -> seats.put(seat.zone(), seat));
+            for (EncodedRule rule : part.rules()) {
+              if (Seat.givenBy(rule) instanceof Seat seat) {
+                seats.put(seat.zone(), seat);
+                noted.put(seat, LimitsNote.in(rule));
+              }
+            }
           }
           case Reply.Edits _ -> edited = true;
           case Reply.Failure _ -> patience = UNMONITORED_MILLIS;
@@ -128,6 +138,7 @@ public final class Zones implements Runnable {
         }
       }
       learn(seats);
+      limits = noted;
       listener.run();
       Pause.sleep(REST);
       if (!edited) {

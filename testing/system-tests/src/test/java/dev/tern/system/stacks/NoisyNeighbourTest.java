@@ -4,6 +4,7 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** One tenant does its worst to a hypervisor, hv-0, and another goes about its business there. */
@@ -197,6 +199,79 @@ class NoisyNeighbourTest {
         "exec >/dev/udp/%s/9; for ((i = 0; i < %d; i++)); do printf %s; done"
             .formatted(to, times, text);
     site.rack().run(from.device(), List.of("taskset", "-c", "0", "bash", "-c", script));
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  void onTheKernelOtherTenantsOpenFlowsWhileAFloodLasts() {
+    bully.floodDuring(newFlows(), this::assertQuietTenantWorksWithNothingCached);
+  }
+
+  @Test
+  void limitsFollowTheirPortAndAreMendedWithNoController() {
+    site.shell(
+        "hv-0", "ovs-vsctl set interface " + client.device() + " ingress_policing_rate=77777");
+    bully.port().patch("'limits':{'egress_kbps':5000,'ingress_kbps':3000}");
+    awaitLimits(5000, "ceil 3Mbit");
+    bully.migrate("hv-2");
+    awaitLimits(5000, "ceil 3Mbit");
+
+    site.killControllers();
+    String undo = "ovs-vsctl set interface %1$s ingress_policing_rate=0 -- clear port %1$s qos";
+    site.withoutAgent("hv-2", () -> site.shell("hv-2", undo.formatted(bully.device())));
+    awaitLimits(5000, "ceil 3Mbit");
+    site.startControllers();
+
+    bully.port().patch("'limits':null");
+    awaitLimits(0, "");
+    for (String host : List.of("hv-0", "hv-2")) {
+      Site.await(
+          "no row is left on " + host,
+          () -> site.shell(host, "ovs-vsctl list qos -- list queue").isBlank());
+    }
+    assertThat(policing(client)).as("the operator's own").isEqualTo(77_777);
+  }
+
+  private void awaitLimits(int policed, String shaped) {
+    Site.await(
+        "it is policed at " + policed + ", and shaped by " + shaped,
+        () ->
+            policing(bully) == policed
+                && bully.onHypervisor("tc class show dev %s").contains(shaped));
+  }
+
+  private static int policing(Vm vm) {
+    return Integer.parseInt(
+        vm.onHypervisor("ovs-vsctl get interface %s ingress_policing_rate").strip());
+  }
+
+  /** The rates are low enough for emulation. A limit counts whole frames. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'egress_kbps':2000,'ingress_kbps':1000 | true  | 2000 | kbps
+          'ingress_kbps':1000,'egress_kbps':2000 | false | 1000 | kbps
+          'egress_kpps':1                        | true  | 1    | kpps
+          'egress_kpps':1,'egress_kbps':90000    | true  | 1    | kpps
+          """)
+  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  void onTheKernelALimitHoldsWithinATenthAfterARestart(
+      String limits, boolean sends, int limit, String unit) {
+    bully.port().patch("'limits':{" + limits + "}");
+    Vm peer = site.vm("loud", "peer", "10.0.1.3", "hv-0", ALL_IN);
+    site.restart("hv-0");
+    boolean bulk = unit.equals("kbps");
+    Connection connection = bully.connect(bulk ? "tcp" : "udp", peer, 9);
+    Connection.Way way = sends ? connection.forwards() : connection.backwards();
+    String receiver = (sends ? peer : bully).device();
+
+    var rate = site.rack().call("rate", way.from(), way.to(), receiver, bulk ? 9000 : 1, 20);
+
+    System.out.println(limits + " gave " + rate);
+    assertThat(rate.get(unit).asDouble()).isCloseTo(limit, withinPercentage(10));
   }
 
   /** On the kernel datapath only cached flows are safe. */

@@ -74,12 +74,13 @@ final class Estates implements Feature {
   /** The operation that creates a guest, on any switch. */
   static String guest(World world, String tenant, String name, String ip) {
     String fields =
-        "'subnet':'%s','ip':'%s','security_groups':['%s','%s'],'switch':'%s','filtered':%s"
+        "'subnet':'%s','ip':'%s','security_groups':['%s','%s'],'limits':%s,'switch':'%s','filtered':%s"
             .formatted(
                 name.charAt(0),
                 ip,
                 name,
                 Witnesses.GROUP,
+                name.endsWith("1") ? "{'egress_kpps':1000}" : "null", // Never reached.
                 world.pick(world.switches()),
                 world.random.nextInt(6) > 0);
     return op("put", "port", tenant, name, fields);
