@@ -29,7 +29,7 @@ class RulesVersionTest {
 
   /** A part of the output, and its digest. Blank lines let changes to neighbours merge. */
   enum Feature {
-    ADMISSION("7744f61abee9ea65", Table.ENTER, Table.ADMIT),
+    ADMISSION("22e29b225b90307c", Table.ENTER, Table.ADMIT),
 
     DHCP("6a330f345746151f", Table.LEASE, Table.DHCP, Table.MTU),
 
@@ -48,7 +48,7 @@ class RulesVersionTest {
 
     ROUTING("f42e65449b955600", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("89b1b3d765a5e8ad", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("daa910904745b6d7", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
     SHARED_ADDRESSES("85bc3c6e4e16862d", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
@@ -75,7 +75,7 @@ class RulesVersionTest {
         Table.ORPHAN),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("66b73b26dae9519c"),
+    CONNECTIONS("6bc77bc343937d9d"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

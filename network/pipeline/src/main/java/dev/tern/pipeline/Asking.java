@@ -6,6 +6,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.universal.Question;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Handing packets to the hypervisor's agent. It flags whoever asks too often, in a table of its
@@ -22,6 +23,17 @@ final class Asking {
 
   static Action[] ask(Question question) {
     return new Action[] {Register.QUESTION.set(question.code()), Table.ASK.call()};
+  }
+
+  /**
+   * Has the packet counted by a rule of the agent's, which no change of a tenant's replaces.
+   *
+   * @param whose loads the {@link Register#ADDRESS}, unless that is there
+   */
+  static Action count(Question direction, Action... whose) {
+    Stream<Action> counting =
+        Stream.of(Register.QUESTION.set(direction.code()), Table.QUIET.call());
+    return new Action.Clone(Stream.concat(Stream.of(whose), counting).toList());
   }
 
   static Action handOver(byte[] note) {

@@ -26,6 +26,7 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.universal.Question;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -80,7 +81,6 @@ final class Connections {
     Match fragment = IP.with(Fragment.YES);
     Match translating = Register.TRANSLATING.is(1);
     Match lateSyn = NOT_VALID.and(Packets.TCP_SYN);
-    int aboveZone = ZONE.slice().bits();
     Match allowed = IP.and(ALLOWED.is(1));
     var rules =
         new ArrayList<>(
@@ -89,19 +89,14 @@ final class Connections {
                 Table.FILTER.rule(4, fragment.and(VouchedRole.UNPROVEN_REPLY.made())),
                 Table.FILTER.rule(1, fragment, TRACK_FRAGMENT),
                 Table.FILTER.rule(IP, TRACK),
-                Table.TRACKED.rule(
-                    Match.ANY.withCtState(TRACKED, 0),
-                    DIFFERENT.set(0),
-                    LEFT.set(0),
-                    RIGHT.set(0),
-                    LEFT.copyFrom(ZONE),
-                    RIGHT.copyFrom(MatchField.CT_ZONE),
-                    Action.move(JUDGED.slice(), LEFT.bits(aboveZone, 1)),
-                    Action.move(STAMP, RIGHT.bits(aboveZone, 1)),
-                    Action.set(STAMP, 0),
-                    Table.COMPARE.call(),
-                    Table.PROTOCOLS.call(),
-                    Table.CONNECTION.call()),
+                tracked(0, Match.ANY),
+                // Open vSwitch counts a packet twice in the rules that follow its measuring.
+                tracked(
+                    1,
+                    IP.and(translating).and(Register.LEAVING.is(1)),
+                    Asking.count(Question.SENT, Register.ADDRESS.copyFrom(IP_SRC))),
+                tracked(
+                    1, translating.and(Register.LEAVING.is(0)), Asking.count(Question.RECEIVED)),
                 Table.CONNECTION.rule(9, DIFFERENT.is(1)),
                 Table.CONNECTION.rule(8, lateSyn.and(translating), Table.TRANSLATED.call()),
                 Table.CONNECTION.rule(7, NOT_VALID.and(translating)),
@@ -125,6 +120,28 @@ final class Connections {
     rules.addAll(nobody());
     rules.addAll(reopening());
     return rules;
+  }
+
+  private static Rule tracked(int priority, Match match, Action... first) {
+    int aboveZone = ZONE.slice().bits();
+    Stream<Action> check =
+        Stream.of(
+            DIFFERENT.set(0),
+            LEFT.set(0),
+            RIGHT.set(0),
+            LEFT.copyFrom(ZONE),
+            RIGHT.copyFrom(MatchField.CT_ZONE),
+            Action.move(JUDGED.slice(), LEFT.bits(aboveZone, 1)),
+            Action.move(STAMP, RIGHT.bits(aboveZone, 1)),
+            Action.set(STAMP, 0),
+            Table.COMPARE.call(),
+            Table.PROTOCOLS.call(),
+            Table.CONNECTION.call());
+    return new Rule(
+        Table.TRACKED.id(),
+        priority,
+        match.withCtState(TRACKED, 0),
+        Stream.concat(Stream.of(first), check).toList());
   }
 
   /**

@@ -37,7 +37,14 @@ public enum Question {
   /**
    * A reply with no ports has come through a router's address, for a port that has left its own.
    */
-  ORPHAN(10);
+  ORPHAN(10),
+  /**
+   * Never asked. In {@link #QUIET}, the agent counts a packet from the port with this mark, or from
+   * the outside {@link #ADDRESS} behind that uplink. A port's address is 0.
+   */
+  SENT(13),
+  /** The same for a packet to it. */
+  RECEIVED(14);
 
   /** The id of the agent's connection. */
   public static final int AGENT = 0x7472;
@@ -63,7 +70,7 @@ public enum Question {
   /** The agent's. Sets {@link #HUSHED} for a port whose shared address another has announced. */
   public static final int STANDBY = 244;
 
-  /** The agent's. Sets {@link #HUSHED} for an {@link #ASKER} that asks too often. */
+  /** The agent's. Sets {@link #HUSHED} for an {@link #ASKER} that asks too often, and counts. */
   public static final int QUIET = 245;
 
   /**

@@ -7,13 +7,13 @@ import tools.jackson.databind.JsonNode;
 /**
  * A row of the Interface table. It outlives its device, and then serves the next of that name.
  *
- * @param mark that of its label, which is {@code external_ids:iface-id}
+ * @param mark that of its label
  * @param attachedMac the MAC that the hypervisor says its guest has, or empty
  * @param ofport its number; 0 until the switch has looked at it, and -1 if it found no device
  * @param request the number that it asks for, or 0
  * @param ifindex the kernel's number for its device, or 0
  * @param error why it has no device, or empty
- * @param uplink its label, if that is an uplink's; otherwise empty
+ * @param label its {@code external_ids:iface-id}, or empty
  * @param dead whether it has no link, or no device
  * @param tap whether its device is a tap, which keeps frames until they are read
  */
@@ -28,7 +28,7 @@ public record Interface(
     int request,
     int ifindex,
     String error,
-    String uplink,
+    String label,
     boolean dead,
     boolean tap) {
   static final String COLUMNS =
@@ -54,14 +54,19 @@ public record Interface(
         Datum.number(row.path("ofport_request")),
         ifindex,
         Datum.text(row.path("error")),
-        label != null && label.startsWith("uplink/") ? label : "",
+        label == null ? "" : label,
         dead,
         "tun".equals(Datum.map(row.path("status")).get("driver_name")));
   }
 
+  /** Its label, if that is an uplink's; otherwise empty. */
+  public String uplink() {
+    return label.startsWith("uplink/") ? label : "";
+  }
+
   /** Its label, if that is an uplink's and it has no link; otherwise empty. */
   public String deadUplink() {
-    return dead ? uplink : "";
+    return dead ? uplink() : "";
   }
 
   /** Whether it names a device that somebody else made, such as a guest's tap. */

@@ -34,7 +34,9 @@ class ResponderTest {
 
   @Test
   void everyQuestionThatRulesAskHasAnAnswer() {
-    assertThat(desk.questions()).isEqualTo(EnumSet.complementOf(EnumSet.of(Question.ERROR)));
+    assertThat(desk.questions())
+        .isEqualTo(
+            EnumSet.complementOf(EnumSet.of(Question.ERROR, Question.SENT, Question.RECEIVED)));
   }
 
   @Test

@@ -270,6 +270,50 @@ class GatewayTest extends AtAGateway {
   }
 
   @Test
+  void countsAreExactAndOutlastWhatTheTenantDoesAndTheAgent() {
+    site.rack().attachWith("hv-1", "--limits-only", "--metrics", "127.0.0.1:9472");
+    Vm vm = silent("vm", "10.0.1.2", "hv-1", ALL_IN);
+    outside.floatTo("vm");
+    Talk talk = Talk.fromOutside(17, outside, vm);
+    awaitCounts(vm, 0, 0);
+    talk.isOpen();
+
+    site.install("{'op':'delete','kind':'floating_ip','tenant':'red','name':'f'}");
+    vm.port().patch("'enabled':false");
+    vm.unplug();
+    vm.port().patch("'enabled':true");
+    vm.plug();
+    outside.floatTo("vm");
+    site.withoutAgent("hv-1", talk::isOpen);
+    assertThat(talk.asks().arrives(1)).isTrue();
+
+    awaitCounts(vm, 2, 3);
+    site.rack().attachWith("hv-1", "--limits-only", "--metrics", "none");
+  }
+
+  private static void awaitCounts(Vm vm, int sent, int received) {
+    List<String> lines =
+        Stream.of(
+                "tern_port_%s_total{iface_id=\"" + vm.port().label() + "\"} %d.0",
+                "tern_outside_%s_total{external_network=\"public\",ip=\""
+                    + Outside.FLOATING
+                    + "\"} %d.0")
+            .flatMap(
+                line ->
+                    Stream.of(
+                        line.formatted("sent_packets", sent),
+                        line.formatted("sent_bytes", 634 * sent),
+                        line.formatted("received_packets", received),
+                        line.formatted("received_bytes", 634 * received)))
+            .toList();
+    String read =
+        "python3 -c 'import http.client as h; c = h.HTTPConnection(\"127.0.0.1:9472\"); c.request(\"GET\", \"/metrics\"); print(c.getresponse().read().decode())' || true";
+    Waiting.until(
+        Duration.ofMinutes(1), () -> site.shell("hv-1", read).lines().toList().containsAll(lines));
+    assertThat(site.shell("hv-1", read).lines()).containsAll(lines);
+  }
+
+  @Test
   void aGuestOnItsGatewayGetsFragmentsThatHaveToBeCut() {
     site.vm("red", "vm", "10.0.1.2", "hv-1", PINGS_IN);
     outside.floatTo("vm");
