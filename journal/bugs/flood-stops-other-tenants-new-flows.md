@@ -11,6 +11,9 @@ not fit (`dpif_netlink_recv_cpu_dispatch` in `dpif-netlink.c`). `dpif_netlink_op
 The loss comes before any rule is consulted.
 
 **Fix.** None in the rules. [Meters](../ordinary-hypervisors.md#meters) were tried: they cannot stop packets of new kinds, and they broke `ovs-ctl restart`.
-Policing the interface comes early enough, but it replaces the interface's qdisc and caps the guest's allowed traffic too, so that is left to the operator.
+Policing the interface comes early enough. So the agent now [caps a guest while its flood causes losses](../limits.md#floods), by default.
+
+**What is left.** The seconds until the agent has seen the losses, again after each cap has ended, and bursts too short for it. Only a standing cap would cover those, and one low enough would ruin every guest's allowed traffic.
 
 **Test.** `NoisyNeighbourTest.onTheKernelAFloodStopsNoOtherTenantsNewFlows`, in `tools/kernel-test`, is expected to fail. It pauses the switch while the bully sends, so the queue fills on any machine.
+`onTheKernelALastingFloodIsCappedAndOtherTenantsOpenFlowsAgain` has the part that is fixed.

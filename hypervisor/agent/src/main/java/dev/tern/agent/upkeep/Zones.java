@@ -126,7 +126,8 @@ public final class Zones implements Runnable {
           case Reply.Flows part -> {
             edited = false; // The dump has every edit that was reported before it.
             for (EncodedRule rule : part.rules()) {
-              if (Seat.givenBy(rule) instanceof Seat seat) {
+              Seat seat = Seat.givenBy(rule);
+              if (seat != null) {
                 seats.put(seat.zone(), seat);
                 noted.put(seat, LimitsNote.in(rule));
               }

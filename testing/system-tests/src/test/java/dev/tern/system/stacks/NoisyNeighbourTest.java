@@ -203,8 +203,15 @@ class NoisyNeighbourTest {
 
   @Test
   @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  void onTheKernelOtherTenantsOpenFlowsWhileAFloodLasts() {
-    bully.floodDuring(newFlows(), this::assertQuietTenantWorksWithNothingCached);
+  void onTheKernelALastingFloodIsCappedAndOtherTenantsOpenFlowsAgain() {
+    bully.floodDuring(
+        newFlows(),
+        () -> {
+          Site.await("it is capped", () -> site.troubles().contains(bully.device() + " floods"));
+          Site.await("the queue has drained", () -> client.pingsAtOnce(server.port().ip()));
+          assertQuietTenantWorksWithNothingCached();
+          assertThat(client.onHypervisor("tc filter show dev %s ingress")).isBlank();
+        });
   }
 
   @Test
