@@ -76,7 +76,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [seats](seats.md) | Knowing an interface by its id, and moving it to its number through OVSDB |
 | [port-up](port-up.md) | Where a port's `up` lives |
 | [connections](connections.md) | The other end's switch vouches for a forgotten connection; fragments, odd packets and a port's share of a hypervisor |
-| [limits](limits.md) | Limits as a note in the port's rule and rows of the database; a cap for a guest only while it floods |
+| [limits](limits.md) | Limits as a note in the port's rule and rows of the database; what was tried against floods |
 | [counters](counters.md) | The agent's own rules count, since a tenant can set all other counters back |
 | [external-networks](external-networks.md) | Tenants as references, further ranges that change no other rule, and addresses listed in runs |
 | [associations](associations.md) | The agent remembers the flows whose ports the user-space tracker does not read |

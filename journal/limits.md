@@ -29,7 +29,4 @@ An earlier run counted what the receiving program read, and found 111 and 157 pa
 | --- | --- |
 | A default cap on packets for every port | Not built. A switch serves far fewer misses than cached packets, so a cap either protects nobody or ruins all |
 | Cap whoever has most cached flows, from 8,000 packets a second down by quarters | Built. Under emulation it took 36 s to the first cap, and 56 s to one that was low enough. Each step read the whole cache, which a flood makes large |
-| Sample 500 cached flows, and begin at an eighth of the misses that the switch has just served | Chosen |
-
-A flood of ARP requests or pings to a router misses nothing, but its cached flows hand each packet to the switch. When more packets are lost than missed, the agent therefore goes by those flows' counters.
-Only `FloodGuardTest` covers that part.
+| Sample 500 cached flows, and begin at an eighth of the misses that the switch has just served | Built, and left out. In its one run beside a cluster, on a starved machine, no cap was reported, and after 20 s all three emulated switches stopped answering. The cause is not known |

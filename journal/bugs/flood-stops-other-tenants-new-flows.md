@@ -11,9 +11,7 @@ not fit (`dpif_netlink_recv_cpu_dispatch` in `dpif-netlink.c`). `dpif_netlink_op
 The loss comes before any rule is consulted.
 
 **Fix.** None in the rules. [Meters](../ordinary-hypervisors.md#meters) were tried: they cannot stop packets of new kinds, and they broke `ovs-ctl restart`.
-Policing the interface comes early enough. So the agent now [caps a guest while its flood causes losses](../limits.md#floods), by default.
-
-**What is left.** The seconds until the agent has seen the losses, again after each cap has ended, and bursts too short for it. Only a standing cap would cover those, and one low enough would ruin every guest's allowed traffic.
+Policing the interface comes early enough. A port's `egress_kpps` does that, but caps the guest's allowed traffic too, so it is left to the operator.
+[A cap that lasts only while a guest floods](../limits.md#floods) was tried, and not shown to work.
 
 **Test.** `NoisyNeighbourTest.onTheKernelAFloodStopsNoOtherTenantsNewFlows`, in `tools/kernel-test`, is expected to fail. It pauses the switch while the bully sends, so the queue fills on any machine.
-`onTheKernelALastingFloodIsCappedAndOtherTenantsOpenFlowsAgain` has the part that is fixed.

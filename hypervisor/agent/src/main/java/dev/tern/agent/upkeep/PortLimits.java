@@ -14,8 +14,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds each interface to the limits in its port's rule, and to any cap of the {@link FloodGuard}.
- * An interface whose port has no rule keeps what it has, so an emptied table lifts nothing.
+ * Holds each interface to the limits in its port's rule. An interface whose port has no rule keeps
+ * what it has, so an emptied table lifts nothing.
  */
 final class PortLimits implements Upkeep.Chore {
   /** How often it looks for what others have undone. */
@@ -23,7 +23,6 @@ final class PortLimits implements Upkeep.Chore {
 
   private final LocalSwitch ovs;
   private final Zones zones;
-  private final FloodGuard guard;
   private final PacketCaps caps;
   private Map<String, LimitsNote> written = Map.of();
   private boolean anyInDatabase = true;
@@ -32,7 +31,6 @@ final class PortLimits implements Upkeep.Chore {
   PortLimits(LocalSwitch ovs, Zones zones) {
     this.ovs = ovs;
     this.zones = zones;
-    this.guard = new FloodGuard(new KernelMisses(ovs));
     this.caps = new PacketCaps(ovs);
   }
 
@@ -40,8 +38,8 @@ final class PortLimits implements Upkeep.Chore {
   public @Nullable String tend(Bridge bridge) throws IOException {
     boolean onKernel = bridge.datapathType().equals("system");
     Map<String, LimitsNote> rows = new HashMap<>();
-    Map<String, Long> packets = new HashMap<>(guard.caps(bridge, System.nanoTime()));
-    String complaint = guard.complaint();
+    Map<String, Long> packets = new HashMap<>();
+    String complaint = null;
     for (var each : limitsOf(bridge).entrySet()) {
       Interface row = each.getKey();
       LimitsNote limits = each.getValue();

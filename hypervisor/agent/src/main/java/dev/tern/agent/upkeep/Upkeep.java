@@ -1,7 +1,5 @@
 package dev.tern.agent.upkeep;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
@@ -60,9 +58,7 @@ public final class Upkeep implements Runnable {
       if (reading != null) {
         chores.forEach((topic, chore) -> complaints.set(topic, tend(topic, chore, reading)));
       }
-      long rest = connections.restNanos();
-      boolean watching = reading != null && FloodGuard.watches(reading.bridge());
-      LockSupport.parkNanos(watching ? Math.min(rest, SECONDS.toNanos(1)) : rest);
+      LockSupport.parkNanos(connections.restNanos());
     }
   }
 

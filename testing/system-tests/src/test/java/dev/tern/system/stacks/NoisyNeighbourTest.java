@@ -202,19 +202,6 @@ class NoisyNeighbourTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  void onTheKernelALastingFloodIsCappedAndOtherTenantsOpenFlowsAgain() {
-    bully.floodDuring(
-        newFlows(),
-        () -> {
-          Site.await("it is capped", () -> site.troubles().contains(bully.device() + " floods"));
-          Site.await("the queue has drained", () -> client.pingsAtOnce(server.port().ip()));
-          assertQuietTenantWorksWithNothingCached();
-          assertThat(client.onHypervisor("tc filter show dev %s ingress")).isBlank();
-        });
-  }
-
-  @Test
   void limitsFollowTheirPortAndAreMendedWithNoController() {
     site.shell(
         "hv-0", "ovs-vsctl set interface " + client.device() + " ingress_policing_rate=77777");
@@ -224,8 +211,13 @@ class NoisyNeighbourTest {
     awaitLimits(5000, "ceil 3Mbit");
 
     site.killControllers();
-    String undo = "ovs-vsctl set interface %1$s ingress_policing_rate=0 -- clear port %1$s qos";
-    site.withoutAgent("hv-2", () -> site.shell("hv-2", undo.formatted(bully.device())));
+    site.withoutAgent(
+        "hv-2",
+        () ->
+            site.shell(
+                "hv-2",
+                "ovs-vsctl set interface %1$s ingress_policing_rate=0 -- clear port %1$s qos"
+                    .formatted(bully.device())));
     awaitLimits(5000, "ceil 3Mbit");
     site.startControllers();
 
