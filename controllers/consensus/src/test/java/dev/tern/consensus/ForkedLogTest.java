@@ -114,9 +114,12 @@ class ForkedLogTest {
   void theyMakeWayForASnapshotToo() throws IOException {
     found();
     LogEnd saved = save("saved");
-    members.stop("a");
-    rewrite("a", saved, "stray", "second");
-    for (String name : List.of("b", "c")) {
+    // A leader's stop would add entries.
+    String resumed = members.followers().getFirst();
+    String[] others = members.others(resumed).toArray(String[]::new);
+    members.stop(resumed);
+    rewrite(resumed, saved, "stray", "second");
+    for (String name : others) {
       members.await(
           "the log to go",
           () -> {
@@ -127,11 +130,11 @@ class ForkedLogTest {
                 == null;
           });
     }
-    members.stop("b", "c");
-    members.start("b", "c");
-    members.save("b", "after");
-    members.start("a");
-    assertThat(members.read("a")).containsExactly("before", "saved", "after");
+    members.stop(others);
+    members.start(others);
+    members.save(others[0], "after");
+    members.start(resumed);
+    assertThat(members.read(resumed)).containsExactly("before", "saved", "after");
   }
 
   /** The follower has what the leader wrote before it went back. */
