@@ -47,6 +47,7 @@ class CrashedLeaderTest {
       members.await("the lease to end", () -> !members.log(leader).leads());
       // It no longer leads, so it asks nobody to stand.
       members.stop(leader);
+      members.read(followers.getFirst());
       members.save(followers.getFirst(), "after");
       assertThat(members.read(followers.getLast())).containsExactly("before", "after");
     }
