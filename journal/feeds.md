@@ -58,11 +58,14 @@ On a busy machine, with 1,000 switches, 300 changes a second and six chassis nod
 | `pair --targets chassis-shard-0` | 1.6 s, of which the planner waits 1 s |
 | `nodes` | 39 ms |
 
+With 120 switches, `one-by-one` killed nodes 7 s apart until one of each layer was left. The slowest change of that run took 1.6 s too.
+
 ## What the simulation found
 
 `HealingSimulationTest` plays maps that no planner would make, with each node on a map of its own, among all other faults. It also runs the real planner, and kills the giver, the heir, the twin,
 both replicas, the leader or the input majority at each step of a move.
 
 - Three of the first 1,500 seeds stopped a node. A report that had been put off ran on a closed link, and looked for a shard that the node had gained since.
+- One of 480 seeds found that [keys could be freed too early](bugs/settling-misses-a-switch-that-changed-shards.md) while a shard is away.
 - A new replica starts only while no part is held, since its backlog expects updates in order of group. Without that check 40 seeds still pass, so `tools/mutants` has no entry for it.
 - `BusyTwinsTest`'s story of jitter failed once after a change that only reordered events. Five of its 600 seeds fail without feeds too: a twin takes over once in vain.

@@ -335,6 +335,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [second-upgrade-excuses-the-first](second-upgrade-excuses-the-first.md): A second `tern upgrade` exited with 0, and left undone what the first had
 - [sender-two-migrations-behind-loses-packets](sender-two-migrations-behind-loses-packets.md): A sender that lags past the end of a second migration loses packets
 - [servers-not-told-of-mtu](servers-not-told-of-mtu.md): Servers were not told that their answers were too large
+- [settling-misses-a-switch-that-changed-shards](settling-misses-a-switch-that-changed-shards.md): Keys could be freed while a switch of an absent shard still had their rules
 - [shared-address-dark-after-migrating-back](shared-address-dark-after-migrating-back.md): A shared address went dark after its owner migrated away and back
 - [shared-address-misses-migrated-holder](shared-address-misses-migrated-holder.md): A shared address did not follow its first announcements if the agent missed them
 - [shared-fragments-come-in-part](shared-fragments-come-in-part.md): Fragments for a shared address on the gateway can come only in part

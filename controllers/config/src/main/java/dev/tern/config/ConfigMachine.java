@@ -377,6 +377,10 @@ public final class ConfigMachine {
         .map(Resource::key)
         .filter(known.away()::own)
         .forEach(lagging::add);
+    // A switch that was registered again since may have had its former key in such a shard.
+    state.successions.open().stream()
+        .filter(each -> each.group() > known.group() && !known.away().isEmpty())
+        .forEach(each -> lagging.add(each.heir()));
     return new Command.Settle(known.group(), List.copyOf(lagging));
   }
 

@@ -107,6 +107,19 @@ class FoldedReleasesTest {
   }
 
   @Test
+  void aSwitchThatLeftAnAbsentShardAfterTheReportsWereReadStillLags() {
+    Driver driver = Driver.withTenants();
+    driver.accept("delete switch hv-2");
+    long deleted = driver.machine.position().group();
+    var known = new Settled(deleted, List.of(), Shards.where(2, shard -> shard == 0));
+
+    driver.accept(
+        "put switch hv-2 {address: 'tcp:h:2', datapath_id: '0000000000000002', tunnel_ip: '172.16.0.2'}");
+
+    assertThat(driver.machine.settling(known).lagging()).containsExactly(driver.key("switch hv-2"));
+  }
+
+  @Test
   void aShardThatIsAwayLagsWithEverySwitchThatItHasNow() {
     Driver driver = Driver.withTenants();
     driver.accept(
