@@ -49,7 +49,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [spread](spread.md) | Many twins and one stream for each chassis node, against pairs of neighbours |
 | [zones](zones.md) | Choosing each twin in another zone, with even load; a request names its logical shard |
 | [rebuild-from-the-past](rebuild-from-the-past.md) | A logical replica loads the group at which its receivers wait, so none of them reloads |
-| [healing](healing.md) | Fixed shards and replaceable feeds: the plan, and where its unbuilt steps start |
+| [healing](healing.md) | The map in the log, and the planner that heals, drains and evens the load |
 | [feeds](feeds.md) | Output that names no node, and how a chassis node changes its shards under live switches |
 | [hot-standbys](hot-standbys.md) | Both replicas compute, against recomputing at takeover |
 | [takeovers](takeovers.md) | Stepping in only to do better, with no table read; what makes the API refuse |
