@@ -4,7 +4,7 @@ import uuid
 import requests
 
 from tests.cloud import keystone
-from tests.cloud.processes import PATIENCE, until
+from tests.cloud.processes import LONG_RUN, PATIENCE, until
 
 PORT = 9696
 
@@ -27,7 +27,7 @@ class Project:
     """An administrator in a new project, unless a project and its token are given."""
 
     def __init__(self, project=None, token=None, port=PORT):
-        if keystone.IN_USE and not token:
+        if LONG_RUN and not token:
             project, token = keystone.new_project()
         self.id, self.token, self._url = project or uuid.uuid4().hex, token, f'http://127.0.0.1:{port}/v2.0/'
         self._headers = {'X-Auth-Token': token, 'X-Project-Id': self.id, 'X-User-Id': 'user', 'X-Roles': 'admin'}

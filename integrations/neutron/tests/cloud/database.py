@@ -1,4 +1,6 @@
 """MariaDB, on a socket in the run's own folder."""
+import contextlib
+
 import pymysql
 
 from tests.cloud.processes import FOLDER, Daemon, run
@@ -10,7 +12,12 @@ def start():
     options = ['--no-defaults', f'--datadir={FOLDER}/mariadb', '--innodb-flush-method=nosync', '--debug-no-sync']
     run('mariadb-install-db', *options, '--skip-name-resolve', '--skip-test-db')
     Daemon('mariadb', '/usr/sbin/mariadbd', *options, '--user=root', f'--socket={SOCKET}', '--skip-networking',
-           '--max-connections=500').await_ready(SOCKET.exists)
+           '--max-connections=500').await_ready(_listens)
+
+
+def _listens():
+    with contextlib.suppress(pymysql.OperationalError):
+        return sql('SELECT 1', database=None)
 
 
 def create(name):

@@ -1,5 +1,4 @@
 """Keystone, which only tempest and the stock clients need."""
-import os
 import uuid
 
 import requests
@@ -7,7 +6,6 @@ import requests
 from tests.cloud import database
 from tests.cloud.processes import FOLDER, PATIENCE, Daemon, answers, run
 
-IN_USE = 'WITH_KEYSTONE' in os.environ
 URL = 'http://127.0.0.1:5000/v3'
 PASSWORD = uuid.uuid4().hex
 

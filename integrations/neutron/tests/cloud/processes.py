@@ -10,6 +10,8 @@ import requests
 FOLDER = pathlib.Path(os.environ['STACK'])
 DRIVER = pathlib.Path(__file__).parents[2]
 PATIENCE = 120
+# A long run has Keystone, three input controllers, and the driver's usual timeout.
+LONG_RUN = 'LONG_RUN' in os.environ
 
 
 def run(*command, check=True, **options):

@@ -14,7 +14,7 @@ from oslo_config import cfg
 from networking_tern import config
 from tests.cloud import api, database, keystone, nova
 from tests.cloud.machines import Guest, Machine
-from tests.cloud.processes import DRIVER, FOLDER, Daemon, answers, run, until
+from tests.cloud.processes import DRIVER, FOLDER, LONG_RUN, PATIENCE, Daemon, answers, run, until
 from tests.cloud.tern import Cluster
 
 OUTSIDE = '203.0.113.1'
@@ -36,8 +36,8 @@ class NeutronServer:
         self.port, self.settings = port, FOLDER / f'neutron-{port}.conf'
         self.settings.write_text((_HERE / 'neutron.conf').read_text().format(
             here=_HERE, folder=FOLDER, port=port, database=database.url(schema), nova=nova.URL, keystone=keystone.URL,
-            auth_strategy='keystone' if keystone.IN_USE else 'noauth', password=keystone.PASSWORD,
-            urls=','.join(tern.urls), ca=tern.ca))
+            auth_strategy='keystone' if LONG_RUN else 'noauth', password=keystone.PASSWORD,
+            urls=','.join(tern.urls), ca=tern.ca, timeout='' if LONG_RUN else f'timeout = {PATIENCE}'))
 
     def start(self, sabotage=''):
         """`sabotage` is Python that runs first, for a test that needs a broken driver."""
@@ -68,7 +68,7 @@ class Stack:
             database.start()
             installed.result()
             migrated = pool.submit(make_database, 'neutron')
-            if keystone.IN_USE:
+            if LONG_RUN:
                 keystone.start(network=f'http://127.0.0.1:{api.PORT}', compute=nova.URL)
             migrated.result()
         self.tern = tern.result()
@@ -156,7 +156,7 @@ class CloudTest(unittest.TestCase):
 
     def assert_in_step(self):
         """By the driver's own comparison."""
-        await_delivery()
+        until(lambda: not database.sql('SELECT 1 FROM tern_marks LIMIT 1'), 'all is delivered, and nothing refused')
         done = self.neutron.command('diff')
         self.assertEqual((0, ''), (done.returncode, done.stdout), done.stderr)
 

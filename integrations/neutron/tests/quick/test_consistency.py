@@ -1,10 +1,12 @@
 """Crashes, slow workers, and other writers in Tern."""
+import contextlib
 import uuid
 
+from networking_tern.client import Tern, Unavailable
 from networking_tern.db import snapshot
 from networking_tern.sync import delivery, sweep
 from tests.cloud.api import Project
-from tests.cloud.processes import until
+from tests.cloud.processes import FOLDER, PATIENCE, until
 from tests.cloud.stack import CloudTest, await_delivery
 
 
@@ -30,7 +32,13 @@ class ConsistencyTest(CloudTest):
             self.assertIn(('security_group', self.group['id']), slow.keys)
             self.project.delete('security_group_rule', rule)
         await_delivery()
-        self.assertRaises(delivery.Overtaken, slow.send)
+
+        def is_judged():
+            with contextlib.suppress(Unavailable):
+                self.assertRaises(delivery.Overtaken, slow.send)
+                return True
+
+        until(is_judged, 'Tern has room for the late change')
         self.assertFalse(self.is_open())
 
     def test_changes_outlive_a_neutron_that_never_sent_them(self):
@@ -87,6 +95,10 @@ class ConsistencyTest(CloudTest):
         old.repair(delete=True)
         await_delivery()
         self.assertEqual(before, self.tern.items(self.project, 'ports'))
+
+    def test_a_controller_with_another_authoritys_certificate_is_not_believed(self):
+        distrustful = Tern(self.tern.urls, FOLDER / 'token', None, PATIENCE)
+        self.assertRaisesRegex(Unavailable, 'CERTIFICATE_VERIFY_FAILED', distrustful.find, '/tenants')
 
     def test_edits_by_hand_are_undone(self):
         tenant = f'tenants/{self.project.id}'
