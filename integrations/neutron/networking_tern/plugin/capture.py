@@ -33,8 +33,11 @@ _WATCHED = {
     'routerroutes': {model.ROUTER: 'router_id'},
     'routerports': {model.ROUTER: 'router_id', model.PORT: 'port_id'},
     'floatingips': {model.FLOATING_IP: 'id'},
+    'qos_network_policy_bindings': {model.NETWORK_PORTS: 'network_id', model.EXTERNAL_NETWORK: 'network_id'},
+    'qos_bandwidth_limit_rules': {model.QOS_POLICY: 'qos_policy_id'},
+    'qos_packet_rate_limit_rules': {model.QOS_POLICY: 'qos_policy_id'},
 }
-_SHARED = (model.GROUP, model.ADDRESS_GROUP, model.ROUTER)
+_SHARED = (model.GROUP, model.ADDRESS_GROUP, model.ROUTER, model.QOS_POLICY)
 # No other deletion is judged, so a rule can be revoked whatever else is wrong with its group.
 _CHECKED_DELETIONS = ('externalnetworks', 'ipallocations')
 
@@ -46,6 +49,9 @@ _UNSUPPORTED = {
     'local_ips': 'local IPs',
     'meteringlabels': 'metering',
     'conntrack_helpers': 'connection tracking helpers',
+    'qos_dscp_marking_rules': 'DSCP marking',
+    'qos_minimum_bandwidth_rules': 'a guaranteed bandwidth',
+    'qos_minimum_packet_rate_rules': 'a guaranteed packet rate',
 }
 
 
@@ -83,7 +89,7 @@ class _Changes:
                 self.to_check.add(key)
 
     def admit(self, db: Snapshot) -> None:
-        for key in sorted({key for changed in self.to_check for key in scope.meant_by(db, changed)}):
+        for key in sorted(self.to_check):
             try:
                 admission.check(db, key)
             except Unsupported as problem:

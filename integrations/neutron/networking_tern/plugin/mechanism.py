@@ -6,7 +6,7 @@ from neutron_lib.plugins.ml2 import api
 from oslo_log import log
 
 from networking_tern import client, config
-from networking_tern.plugin import capture, workers
+from networking_tern.plugin import capture, qos, workers
 from networking_tern.translate import networks
 
 LOG = log.getLogger(__name__)
@@ -19,6 +19,7 @@ class TernMechanism(api.MechanismDriver):
 
     def initialize(self) -> None:
         self._tern = config.connect()
+        self._qos = qos.TernQos()
         capture.install()
 
     def get_workers(self) -> list[workers.Worker]:

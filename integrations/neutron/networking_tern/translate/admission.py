@@ -2,11 +2,20 @@
 from networking_tern import model, translate
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Fields, Key, require, require_at_most
-from networking_tern.translate import addresses, networks, ports
+from networking_tern.translate import addresses, networks, policies, ports, scope
 
 
 def check(db: Snapshot, key: Key) -> None:
-    """Raises Unsupported. Beyond the resource itself, this looks at what it would do to its neighbours."""
+    """Raises Unsupported."""
+    if key.kind == model.QOS_POLICY:
+        policies.limits(db, key.name)
+    elif key.kind != model.NETWORK_PORTS:
+        for resource in scope.meant_by(db, key):
+            _check_resource(db, resource)
+
+
+def _check_resource(db: Snapshot, key: Key) -> None:
+    """Beyond the resource itself, this looks at what it would do to its neighbours."""
     fields = translate.fields(db, key)
     if key.kind == model.PORT and fields:
         _check_port(db, fields)

@@ -31,6 +31,7 @@ def network(db: Snapshot, name: str) -> Fields | None:
 def external_network(db: Snapshot, name: str) -> Fields | None:
     if not is_external(db, name):
         return None
+    require(not db.rows('qos_network_policy_bindings', network_id=name), "only guests' ports can have a QoS policy")
     mtu = _mtu(db.row('networks', id=name))
     subnets = sorted(db.rows('subnets', network_id=name), key=lambda row: int(row.standard_attr_id))
     if not subnets:
@@ -38,12 +39,13 @@ def external_network(db: Snapshot, name: str) -> Fields | None:
     for row in subnets:
         _check_range(row)
         require(row.gateway_ip, 'a subnet of an external network needs a gateway')
-    require(len(subnets) == 1, 'an external network can have only one subnet')
+    require_at_most(65, subnets, 'subnets')
     segments = db.rows('networksegments', network_id=name)
     require(len(segments) == 1, 'an external network must have one segment')
     switches = config.gateways(segments[0].physical_network)
     require(switches, 'the option [tern] gateways names no switch for it')
-    return {'cidr': subnets[0].cidr, 'gateway_ip': subnets[0].gateway_ip, 'mtu': mtu, 'switches': switches}
+    first, *further = ({'cidr': row.cidr, 'gateway_ip': row.gateway_ip} for row in subnets)
+    return {**first, 'ranges': further, 'mtu': mtu, 'switches': switches}
 
 
 def subnet(db: Snapshot, name: str) -> Fields | None:

@@ -4,12 +4,12 @@ from typing import Iterable
 
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, require, require_at_most
-from networking_tern.translate import addresses, networks, services
+from networking_tern.translate import addresses, networks, policies, services
 
 _NOT_GUESTS = ('network:router', 'network:floatingip', 'network:dhcp', 'network:distributed')
 _RESERVED_MACS = ('02:74:72', '0e:74', '0e:8')
 DETAILS = ('ipallocations', 'ml2_port_bindings', 'portsecuritybindings', 'securitygroupportbindings',
-           'allowedaddresspairs', 'extradhcpopts', 'portdnses')
+           'allowedaddresspairs', 'extradhcpopts', 'portdnses', 'qos_port_policy_bindings')
 
 
 def load(db: Snapshot, names: Iterable[str]) -> None:
@@ -39,7 +39,8 @@ def port(db: Snapshot, name: str) -> Fields | None:
     return {'subnet': address.subnet_id, 'ip': address.ip_address, 'mac': row.mac_address.lower(),
             'security_groups': groups, 'filtered': True, 'allowed_address_pairs': _pairs(db, row),
             'enabled': bool(row.admin_state_up and db.row('networks', id=row.network_id).admin_state_up),
-            'iface_id': name, 'switch': switch, 'migrating_to': destination, **services.of_port(db, row)}
+            'iface_id': name, 'switch': switch, 'migrating_to': destination, 'limits': policies.of_port(db, row),
+            **services.of_port(db, row)}
 
 
 def placement(db: Snapshot, name: str) -> tuple[str | None, str | None]:

@@ -7,7 +7,7 @@ from typing import Iterable, Iterator
 from networking_tern import model
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Key
-from networking_tern.translate import routers
+from networking_tern.translate import policies, routers
 
 _MEMBERS = ('FROM securitygroupportbindings b JOIN ports p ON p.id = b.port_id '
             'JOIN networks n ON n.id = p.network_id WHERE b.security_group_id = :name')
@@ -49,6 +49,8 @@ def meant_by(db: Snapshot, key: Key) -> set[Key]:
     if key.kind == model.ADDRESS_GROUP:
         rules = db.rows('securitygrouprules', remote_address_group_id=key.name)
         return {Key(model.GROUP, rule.security_group_id) for rule in rules}
+    if key.kind == model.QOS_POLICY:
+        return {Key(model.PORT, port.id) for port in policies.ports_under(db, key.name)}
     if key.kind == model.NETWORK_PORTS:
         return {Key(model.PORT, port.id) for port in db.rows('ports', network_id=key.name)}
     return {key} if key.kind in model.KINDS else set()

@@ -79,3 +79,14 @@ class PacketTest(CloudTest):
         visitor.delete('port', guest.port)
         await_delivery()
         self.assertEqual(host.port['security_groups'], list(self.tern.items(owner, 'security-groups')))
+
+    def test_a_floating_ip_from_a_further_range(self):
+        further = self.stack.admin.create('subnet', network_id=self.stack.public['id'], ip_version=4,
+                                          cidr='198.51.100.0/24')
+        self.addCleanup(self.stack.admin.delete, 'subnet', further)
+        self.stack.outside.run('ip', 'address', 'add', '198.51.100.1/24', 'dev', 'eth0')
+        guest = Guest(self.project, self.project.subnet(router=self.router_with_gateway()), 'hv-0')
+        self.project.allow({'id': guest.port['security_groups'][0]})
+        floating = self.floating_ip(guest.port, subnet_id=further['id'])
+        self.addCleanup(self.project.delete, 'floatingip', floating)
+        self.stack.outside.await_answer(floating['floating_ip_address'])
