@@ -1,6 +1,8 @@
 """Follows Tern's events, and makes up for those that were missed."""
 import threading
 
+from neutron_lib import context
+from neutron_lib.plugins import directory
 from oslo_config import cfg
 from oslo_log import log
 from oslo_utils import uuidutils
@@ -68,6 +70,7 @@ class Watcher:
         self._sweep_due.wait(cfg.CONF.tern.sweep_interval)
         self._sweep_due.clear()
         try:
+            _finish_bindings()
             found = sweep.sweep(self._tern)
             suspect = found.is_suspect(cfg.CONF.tern.max_strays)
             found.repair(delete=not suspect)
@@ -78,6 +81,16 @@ class Watcher:
         if suspect:
             LOG.error("Tern has %d resources that Neutron's database lacks, so none is deleted. If the database is "
                       "right, run: neutron-tern repair --delete", found.strays)
+
+
+def _finish_bindings() -> None:
+    """Neutron saves a port's host, and binds it in a second transaction. A crash may have come between the two."""
+    with snapshot.transaction() as db:
+        halfway = db.column(
+            "SELECT port_id FROM ml2_port_bindings WHERE vif_type = 'unbound' AND host != '' AND port_id NOT IN "
+            "(SELECT port_id FROM ml2_port_bindings WHERE status = 'INACTIVE')")  # A migration is Nova's to finish.
+    for port in halfway:
+        directory.get_plugin().get_bound_port_context(context.get_admin_context(), port)
 
 
 def _mark_edits(events: list[Fields]) -> None:

@@ -5,6 +5,7 @@ import uuid
 from networking_tern.client import Tern, Unavailable
 from networking_tern.db import snapshot
 from networking_tern.sync import delivery, sweep
+from tests.cloud import database
 from tests.cloud.api import Project
 from tests.cloud.processes import FOLDER, PATIENCE, until
 from tests.cloud.stack import CloudTest, await_delivery
@@ -51,7 +52,10 @@ class ConsistencyTest(CloudTest):
                                      fixed_ips=self.port['fixed_ips'])
             self.assertEqual('ovs', heir['binding:vif_type'])
             self.neutron.kill()
+        # As if it had died between saving the port and binding it.
+        database.sql("UPDATE ml2_port_bindings SET vif_type = 'unbound' WHERE port_id = %s", heir['id'])
         self.neutron.start()
+        until(lambda: self.project.show('port', heir)['binding:vif_type'] == 'ovs', 'the binding is finished')
         await_delivery()
         self.assertFalse(self.is_open())
         self.assertEqual([heir['id']], list(self.tern.items(self.project, 'ports')))
