@@ -27,6 +27,21 @@ Passes run in a worker that polls every 50 ms, and not in the request. Requests 
 
 A sweep only leaves marks. So nothing is ever written from an old list, and a sweep of a large tenant cannot lose the fence to small changes for ever.
 
+## Figures
+
+Medians of 15, by `tests.long.test_cost`, on three cores of a machine with a load of about 50. They show that size does not matter, and little more.
+
+| Ports in the project | 20 | 5,000 |
+| --- | --- | --- |
+| A pass for a new port | 45 ms | 51 ms |
+| A pass for a revoked rule of the group of all those ports | 37 ms | 27 ms |
+| From a port's POST, through plugging it, until it is ACTIVE | 544 ms | 486 ms |
+
+After Neutron, all controllers or one input controller had been killed or paused under writes, the two APIs agreed within 1.4 s.
+
+Of the scenarios of tempest 33 and its Neutron plugin, 41 pass, and 4 skip themselves. 14 fail on a refusal: 8 for IPv6, 4 for port security, one for a second router, and one for DHCP options.
+With every port unfiltered, all five that were run because they expect a packet to be stopped fail. The plugin's modules for metadata, QoS, MTUs, trunks and multicast, among others, were not run.
+
 ## The lost pings
 
 The first guess was the tap: a destination gets nothing until its first frame, and the check sent no announcement. That was wrong. All losses fell before the tap was made, within the update of
@@ -37,6 +52,8 @@ The first guess was the tap: a destination gets nothing until its first frame, a
 | The prototype | 5, 7, 9 |
 | The same, with an `unbound` binding counting if it has a host | 0, 0, 0 |
 | This driver, six migrations | 0 of 649 |
+
+That choice had a price. If Neutron dies between its two transactions, the port stays `unbound` there while it has a switch in Tern. So each sweep first has Neutron finish such bindings.
 
 ## What is refused
 
