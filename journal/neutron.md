@@ -29,7 +29,7 @@ A sweep only leaves marks. So nothing is ever written from an old list, and a sw
 
 ## Figures
 
-Medians of 15, by `tests.long.test_cost`, on three cores of a machine with a load of about 50. They show that size does not matter, and little more.
+Medians of 15, by `tests.long.test_cost`, on three cores of a machine with a load of about 50. They show that size does not matter, and little more: at a load of over 100, all took about twice as long.
 
 | Ports in the project | 20 | 5,000 |
 | --- | --- | --- |
@@ -37,7 +37,7 @@ Medians of 15, by `tests.long.test_cost`, on three cores of a machine with a loa
 | A pass for a revoked rule of the group of all those ports | 37 ms | 27 ms |
 | From a port's POST, through plugging it, until it is ACTIVE | 544 ms | 486 ms |
 
-After Neutron, all controllers or one input controller had been killed or paused under writes, the two APIs agreed within 1.4 s.
+After Neutron, all controllers or one input controller had been killed or paused under writes, the two APIs agreed within 1.5 s.
 
 Of the scenarios of tempest 33 and its Neutron plugin, 41 pass, and 4 skip themselves. 14 fail on a refusal: 8 for IPv6, 4 for port security, one for a second router, and one for DHCP options.
 With every port unfiltered, all five that were run because they expect a packet to be stopped fail. The plugin's modules for metadata, QoS, MTUs, trunks and multicast, among others, were not run.
