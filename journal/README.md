@@ -74,6 +74,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [simulation](simulation.md) | One seam under all controller code; what 100,000 seeds found |
 | [ovn](ovn.md) | Side by side with OVN, on real Open vSwitch |
 | [seats](seats.md) | Knowing an interface by its id, and moving it to its number through OVSDB |
+| [neutron](neutron.md) | Marks in Neutron's transactions, a fence on each tenant, and the pings that a migration lost |
 | [port-up](port-up.md) | Where a port's `up` lives |
 | [connections](connections.md) | The other end's switch vouches for a forgotten connection; fragments, odd packets and a port's share of a hypervisor |
 | [limits](limits.md) | Limits as a note in the port's rule and rows of the database; what was tried against floods |
