@@ -58,6 +58,18 @@ Small clusters with 6 logical nodes, on four shared cores:
 | A zone dies that held both replicas of some chassis shards: longest wait | until one is started | 1.9 s |
 | From 6 to 7 chassis nodes: processes stopped, and started | 12, and 13 | 0, and 1 |
 
+One run each of `tern bench --zones 3 --logical 6 --chassis 9`. The checker passed in all, with no 429 and no reload.
+
+| Scenario | Switches | |
+| --- | --- | --- |
+| `pair --hold 30s` | 120 | slowest change 0.9 s |
+| The same, with a chassis shard too | 120 | 1.5 s |
+| `one-by-one`, 5 s apart | 120 | 1.6 s |
+| `nodes`, which got through one chassis node's add and one drain | 4,000 | p99 190 ms, against 83 ms in calm. The host withheld about three of the 32 cores |
+
+At 4,000 switches, `pair` and `one-by-one` kept saving about 2,000 changes a second, but were cut short before the check. So their times at that size are
+not known, and neither is what the map costs in calm.
+
 ## What is left
 
 - The counts of shards are those of the founding. Doubling them by overlapping pairs is not built, so `tern resize` keeps the second tier for that, and so does a new rules version.
