@@ -29,4 +29,14 @@ An earlier run counted what the receiving program read, and found 111 and 157 pa
 | --- | --- |
 | A default cap on packets for every port | Not built. A switch serves far fewer misses than cached packets, so a cap either protects nobody or ruins all |
 | Cap whoever has most cached flows, from 8,000 packets a second down by quarters | Built. Under emulation it took 36 s to the first cap, and 56 s to one that was low enough. Each step read the whole cache, which a flood makes large |
-| Sample 500 cached flows, and begin at an eighth of the misses that the switch has just served | Built, and left out. In its one run beside a cluster, on a starved machine, no cap was reported, and after 20 s all three emulated switches stopped answering. The cause is not known |
+| Sample 500 cached flows, and begin at an eighth of the misses that the switch has just served | Built as `experiments/flood-guard.patch`, and left out, since its test never passed |
+
+That last one had three runs, all under emulation on an overloaded machine:
+
+| Run | Outcome |
+| --- | --- |
+| A bare switch with one rule | Capped after 20 s, at 582 packets a second. Nothing was lost until the cap ended |
+| Beside a cluster | No cap was reported, and after 20 s all three switches stopped answering. The cause is not known |
+| The same again | Capped after 9 s at 1,531, and after 15 s at 339. The other tenant got a ping through, and then still lost one of its checks |
+
+No such cap can cover a flood's first seconds. The patch also asks `ovs-vswitchd` for the count of losses, on a thread with other chores. A next attempt should ask the kernel, from a thread of its own.
