@@ -35,6 +35,9 @@ public final class ServiceKeeper implements Runnable {
 
   private static final long SILENT_NANOS = SECONDS.toNanos(15);
 
+  /** A slow machine would gain nothing by starting it again. */
+  private static final long STARTING_NANOS = SECONDS.toNanos(600);
+
   /** Between two starts, and before the database must show the device. */
   private static final long SETTLING_NANOS = SECONDS.toNanos(5);
 
@@ -176,7 +179,11 @@ public final class ServiceKeeper implements Runnable {
         }
         return now - startedAt > SETTLING_NANOS;
       }
-      soundAt = plugged || heardAt == startedAt ? now : soundAt;
+      if (heardAt == startedAt) {
+        soundAt = now;
+        return now - startedAt > STARTING_NANOS;
+      }
+      soundAt = plugged ? now : soundAt;
       if (now - heardAt > SILENT_NANOS) {
         complaints.set(TOPIC, "its metadata and name service has stopped answering");
       }

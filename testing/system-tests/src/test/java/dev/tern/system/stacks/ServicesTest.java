@@ -3,7 +3,10 @@ package dev.tern.system.stacks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
+import dev.tern.system.Rack;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,6 +34,9 @@ class ServicesTest {
               "start_program",
               host,
               List.of("python3", MOCKS, "127.0.0.1", "8775", "5353", secret));
+      if (Rack.KERNEL) {
+        startUnderEmulation(host, secret);
+      }
       site.rack()
           .attachWith(
               host,
@@ -43,6 +49,18 @@ class ServicesTest {
               "127.0.0.1:5353");
       Site.await("the mocks listen", () -> site.shell(host, "ss -Hltn").contains(":8775"));
     }
+  }
+
+  /** That takes longer than tern-attach waits. */
+  private static void startUnderEmulation(String host, String secret) {
+    site.shell(
+        host,
+        "ovs-vsctl add bridge br-int external_ids tern-metadata='\"http://127.0.0.1:8775/\"'"
+            + " tern-resolvers='\"127.0.0.1:5353\"' tern-metadata-secret="
+            + secret);
+    Waiting.until(
+        Duration.ofMinutes(10),
+        () -> site.shell(host, "sleep 3; ovs-vsctl list-ports br-int").contains("tern-services"));
   }
 
   @BeforeEach
