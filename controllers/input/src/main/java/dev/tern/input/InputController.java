@@ -121,8 +121,8 @@ public final class InputController implements AutoCloseable {
     Tuning tuning = cluster.tuning();
     var host = new NettyHost(cluster, name);
     workers = new Workers(tuning);
+    closers.push(workers::close); // After the loops, which hand them work until they stop.
     closers.push(host::close);
-    closers.push(workers::close);
     try {
       var maps = new MapView(cluster, machine::map);
       var desk = new MapDesk();
