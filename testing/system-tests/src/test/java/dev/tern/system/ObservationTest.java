@@ -255,13 +255,13 @@ class ObservationTest {
       browser.awaitText("#progress", "3,997 operations", "waiting for 3,997 switches");
       browser.awaitText("#fleet-count", "4,000");
       browser.awaitText("#laggards", "Show all 3,997", "unplugged-");
+      var pending = browser.driver.findElement(By.id("pending"));
       assertThat(
-              browser
-                  .driver
-                  .findElement(By.id("pending"))
-                  .getDomProperty("textContent")
-                  .split(", ", -1))
-          .hasSize(3997);
+              Waiting.until(
+                  Duration.ofSeconds(60),
+                  () -> pending.getDomProperty("textContent").split(", ", -1).length == 3997))
+          .as("all 3,997 pending switches are named")
+          .isTrue();
       browser.driver.findElement(By.id("show-all")).click();
       assertThat(
               Waiting.until(
