@@ -51,7 +51,7 @@ In the backlog's 28 s the controllers used about 470 core-seconds:
 The input controllers were ready after 5.6 to 8.6 s, the logical after 7.4, and the chassis after 13 to 14. Then nothing was saved for 5 s, while the chassis layer read its tables and caught up.
 
 **The roofline.** Warm, the cluster saves 26,000 a second on 16 cores, so 120,000 changes need 4.6 s and 75 core-seconds. Compiling needs 156, which is 8 s of all 19 cores. Starting and loading take 5 s or more, one layer after another.
-So 10 s cannot be had while nine JVMs on one machine each compile their code again. On separate machines each has its own cores for that.
+So 10 s seems out of reach while nine JVMs on one machine each compile their code again. On separate machines each has its own cores for that.
 
 | Tried on the backlog | first; all, s | |
 | --- | --- | --- |
@@ -61,6 +61,21 @@ So 10 s cannot be had while nine JVMs on one machine each compile their code aga
 | the parallel collector, with huge pages | 12.3; 21.0 | it [pauses](cold-start.md#the-collector-and-the-aot-cache) |
 
 JDK 25's AOT cache [holds no profiles under ZGC](cold-start.md#the-collector-and-the-aot-cache), so it was not tried again.
+
+## More heap in a rush
+
+With heaps of 3 GB, touched at the start, the rate had no 429 after its warm-up, and the checker passed. It had caught up 5 s later, and its p99 was then 170 to 320 ms. That took 32 GB.
+`experiments/backlog/rush.patch` instead raises the heap's aim by up to 2 GB while a node allocates fast, and refuses a flood unparsed during a start. Its base also has the chassis layer's writing first.
+
+| | `27611537` | with the patch |
+| --- | --- | --- |
+| backlog: first; all installed, s | 13.3; 22.2 | 12.4; 20.9 |
+| backlog: GB | 10.8 | 19.1 |
+| rate: 429s; worst, s | 51,400; 26.4 | 17,100; 16.6 |
+| rate: GB | 15.0 | 24.7 |
+| `flood --peak 52000 --hold 12s`: sent; saved a second | | 32,200; 22,300, and calm after 4 s |
+
+It was left out. An earlier run without it had a worst of 17.3 s, so single runs do not show a gain, and the memory is certain. The rate's backlog forms in the first 6 s, while the second compiler takes up to 9 cores.
 
 ## Not built
 

@@ -23,4 +23,6 @@ That run's logs are gone. The rest is from `python3 testing/audit --seed 7401 --
 **Failed fix** For 10 s after the restart the input controllers refused nearly all changes unparsed, since they read late and an operator's changes are then shed first (`Deadlines.CATCH_UP`).
 Without that rule the refusals came from the backlog instead: 551 changes were late, by up to 16 s from the outage's end, in one run on a calmer machine. So the rule stays. The rest would take a cluster that is faster just after its start.
 
-**Test** No expected failure, since it shows only by the speed of the machine. The command above showed it in two runs of two. The audit has not been run at full size since the load stopped giving up.
+**Partial fix** Most of that time went to refusals, which [now come by age and at a pace](../backlogs.md). What is left is mostly compiling.
+
+**Test** `tern bench --scenario backlog --hold 60s` times it. No expected failure, since it shows only by the speed of the machine. The command above showed it in two runs of two. The audit has not been run at full size since the load stopped giving up.

@@ -54,6 +54,23 @@ class BenchTest {
   }
 
   @Test
+  void theChangesOfAnOutageAreAllInstalledOnceAfterIt() {
+    JsonNode report =
+        bench(
+            "--scenario=backlog",
+            "--duration=2s",
+            "--hold=1s",
+            "--peak=1000",
+            "--retry-for=2m",
+            "--max-delay=2m",
+            "--logical=1",
+            "--chassis=1");
+
+    var check = Json.MAPPER.treeToValue(report, BenchReport.class).check();
+    assertThat(check.afterOutage().count()).isPositive();
+  }
+
+  @Test
   void bulliesAreHeldBackAndWhatTheyGetSavedIsInstalled() {
     JsonNode report = bench("--scenario=bully", "--duration=4s", "--logical=1", "--chassis=1");
 
