@@ -171,9 +171,9 @@ class OutOfTouchTest {
     HttpResponse<String> answer = put(follower, "p" + ++ports, true, 7).join();
     assertThat(answer.statusCode()).as(answer.body()).isEqualTo(504);
     String saved = put(leader, "p" + ports, true, 0).join().body();
-    String path =
-        "/v1/groups/" + Json.MAPPER.readTree(saved).get("group") + "?wait=installed&timeout=1s";
-    HttpResponse<String> read = send(follower, path, HttpRequest.newBuilder()).join();
+    String path = "/v1/groups/" + Json.MAPPER.readTree(saved).get("group");
+    HttpResponse<String> read =
+        send(follower, path + "?wait=installed&timeout=1s", HttpRequest.newBuilder()).join();
     assertThat(read.statusCode()).as(read.body()).isEqualTo(503);
     install(true);
     assertInstalled(send(follower, path, HttpRequest.newBuilder()).join());
