@@ -198,7 +198,9 @@ class ObservationTest {
     promtool("", "test", "rules", ROOT.resolve("packaging/alerts/alerts-test.yml").toString());
     String alerts = Files.readString(ROOT.resolve("packaging/alerts/alerts.yml"));
     String manual = Files.readString(ROOT.resolve("docs/monitoring.md"));
-    assertThat(matches("\\btern_\\w+", alerts + manual))
+    // The agent serves the counts of traffic, so GatewayTest checks those names.
+    String ofControllers = manual.replaceAll("\\btern_(port|outside)_\\w+", "");
+    assertThat(matches("\\btern_\\w+", alerts + ofControllers))
         .isSubsetOf(matches("\\btern_\\w+", served.toString()));
     assertThat(manual).contains(matches("(?<=alert: )\\w+", alerts));
   }

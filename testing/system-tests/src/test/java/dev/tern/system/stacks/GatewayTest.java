@@ -18,6 +18,9 @@ import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.packets.Oddity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -270,7 +273,7 @@ class GatewayTest extends AtAGateway {
   }
 
   @Test
-  void countsAreExactAndOutlastWhatTheTenantDoesAndTheAgent() {
+  void countsAreExactAndOutlastWhatTheTenantDoesAndTheAgent() throws IOException {
     site.rack().attachWith("hv-1", "--limits-only", "--metrics", "127.0.0.1:9472");
     Vm vm = silent("vm", "10.0.1.2", "hv-1", ALL_IN);
     outside.floatTo("vm");
@@ -291,7 +294,7 @@ class GatewayTest extends AtAGateway {
     site.rack().attachWith("hv-1", "--limits-only", "--metrics", "none");
   }
 
-  private static void awaitCounts(Vm vm, int sent, int received) {
+  private static void awaitCounts(Vm vm, int sent, int received) throws IOException {
     List<String> lines =
         Stream.of(
                 "tern_port_%s_total{iface_id=\"" + vm.port().label() + "\"} %d.0",
@@ -310,7 +313,13 @@ class GatewayTest extends AtAGateway {
         "python3 -c 'import http.client as h; c = h.HTTPConnection(\"127.0.0.1:9472\"); c.request(\"GET\", \"/metrics\"); print(c.getresponse().read().decode())' || true";
     Waiting.until(
         Duration.ofMinutes(1), () -> site.shell("hv-1", read).lines().toList().containsAll(lines));
-    assertThat(site.shell("hv-1", read).lines()).containsAll(lines);
+    String page = site.shell("hv-1", read);
+    assertThat(page.lines()).containsAll(lines);
+    String manual =
+        Files.readString(Path.of(System.getProperty("tern.root"), "docs/monitoring.md"));
+    assertThat(Pattern.compile("\\btern_(port|outside)_\\w+").matcher(manual).results())
+        .isNotEmpty()
+        .allSatisfy(name -> assertThat(page).contains(name.group() + "{"));
   }
 
   @Test
