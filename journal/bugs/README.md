@@ -339,6 +339,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [shared-address-dark-after-migrating-back](shared-address-dark-after-migrating-back.md): A shared address went dark after its owner migrated away and back
 - [shared-address-misses-migrated-holder](shared-address-misses-migrated-holder.md): A shared address did not follow its first announcements if the agent missed them
 - [shared-fragments-come-in-part](shared-fragments-come-in-part.md): Fragments for a shared address on the gateway can come only in part
+- [shared-name-misses-near-hosts](shared-name-misses-near-hosts.md): A name of over 256 ports gave another network's addresses in place of the asker's own
 - [sharers-own-packet-spoils-its-connection](sharers-own-packet-spoils-its-connection.md): A port that listed a shared address could lose its own connection to it
 - [short-audit-fails-its-own-check](short-audit-fails-its-own-check.md): A short audit failed when no wait had run out
 - [short-patience-backup-asks-one-member](short-patience-backup-asks-one-member.md): `tern backup --patience 15s` never left a hung member
@@ -388,6 +389,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [three-clocks-expire-keys](three-clocks-expire-keys.md): Three leaders whose clocks differed made idempotency keys expire early
 - [token-key-is-reusable](token-key-is-reusable.md): The idempotency key of a call for a token was accepted again for another request
 - [trace-fails-for-floating-ip-at-gateway](trace-fails-for-floating-ip-at-gateway.md): A trace to the tenant's own floating IP gave a 500
+- [trace-from-outside-misjudges-arp](trace-from-outside-misjudges-arp.md): A trace from outside said that ARP for a floating IP is dropped
 - [trace-misaddresses-frames](trace-misaddresses-frames.md): `trace` said `dropped` of VRRP, and of packets along a subnet's host routes
 - [trace-says-router-address-answers](trace-says-router-address-answers.md): A trace said that a router's outside address answers pings
 - [trace-to-port-follows-another](trace-to-port-follows-another.md): A trace to a port said `delivered`, for another port with the same address

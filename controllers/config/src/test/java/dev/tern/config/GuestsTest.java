@@ -40,6 +40,8 @@ class GuestsTest {
     String taken = driver.field("port acme/vm", "ip");
     assertThat(driver.refuse("patch subnet acme/web {service_ip: '" + taken + "'}"))
         .contains("where a port could have it");
+    assertThat(driver.refuse("patch subnet acme/web {service_ip: '127.0.0.53'}"))
+        .contains("loopback");
   }
 
   @Test

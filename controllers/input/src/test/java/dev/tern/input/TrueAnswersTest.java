@@ -121,6 +121,15 @@ class TrueAnswersTest {
   }
 
   @Test
+  void aTraceFromOutsideGivesNoVerdictOnArp() {
+    api.addTenant("inward");
+    api.change("", put("port", "inward/a", "'subnet': 'web'")).ok();
+    String trace = "/v1/tenants/inward/ports/a/trace?from=192.0.2.1&protocol=";
+    api.get(trace + "icmp").ok();
+    api.get(trace + "arp").expect(400);
+  }
+
+  @Test
   void theTrailTellsWhoIssuedAndRevokedEachTokenOnce() {
     api.addTenant("audited");
     CheckedApi alice =

@@ -145,6 +145,12 @@ public final class SubnetSchema extends Schema<Subnet> {
     var services =
         new Subnet.Services(
             given.getOr(METADATA, false), given.getOr(DNS_DOMAIN, ""), given.getOr(SERVICE_IP, 0));
+    if (services.ip() >>> 24 == 127) {
+      throw Refusal.invalid(
+              Addresses.ip(services.ip())
+                  + " is a loopback address, so no request would leave a guest")
+          .in(SERVICE_IP);
+    }
     if (services.any() && cidr.contains(services.ipOrDefault())) {
       throw Refusal.invalid(
               Addresses.ip(services.ipOrDefault())

@@ -153,7 +153,11 @@ public record TraceRoutes(
         throw Call.invalid(name, "none beside from", given);
       }
     }
-    return probe(call, port, call.parameter("from", Literals::ip, 0), 0);
+    Probe probe = probe(call, port, call.parameter("from", Literals::ip, 0), 0);
+    if (probe.protocol() == Probe.Protocol.ARP) {
+      throw Call.invalid("protocol", "an IP protocol beside from", "arp");
+    }
+    return probe;
   }
 
   private static Probe outward(Call call, Catalog catalog, Port from) {

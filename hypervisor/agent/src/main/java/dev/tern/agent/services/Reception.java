@@ -124,10 +124,7 @@ final class Reception {
   private byte @Nullable [] resolve(int alias, byte[] query, boolean stream) throws IOException {
     var port = book.behind(alias);
     return names.answer(
-        query,
-        book.namesOf(port.tenant(), extra -> queries.spend(alias, extra)),
-        port.network(),
-        stream);
+        query, book.namesFor(port, extra -> queries.spend(alias, extra)), port.network(), stream);
   }
 
   /** Unless all went well it ends in a reset, so that no guest takes half an answer for a whole. */

@@ -58,33 +58,45 @@ final class SwitchBook {
         .orElseThrow(() -> new IOException("no port has that alias"));
   }
 
-  /** The names of one tenant. {@code charge} is told of work beyond that of an ordinary request. */
-  NameServer.Names namesOf(int tenant, IntConsumer charge) {
+  /** The names of a port's tenant. {@code charge} is told of work beyond an ordinary request's. */
+  NameServer.Names namesFor(ServedPort asker, IntConsumer charge) {
+    int tenant = asker.tenant();
     return new NameServer.Names() {
       @Override
       public List<Host> called(String name) throws IOException {
-        return hosts(named(NameNotes.HOSTS, name));
+        return hosts(named(name, find(NameNotes.cookie(tenant, name), WHOLE, Match.ANY)));
       }
 
       @Override
       public List<Host> at(int ip) throws IOException {
         charge.accept(SEARCH);
         Match address = Match.ANY.with(Question.ADDRESS, Integer.toUnsignedLong(ip));
-        return hosts(
-            read(NameNotes.HOSTS, NameNotes.cookie(tenant), NameNotes.TENANT, address, charge));
+        return hosts(find(NameNotes.cookie(tenant), NameNotes.TENANT, address));
       }
 
       @Override
       public boolean hasDomain(String name) throws IOException {
-        return !named(NameNotes.DOMAINS, name).isEmpty();
+        long cookie = NameNotes.cookie(tenant, name);
+        return !named(name, read(NameNotes.DOMAINS, cookie, WHOLE, Match.ANY, charge)).isEmpty();
       }
 
-      private List<Rule> named(int table, String name) throws IOException {
-        return read(table, NameNotes.cookie(tenant, name), WHOLE, Match.ANY, charge).stream()
-            .filter(rule -> NameNotes.in(rule).filter(name::equals).isPresent())
-            .toList();
+      // A list that was cut short may lack the hosts on the asker's network, which come first.
+      private List<Rule> find(long cookie, long mask, Match match) throws IOException {
+        List<Rule> any = read(NameNotes.HOSTS, cookie, mask, match, charge);
+        if (any.size() < MOST_RULES) {
+          return any;
+        }
+        Match here = match.with(Question.NETWORK, asker.network());
+        List<Rule> near = read(NameNotes.HOSTS, cookie, mask, here, charge);
+        return near.isEmpty() ? any : near;
       }
     };
+  }
+
+  private static List<Rule> named(String name, List<Rule> rules) {
+    return rules.stream()
+        .filter(rule -> NameNotes.in(rule).filter(name::equals).isPresent())
+        .toList();
   }
 
   private static List<Host> hosts(List<Rule> rules) {

@@ -1,5 +1,6 @@
 package dev.tern.system.stacks;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import dev.tern.system.Rack;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +135,20 @@ class ServicesTest {
   }
 
   @Test
+  void namesakesOnTheAskersNetworkAreFoundAmongMoreThanAnAnswerHolds() {
+    Vm vm = guest("red", "web", "10.0.1.2", "hv-0");
+    site.install("{'op':'put','kind':'network','tenant':'red','name':'far'}");
+    site.install(
+        "{'op':'put','kind':'subnet','tenant':'red','name':'far','network':'far','cidr':'10.9.0.0/22'}");
+    patchSubnet("red", "far", "'dns_domain':'shop.internal','service_ip':'" + SERVICE + "'");
+    addNamesakes("far", 0, 260);
+    assertThat(dig(vm, "+tcp +short pool.shop.internal")).hasLineCount(256);
+    site.port("red", "near", "10.0.1.8").patch("'switch':'hv-1','hostname':'pool'");
+    addNamesakes("far", 260, 520);
+    assertThat(dig(vm, "+tcp +short pool.shop.internal")).isEqualTo("10.0.1.8");
+  }
+
+  @Test
   void aHypervisorWithNoSettingsServesNamesAndSaysWhatItLacks() {
     Vm vm = guest("red", "web", "10.0.1.2", "hv-2");
     assertThat(dig(vm, "+short web.shop.internal")).isEqualTo("10.0.1.2");
@@ -217,6 +233,16 @@ class ServicesTest {
     site.install(
         "{'op':'patch','kind':'subnet','tenant':'%s','name':'%s',%s}"
             .formatted(tenant, name, fields));
+  }
+
+  private static void addNamesakes(String subnet, int from, int to) {
+    site.install(
+        IntStream.range(from, to)
+            .mapToObj(
+                i ->
+                    "{'op':'put','kind':'port','tenant':'red','name':'p%d','subnet':'%s','switch':'hv-1','hostname':'pool'}"
+                        .formatted(i, subnet))
+            .collect(joining(",")));
   }
 
   /** Its security group allows nothing. */
