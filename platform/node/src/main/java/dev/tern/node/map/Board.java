@@ -162,6 +162,7 @@ final class Board {
         .filter(hand -> hand.seen.heard() && hand.distanceTo(twin) >= furthest && able.test(hand))
         .min(
             Comparator.<Hand, Boolean>comparing(hand -> hand.seen.flaps())
+                .thenComparingInt(hand -> -hand.distanceTo(twin))
                 .thenComparing(byLoad(first)));
   }
 

@@ -70,7 +70,7 @@ record Healing(Board board) {
               first,
               hand ->
                   (hand.seen.absences() == 0 || hand.seen.steadyNanos() >= RETURNING_NANOS)
-                      && !hand.seen.flaps()
+                      && (!hand.seen.flaps() || hand.seen.steadyNanos() >= Attendance.LOST_NANOS)
                       && hand.places < MOST_FOR_TWINS * board.fairShare())
           .ifPresent(heir -> board.give(shard, first, heir));
     }

@@ -274,6 +274,19 @@ class PlannerTest {
   }
 
   @Test
+  void aLostNodeIsReplacedWithinAMinuteThoughAllOthersWereOftenAway() {
+    for (int restart = 0; restart < 6; restart++) {
+      for (boolean up : List.of(false, true)) {
+        Stream.of("a", "b", "c").forEach(zone -> farm.set(up, farm.zone(zone)));
+        farm.run(2);
+      }
+    }
+    farm.set(false, "logical-0", "chassis-0");
+    farm.run(40);
+    farm.assertWhole();
+  }
+
+  @Test
   void aHotShardEndsUpAloneOnItsNodesAndAWaveringLoadMovesNothing() {
     var random = new Random(1);
     double[] costs = new double[6];
