@@ -69,6 +69,27 @@ certificates() {
   done
 }
 
+# Each logical and chassis controller in turn gives way to one on a new host. No other host gets the new file.
+renew_nodes() {
+  local n layer old new
+  for n in 0 1 2; do
+    last_host=$((last_host + 1))
+    for layer in logical chassis; do
+      old=$(nodes ".${layer}[:1]") new=$layer-$((last_host + 10))
+      as_operator operations 'node add' 1 "/ add /!d; s/chassis-3/$new/; s/ctl4/ctl$last_host/; s/east/east-$n/"
+      [[ $layer == chassis ]] || install_on ctl$last_host
+      hand_over ctl$last_host
+      on ctl$last_host "$(block operations useradd 1 '/^install/!d')"
+      units 'enable --now' "$new"
+      local stop=("$(host "$old")" "systemctl disable --now tern-$layer@$old")
+      as_operator operations 'node add' 1 "/ drain /!d; s/chassis-0/$old/"
+      as_operator operations 'node add' 1 "/ remove /!d; s/chassis-0/$old/"
+      on "${stop[@]}"
+    done
+    works "new nodes on ctl$last_host"
+  done
+}
+
 # Takes the new nodes' release, if that is another than their host's first.
 resize() {
   local old each file=deployment-$((++changes)).json

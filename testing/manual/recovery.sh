@@ -193,6 +193,7 @@ restore_backup() {
   all_units stop
   rm excused-loss
   for each in $(nodes .inputs); do in_data "$each" 'rm -rf old; mv NAME old'; done
+  copy_cluster_file
   ${1:-}
   first=$(input_at 1)
   mv monday.tern "$(host "$first")"
