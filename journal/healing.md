@@ -29,7 +29,7 @@ and a restore drops it. A node acts on whichever map it has, so any map may foll
 | How does it reach a node? | On a link of its own to each input controller, which the node dials at the port that it uses anyway. The node's readiness goes back five times a second, and is its sign of life | Inside the streams: a node with no shard has none. Input controllers dialing: a node that is not in the map could not tell "not yet added" from "of a second tier", and would drive switches by its file |
 | Which of several does a node take? | The leader's, or else a higher number | The highest alone: numbers go back in a restore or a forced recovery |
 | When is the first logged? | At level 7, once a node of each layer is heard | At the first move: until then a new leader with an edited file would have reshaped the whole cluster |
-| What of a second tier? | Its file shares no name with the map, so it goes by the file. A leader with that file maps it once a whole layer of the old tier is silent | Seeding again whenever the file differs: `tern node add` makes files differ |
+| What of a second tier? | Its file shares no name with the map, and is not [all removed nodes](bugs/removed-nodes-take-the-cluster-back.md), so it goes by the file. A leader with that file maps it once a whole layer of the old tier is silent | Seeding again whenever the file differs: `tern node add` makes files differ |
 | Whose address counts? | The reader's file, for a node that came from a file; else the map's | The map's alone would end proxies and moves by editing the file. The file's alone would break a name that is used again |
 
 ## The planner
@@ -41,7 +41,7 @@ and a restore drops it. A node acts on whichever map it has, so any map may foll
 - **Of two silent replicas, only one is replaced after 1 s.** That halves the loading in the crisis. And if both only hung, one comes back loaded.
 - **An heir must have been heard throughout, or for 5 s.** Otherwise the first node back from a general restart would get every shard.
 - **Shares are bounded,** at three times the usual for second replicas and eight for the only one. Input controllers that hear one node of 160 must not kill that one too.
-- **Each absence doubles a node's wait for its share,** from 10 s. After three it gets no second replica either. In `PlannerTest`, a node that comes and goes
+- **Each absence doubles a node's wait for its share,** from 10 s. After three it takes a lost node's place only once it has stayed for 30 s. In `PlannerTest`, a node that comes and goes
   at any period up to two minutes causes no move after its sixth return.
 - **A move must lower a sum of squares** by a margin: of each node's load, its load in first places, and its load in second places. So moves end, and a load that wavers by 20% causes none.
   Totals alone let one node lead everything. Each kind of place alone gives a fourth logical node nothing.

@@ -176,6 +176,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [living-switch-is-called-deleted](living-switch-is-called-deleted.md): After its datapath id was corrected, the status called a living switch deleted
 - [local-upgrade-empties-switches](local-upgrade-empties-switches.md): `tern upgrade` emptied every switch of a local cluster
 - [long-pause-applies-change-again](long-pause-applies-change-again.md): A member that was paused for 11 minutes applied a retried change again
+- [removed-nodes-take-the-cluster-back](removed-nodes-take-the-cluster-back.md): Removed nodes took the cluster back
 - [repeated-revocation-needs-room](repeated-revocation-needs-room.md): With no room for answers, a repeated revocation gets a 429
 - [long-revocation-waits-for-room](long-revocation-waits-for-room.md): A tenant that has filled twice its room for kept answers cannot take a rule from a large group
 - [long-switch-name-fits-no-certificate](long-switch-name-fits-no-certificate.md): `tern certs` refused a long name of a switch with a library's words
@@ -296,6 +297,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [restart-after-failed-upgrade-cuts-old-tier-off](restart-after-failed-upgrade-cuts-old-tier-off.md): After a failed `tern upgrade`, restarting the input controllers cut the old tier off
 - [restart-forgets-port-events](restart-forgets-port-events.md): After a rolling restart, a cursor that was seconds old got 410 everywhere
 - [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client could not connect to the outside from its old port after a failover
+- [restarts-put-healing-off](restarts-put-healing-off.md): A few general restarts put healing off for minutes
 - [resting-numbers-fill-heap](resting-numbers-fill-heap.md): Moves of many ports ran the input controllers of a healthy cluster out of memory
 - [restore-drops-guard-of-running-guests](restore-drops-guard-of-running-guests.md): Between a restore and the adoption, running guests could be cut off without `--force`
 - [restore-in-mid-upgrade-raises-level](restore-in-mid-upgrade-raises-level.md): A restore in the middle of an upgrade ended the older members for good

@@ -23,7 +23,8 @@ class LoggedMapTest {
                 new ShardMap.Node(new Member("l", host, 10), Layer.LOGICAL, true, false),
                 new ShardMap.Node(new Member("c", host, 20, "east"), Layer.CHASSIS, false, true)),
             List.of(new Copies("l", null, null)),
-            List.of(new Copies(null, "c", null)));
+            List.of(new Copies(null, "c", null)),
+            List.of("gone"));
     return new Command.Remap(map).encode();
   }
 
@@ -43,6 +44,7 @@ class LoggedMapTest {
     var loaded = new ConfigMachine();
     loaded.load(new ByteArrayInputStream(image.toByteArray()));
     assertThat(new Command.Remap(loaded.map()).encode()).isEqualTo(remap(1, "won"));
+    assertThat(loaded.map().removed()).containsExactly("gone");
     loaded.takeId(2);
     assertThat(loaded.map()).isNull();
   }

@@ -3,6 +3,7 @@ package dev.tern.launcher;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
 import dev.tern.node.Sha256;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -77,6 +78,10 @@ record Layout(Path dir, ClusterSpec spec) {
     var taken = new ArrayList<>(present);
     for (Role role : layers) {
       int first = nextNumber(role, present);
+      // Under the names of removed nodes, a second tier would be taken for those.
+      while (first > 0 && Files.exists(output(role + "-" + first))) {
+        first++;
+      }
       for (int i = 0; i < spec.count(role); i++) {
         taken.add(controller(role, first + i, spec.zoneOf(first + i), freeSlot(taken)));
       }
@@ -117,6 +122,10 @@ record Layout(Path dir, ClusterSpec spec) {
                     "one machine takes " + slots + " controllers at most"));
   }
 
+  private Path output(String name) {
+    return dir.resolve("logs").resolve(name + ".log");
+  }
+
   private int port(int slot) {
     return spec.basePort() + slot * Member.PORTS;
   }
@@ -126,7 +135,7 @@ record Layout(Path dir, ClusterSpec spec) {
     String host =
         spec.partitionable() ? namespaces().address(Namespaces.FIRST_CONTROLLER + slot) : LOOPBACK;
     String data = dir.resolve(name).toString();
-    String output = dir.resolve("logs").resolve(name + ".log").toString();
+    String output = output(name).toString();
     return withCurrentCommand(
         new Node(name, role, zone, 0, host, port(slot), data, output, null, List.of()));
   }

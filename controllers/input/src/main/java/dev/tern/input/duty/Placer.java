@@ -154,7 +154,7 @@ public final class Placer {
    */
   private ShardMap next(ShardMap map, Function<String, Attendance> seen) {
     boolean replaced =
-        !map.sharesNodeWith(filed)
+        !map.isTierOf(filed)
             && !inEachLayer(map, name -> desk.knows(name) && !seen.apply(name).gone());
     if ((map.number() == 0 || replaced) && inEachLayer(filed, name -> seen.apply(name).heard())) {
       return filed.numbered(map.number() + 1);
@@ -191,7 +191,7 @@ public final class Placer {
   }
 
   private static List<String> changes(ShardMap map, ShardMap next) {
-    if (map.number() == 0 || !map.sharesNodeWith(next)) {
+    if (map.number() == 0 || !map.isTierOf(next)) {
       return List.of("the nodes of the cluster file");
     }
     return next.nodes().stream()

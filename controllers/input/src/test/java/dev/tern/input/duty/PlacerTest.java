@@ -197,6 +197,31 @@ class PlacerTest {
   }
 
   @Test
+  void removedNodesThatReturnAreNoSecondTierThoughTheInputsFileNamesOnlyThem() {
+    ClusterFile renewed = file("new-", "abc");
+    List<ShardMap.Node> founders = logged.nodes();
+    ShardMap.of(renewed).nodes().forEach(node -> edit(logged.with(node)));
+    founders.forEach(node -> edit(logged.with(node.draining(true))));
+    startTier(renewed);
+    world.run(ofSeconds(30));
+    founders.forEach(node -> edit(logged.without(node.name())));
+    ShardMap agreed = logged;
+
+    // After a loss of power, a removed machine is the first to be back.
+    hosts.values().forEach(SimHost::kill);
+    startInputs(FILE);
+    startNode(FILE, "logical-0");
+    MapLinks links = startNode(FILE, "chassis-0");
+    world.run(ofSeconds(5));
+    assertThat(logged).isEqualTo(agreed);
+    assertThat(links.misfit()).contains("not one of the cluster's nodes");
+  }
+
+  private void edit(ShardMap next) {
+    log(next.numbered(logged.number() + 1));
+  }
+
+  @Test
   void aNodeThatWasNotAddedOrListensElsewhereGetsNoShard() {
     ClusterFile larger = file("", "abca");
     MapLinks links = startNode(larger, "logical-3");

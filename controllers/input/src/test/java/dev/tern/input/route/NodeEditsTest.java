@@ -10,6 +10,7 @@ import dev.tern.node.Json;
 import dev.tern.node.Layers;
 import dev.tern.node.Tuning;
 import dev.tern.node.map.ShardMap;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,6 +67,8 @@ class NodeEditsTest {
     ShardMap draining = on(added).drain("new");
     assertThat(on(draining).drain("new")).isEqualTo(draining).isNotEqualTo(added);
     assertThat(add(draining, "new", body)).isEqualTo(added);
-    assertThat(on(on(added).remove("new")).remove("new")).isEqualTo(MAP);
+    assertThat(on(on(added).remove("new")).remove("new"))
+        .isEqualTo(
+            new ShardMap(MAP.number(), MAP.nodes(), MAP.logical(), MAP.chassis(), List.of("new")));
   }
 }

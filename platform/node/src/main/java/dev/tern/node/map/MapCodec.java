@@ -17,6 +17,7 @@ public final class MapCodec {
     for (Layer layer : Layer.values()) {
       Wire.writeList(out, map.shards(layer), (to, copies) -> writeCopies(to, copies, names));
     }
+    Wire.writeList(out, map.removed(), Wire::writeString);
   }
 
   public static ShardMap read(ByteBuf in) {
@@ -26,7 +27,8 @@ public final class MapCodec {
         number,
         nodes,
         Wire.readList(in, from -> readCopies(from, nodes)),
-        Wire.readList(in, from -> readCopies(from, nodes)));
+        Wire.readList(in, from -> readCopies(from, nodes)),
+        Wire.readList(in, Wire::readString));
   }
 
   private static void writeNode(ByteBuf out, ShardMap.Node node) {

@@ -111,7 +111,7 @@ public final class MapLinks {
     ShardMap map = best == null ? null : best.map();
     if (best != null
         && map != null
-        && map.sharesNodeWith(filed)
+        && map.isTierOf(filed)
         && (post == null || best.leading() || map.number() > post.map().number())) {
       follow(map.seenFrom(file));
     } else if (post == null) {

@@ -24,8 +24,16 @@ import java.util.stream.Stream;
  * @param number rises by one with each change in the log. A map that a cluster file implies has 0
  * @param logical the nodes of each logical shard
  * @param chassis the nodes of each chassis shard
+ * @param removed the names of the nodes that were last removed, which old cluster files still have
  */
-public record ShardMap(long number, List<Node> nodes, List<Copies> logical, List<Copies> chassis) {
+public record ShardMap(
+    long number,
+    List<Node> nodes,
+    List<Copies> logical,
+    List<Copies> chassis,
+    List<String> removed) {
+  private static final int MOST_REMOVED = 1000;
+
   /**
    * A logical or chassis controller.
    *
@@ -55,6 +63,7 @@ public record ShardMap(long number, List<Node> nodes, List<Copies> logical, List
     nodes = List.copyOf(nodes);
     logical = List.copyOf(logical);
     chassis = List.copyOf(chassis);
+    removed = List.copyOf(removed);
     var layers = new HashMap<String, Layer>();
     for (Node node : nodes) {
       if (layers.put(node.name(), node.layer()) != null) {
@@ -79,7 +88,8 @@ public record ShardMap(long number, List<Node> nodes, List<Copies> logical, List
                 file.chassis().stream().map(it -> new Node(it, Layer.CHASSIS, true, false)))
             .toList(),
         dealt(file, file.logical()),
-        dealt(file, file.chassis()));
+        dealt(file, file.chassis()),
+        List.of());
   }
 
   private static List<Copies> dealt(ClusterFile file, List<Member> layer) {
@@ -118,9 +128,10 @@ public record ShardMap(long number, List<Node> nodes, List<Copies> logical, List
     return logical.size() == other.logical.size() && chassis.size() == other.chassis.size();
   }
 
-  /** If not, the two are of different tiers, as in an upgrade. */
-  public boolean sharesNodeWith(ShardMap other) {
-    return nodes.stream().anyMatch(node -> other.node(node.name()).isPresent());
+  /** Whether a file has one of these nodes, or only former ones. If not, it is a second tier's. */
+  public boolean isTierOf(ShardMap filed) {
+    return nodes.stream().anyMatch(node -> filed.node(node.name()).isPresent())
+        || filed.nodes.stream().allMatch(node -> removed.contains(node.name()));
   }
 
   /** How many nodes have a place in some shard. */
@@ -144,7 +155,7 @@ public record ShardMap(long number, List<Node> nodes, List<Copies> logical, List
             it.filed
                 ? new Node(listed.getOrDefault(it.name(), it.member), it.layer, true, it.draining)
                 : it);
-    return new ShardMap(number, seen, logical, chassis);
+    return new ShardMap(number, seen, logical, chassis, removed);
   }
 
   /** The shards in which the node has a place. */
@@ -222,8 +233,8 @@ public record ShardMap(long number, List<Node> nodes, List<Copies> logical, List
 
   public ShardMap with(Layer layer, List<Copies> shards) {
     return layer == Layer.LOGICAL
-        ? new ShardMap(number, nodes, shards, chassis)
-        : new ShardMap(number, nodes, logical, shards);
+        ? new ShardMap(number, nodes, shards, chassis, removed)
+        : new ShardMap(number, nodes, logical, shards, removed);
   }
 
   /** Adds the node, or replaces the one of its name. */
@@ -231,16 +242,23 @@ public record ShardMap(long number, List<Node> nodes, List<Copies> logical, List
     var next = new ArrayList<>(nodes);
     node(node.name())
         .ifPresentOrElse(old -> next.set(next.indexOf(old), node), () -> next.add(node));
-    return new ShardMap(number, next, logical, chassis);
+    return new ShardMap(number, next, logical, chassis, removed);
   }
 
   /** The node must have no shard. */
   public ShardMap without(String name) {
+    var gone = new ArrayList<>(removed);
+    gone.remove(name);
+    gone.addFirst(name);
     return new ShardMap(
-        number, nodes.stream().filter(it -> !it.name().equals(name)).toList(), logical, chassis);
+        number,
+        nodes.stream().filter(it -> !it.name().equals(name)).toList(),
+        logical,
+        chassis,
+        gone.stream().limit(MOST_REMOVED).toList());
   }
 
   public ShardMap numbered(long next) {
-    return new ShardMap(next, nodes, logical, chassis);
+    return new ShardMap(next, nodes, logical, chassis, removed);
   }
 }
