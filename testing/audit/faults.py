@@ -61,6 +61,9 @@ class Faults:
             (self.flicker,), *([(self.resize,)] if only else []),
             (self.stall_switches,), (self.register_again, "at once"), (self.register_again, "in steps"),
         ]
+        # Only if they can be played, since more cards give a seed's others another order.
+        if not only or any("move" in word for word in only):
+            cards += [(self.break_move, victim, either(["kill", "pause"])) for victim in ("giver", "heir", "leader")]
         self.rng.shuffle(cards)
         # Cards are drawn from the end. If time runs out, these have been played, and no promise is left untried.
         cards.sort(key=lambda card: card[0] in (self.bully, self.spoil_paths, self.refuse_repair, self.stall_switches,
@@ -300,6 +303,29 @@ class Faults:
         second = self.rng.randrange(len(nodes))
         with self.outage():
             self.chaos("kill", nodes[second - 1], nodes[second], "--for", "3s")
+
+    def break_move(self, victim, fault):
+        """A node of each lower layer is drained, and somebody fails while its shards move."""
+        def listing():
+            return self.client.require(self.rng, "GET", "/v1/nodes")["items"]
+
+        def heirs(role):
+            return [node["name"] for node in listing() if node["role"] == role and node["loading"]]
+
+        for role in ("logical", "chassis"):
+            leader = self.cluster.leader()
+            giver = self.rng.choice([node for node in listing() if node["role"] == role and node["shards"]])
+            path = f"/v1/nodes/{giver['name']}"
+            self.client.require(self.rng, "POST", path + "/drain")
+            try:
+                heir = await_true("an heir", partial(heirs, role), seconds=5, pause=0.01)[0]
+            except TimeoutError:
+                heir = giver["name"]  # The move was too quick to be seen.
+            node = {"giver": giver["name"], "heir": heir, "leader": leader}[victim]
+            self.cluster.signaller(node)(signal.SIGSTOP)
+            self.chaos(fault, node, "--for", "3s")
+            self.cluster.await_ready([node])
+            self.client.require(self.rng, "PUT", path, {field: giver[field] for field in ("role", "host", "port")})
 
     def lose_data(self, disk, rebooted):
         """Two nodes save changes. One dies, and the other forgets them and meets the third."""
