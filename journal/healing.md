@@ -46,7 +46,7 @@ and a restore drops it. A node acts on whichever map it has, so any map may foll
 - **A move must lower a sum of squares** by a margin: of each node's load, its load in first places, and its load in second places. So moves end, and a load that wavers by 20% causes none.
   Totals alone let one node lead everything. Each kind of place alone gives a fourth logical node nothing.
 - **Chassis shards weigh alike,** since switches are dealt to them in turn and a wide tenant is on all. A logical shard weighs a tenth of a core, plus its compiling in the last minute.
-- The design wanted no balancing during an overload. That was dropped: adding a node is the cure for one.
+- The first plan had no balancing during an overload. That was dropped: adding a node is the cure for one.
 
 ## Figures
 

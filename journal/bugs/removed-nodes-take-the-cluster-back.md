@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the tester of healing, in the code and then on a simulated network.
+**Found by** a trial of healing, in the code and then on a simulated network.
 
 **How it showed.** `tern node` had replaced every logical and chassis controller, and the input controllers still had their first cluster file. After a loss of power, a removed machine was the first to be back.
 The leader logged the first map again, which undid every `add` and `remove`.

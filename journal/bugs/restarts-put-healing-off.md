@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the tester of healing.
+**Found by** a trial of healing.
 
 **How it showed.** After other faults, all logical and chassis controllers were paused five times for 1.6 s. Then one of each died. After 70 s their shards still had one replica, though 60 s are promised.
 
