@@ -28,7 +28,10 @@ One commit passed the full run on a quiet machine, and then failed two tests in 
 - **The paused chassis controller did not always race.** The test demands that a switch refuses a stale bundle. A controller that hears its twins first on waking
   sends none, as in 2 of 12 runs. The test now repeats the pause until one is sent, and the checker judges every turn.
   Cutting the sleeper off from its twins would force the race in one turn, but that is another fault.
+- **`AgentMemoryTest` had found a gap between two fixes,** in a later run. A gateway asks for an address that it loses, so that the heir's answer sets the physical
+  network right. One that had yielded asked then, and not again when its rules went. The test most likely passed whenever the heir happened to use
+  that same address to ask for its router. The gateway now asks both times.
 
-So a pass says little about a test with a race in it, and a few passes do not say much more: that one had passed every full run before.
+So a pass says little about a test with a race in it, and a few passes do not say much more: these had passed every full run before.
 Running the suites over and over on a machine with twice as many runnable threads as cores is a cheap way to find such tests.
 The first such run found a constructor that handed its object to a listening port too early, in 3 of 71 classes.

@@ -30,7 +30,13 @@ final class GatewayAnswers {
     // Both are read before the addresses, which are announced at once.
     desk.reads(InterfaceMap.TO, addresses::mapHas);
     desk.reads(Question.FLAGS, (rules, _) -> rivals.tableHas(rules));
-    var outside = desk.reads(Question.OUTSIDE, rivals::addressesAre);
+    var outside =
+        desk.reads(
+            Question.OUTSIDE,
+            (rules, now) -> {
+              addresses.rulesGive(rules, now);
+              rivals.addressesAre(rules, now);
+            });
     desk.reads(Question.NEIGHBOURS, neighbours::tableHas);
     desk.overhears(
         (reply, now) -> {

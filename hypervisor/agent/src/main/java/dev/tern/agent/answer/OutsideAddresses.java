@@ -49,6 +49,10 @@ final class OutsideAddresses {
   private final Consumer<Set<Long>> uplinks;
   private final Map<Address, Integer> callsLeft = new HashMap<>();
   private Set<Address> held = Set.of();
+
+  /** Those that the rules give it, with any that it has yielded. */
+  private Set<Address> ruled = Set.of();
+
   private Set<Long> marks = Set.of();
 
   /** One address of each range. */
@@ -112,6 +116,21 @@ final class OutsideAddresses {
       }
     }
     unannounced.retainAll(held);
+  }
+
+  /** An address that it has yielded is asked for once more when its rules go. */
+  void rulesGive(List<EncodedRule> rules, long now) {
+    Set<Address> before = ruled;
+    ruled =
+        rules.stream()
+            .flatMap(rule -> rule.decode().stream())
+            .flatMap(OutsideAddresses::given)
+            .collect(Collectors.toSet());
+    for (Address address : before) {
+      if (!ruled.contains(address) && !held.contains(address)) {
+        startCalling(address, now);
+      }
+    }
   }
 
   /** Takes the rules of {@link InterfaceMap#TO}. An interface that only comes back is no news. */
