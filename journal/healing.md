@@ -67,8 +67,7 @@ One run each of `tern bench --zones 3 --logical 6 --chassis 9`. The checker pass
 | `one-by-one`, 5 s apart | 120 | 1.6 s |
 | `nodes`, which got through one chassis node's add and one drain | 4,000 | p99 190 ms, against 83 ms in calm. The host withheld about three of the 32 cores |
 
-At 4,000 switches, `pair` and `one-by-one` kept saving about 2,000 changes a second, but were cut short before the check. So their times at that size are
-not known, and neither is what the map costs in calm.
+[The manual](../docs/performance.md#healing) has the figures at 4,000 switches.
 
 ## What is left
 
