@@ -74,6 +74,20 @@ class NextHopsTest {
     assertThat(announcedAt(5)).isFalse();
   }
 
+  @Test
+  void aYieldedAddressIsAskedForAgainWhenItsRulesGo() {
+    var rules = List.of(giving(Question.OUTSIDE, OWN_IP, OWN_MAC).encode());
+    addresses.rulesGive(rules, NOW);
+    addresses.tableHas(rules, NOW);
+    out.bytes().clear();
+    addresses.tableHas(List.of(), NOW);
+    String question = ByteBufUtil.hexDump(out.bytes());
+    out.bytes().clear();
+
+    addresses.rulesGive(List.of(), NOW);
+    assertThat(ByteBufUtil.hexDump(out.bytes())).isNotEmpty().isEqualTo(question);
+  }
+
   @ParameterizedTest
   @CsvSource({"false,false,false", "false,true,true", "true,false,true"})
   void onlyTheRouterAndNeighboursInUseAreAskedAgain(boolean router, boolean used, boolean asked) {
