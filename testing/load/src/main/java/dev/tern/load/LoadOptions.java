@@ -6,15 +6,23 @@ import picocli.CommandLine.Option;
 /** What load to make. Commands take these options as a mixin; code sets the fields. */
 public final class LoadOptions {
   @Option(
+      names = "--shape",
+      paramLabel = "NAME",
+      description =
+          "site: 4,000 switches, 60,000 ports and 2,000 changes a second (default); or region:"
+              + " 15,000, 500,000 and 5,000.")
+  public Shape shape = Shape.SITE;
+
+  @Option(
       names = "--scale",
       paramLabel = "N",
-      description = "1 is 4,000 switches, 3,000 tenants and 60,000 ports (default: 1).")
+      description = "Multiplies the shape's size and rate (default: 1).")
   public double scale = 1;
 
   @Option(
       names = "--rate",
       paramLabel = "N",
-      description = "Changes a second, of all generators together (default: 2,000 times scale).")
+      description = "Changes a second, of all generators together (default: by shape and scale).")
   public double rate;
 
   @Option(
@@ -114,11 +122,11 @@ public final class LoadOptions {
 
   /** How many switches this scale is meant for. The load uses all that the cluster has. */
   public int switches() {
-    return (int) Math.max(2, Math.round(4000 * scale));
+    return (int) Math.max(2, Math.round(shape.switches * scale));
   }
 
   public double rate() {
-    return rate != 0 ? rate : Math.max(20, 2000 * scale);
+    return rate != 0 ? rate : Math.max(20, shape.changesPerSecond * scale);
   }
 
   double warmUpSeconds() {

@@ -7,8 +7,9 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * One tenant's size and how busy it is. Both follow Zipf laws, and the ranks are correlated. Above
- * scale 1 the population of scale 1 is repeated, so rules grow linearly and fan-out stays the same.
+ * One tenant's size and how busy it is. Both follow Zipf laws, and the ranks are correlated. A
+ * larger cloud than one site repeats a site's population, so rules grow linearly and fan-out stays
+ * the same.
  *
  * @param homes how many switches always carry it
  * @param activity its share of all changes
@@ -25,9 +26,10 @@ record TenantShape(String name, int ports, int homes, double activity, boolean m
 
   /** All tenants, the widest first. They do not depend on the seed, so runs can be compared. */
   static List<TenantShape> all(LoadOptions options, int switches) {
-    int copies = (int) Math.max(1, Math.round(options.scale));
-    double size = options.scale / copies;
-    int tenants = (int) Math.max(3, Math.round(3000 * size));
+    double sites = options.scale * ((double) options.shape.tenants / Shape.SITE.tenants);
+    int copies = (int) Math.max(1, Math.round(sites));
+    double size = sites / copies;
+    int tenants = (int) Math.max(3, Math.round(Shape.SITE.tenants * size));
     double[] sizes = zipf(tenants, SIZE_EXPONENT);
     double[] activity = activityBySizeRank(tenants);
     var shapes = new ArrayList<TenantShape>();
@@ -42,7 +44,8 @@ record TenantShape(String name, int ports, int homes, double activity, boolean m
       int ports = (int) Math.round(sizes[rank] * tenants * 20);
       int homes = (int) Math.ceil(ports / PORTS_PER_HOME);
       if (rank == 0) {
-        homes = Math.max(homes, (int) Math.ceil(4000 * size * WIDEST_SHARE_OF_SWITCHES));
+        homes =
+            Math.max(homes, (int) Math.ceil(Shape.SITE.switches * size * WIDEST_SHARE_OF_SWITCHES));
         ports = Math.max(ports, homes + homes / 16);
       }
       for (int copy = 0; copy < copies; copy++) {

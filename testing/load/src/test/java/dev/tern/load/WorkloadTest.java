@@ -27,6 +27,17 @@ class WorkloadTest {
   }
 
   @Test
+  void theRegionHasItsPopulationAndASitesFanOut() {
+    options.shape = Shape.REGION;
+    List<TenantShape> tenants = TenantShape.all(options, options.switches());
+    assertThat(options.switches()).isEqualTo(15_000);
+    assertThat(options.rate()).isEqualTo(5_000);
+    assertThat(tenants.stream().mapToInt(TenantShape::ports).sum()).isBetween(500_000, 505_000);
+    assertThat(tenants.stream().mapToDouble(t -> t.homes() * t.activity()).sum())
+        .isBetween(32.0, 45.0);
+  }
+
+  @Test
   void theMixHasEveryKindAtTheRateAskedFor() {
     options.scale = 0.1;
     options.rate = 2000;

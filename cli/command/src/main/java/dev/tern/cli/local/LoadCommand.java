@@ -40,6 +40,12 @@ public final class LoadCommand implements Callable<Integer> {
   boolean heavy;
 
   @Option(
+      names = "--outages",
+      description =
+          "Expect all controllers to be down at times: keep every change, and dial slowly.")
+  boolean outages;
+
+  @Option(
       names = "--until",
       paramLabel = "FILE",
       description = "End before the duration is over, once this file exists.")
@@ -51,6 +57,9 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (outages) {
+      options.peak = new LoadOptions.Peak(Duration.ZERO, Duration.ZERO, 0, true);
+    }
     try (var load =
             new Load(client.access(), options, record.path(client.dir), output.err()::println);
         var work = heavy ? new HeavyWork(client.access(), options, load.switches()) : null) {
