@@ -4,11 +4,12 @@ import dev.tern.load.RecordFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  */
 public final class Check {
   private static final int GROUPS_PER_WINDOW = 10_000;
+  private static final int CHARACTERS_PER_WINDOW = 16 << 20;
 
   private Check() {}
 
@@ -29,10 +31,7 @@ public final class Check {
       Path record, Map<String, Path> switchLogs, CheckOptions options, Consumer<String> progress)
       throws IOException {
     var folder = new RecordFolder(record);
-    if (!Files.exists(folder.groups())) {
-      throw new IllegalArgumentException(
-          folder.groups() + " does not exist: run 'tern load' first");
-    }
+    Path groups = groupsOf(record);
     var findings = new Findings();
     var audits = new TreeMap<String, SwitchAudit>();
     switchLogs.forEach(
@@ -41,20 +40,17 @@ public final class Check {
     var history = new ClientHistory(folder.clients(), findings);
     progress.accept("read " + history.changes().size() + " changes of the client record");
     var changes = new ChangeAudit(history, findings);
-    var expectations = new Expectations(audits);
-    var replay = new Replay(history, changes, expectations, findings);
+    var expectations = new Expectations(audits::get);
+    var replay = new Replay(history, changes::committed, expectations, findings);
 
-    try (Stream<String> lines = RecordFolder.lines(folder.groups())) {
-      lines
-          .gather(Gatherers.windowFixed(GROUPS_PER_WINDOW))
-          .forEachOrdered(
-              window -> {
-                window.parallelStream().map(ListedGroup::parse).toList().forEach(replay::group);
-                changes.compareAnswers();
-                expectations.complete();
-                switches.parallelStream().forEach(audit -> audit.readThrough(replay.lastGroup()));
-                progress.accept("checked " + replay.lastGroup() + " groups");
-              });
+    try (Stream<String> lines = RecordFolder.lines(groups)) {
+      for (Iterator<String> unread = lines.iterator(); unread.hasNext(); ) {
+        nextWindow(unread).parallelStream().map(ListedGroup::parse).toList().forEach(replay::group);
+        changes.compareAnswers();
+        expectations.complete();
+        switches.parallelStream().forEach(audit -> audit.readThrough(replay.lastGroup()));
+        progress.accept("checked " + replay.lastGroup() + " groups");
+      }
     }
 
     CheckReport.Totals totals =
@@ -71,5 +67,25 @@ public final class Check {
         clients,
         changes.sizes(),
         changes.timings(allLogs, options.absence, options.outage));
+  }
+
+  static Path groupsOf(Path record) {
+    Path groups = new RecordFolder(record).groups();
+    if (!Files.exists(groups)) {
+      throw new IllegalArgumentException(groups + " does not exist: run 'tern load' first");
+    }
+    return groups;
+  }
+
+  static List<String> nextWindow(Iterator<String> lines) {
+    var window = new ArrayList<String>();
+    long characters = 0;
+    while (window.size() < GROUPS_PER_WINDOW
+        && characters < CHARACTERS_PER_WINDOW
+        && lines.hasNext()) {
+      window.add(lines.next());
+      characters += window.getLast().length();
+    }
+    return window;
   }
 }

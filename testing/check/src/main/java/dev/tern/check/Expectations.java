@@ -14,19 +14,24 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts the replayed groups into {@link TenantRun}s and has them compiled in the background. */
 final class Expectations {
   private static final int GROUPS_PER_RUN = 64;
 
-  private final Map<String, SwitchAudit> auditsByName;
-  private final Map<Integer, SwitchAudit> auditsByKey = new ConcurrentHashMap<>();
+  private final Function<String, @Nullable Expecting> auditsByName;
+  private final Map<Integer, Expecting> auditsByKey = new ConcurrentHashMap<>();
   private final Set<String> registered = new HashSet<>();
   private final Map<Integer, Long2ObjectMap<Resource>> tenants = new HashMap<>();
   private final Map<Integer, TenantRun> openRuns = new HashMap<>();
   private final List<ForkJoinTask<?>> compiling = new ArrayList<>();
 
-  Expectations(Map<String, SwitchAudit> auditsByName) {
+  /** Whether groups are only remembered, and not compiled. It may be set only for the first. */
+  boolean skipping;
+
+  Expectations(Function<String, @Nullable Expecting> auditsByName) {
     this.auditsByName = auditsByName;
   }
 
@@ -40,18 +45,20 @@ final class Expectations {
     for (ConfigRecord record : records) {
       if (record instanceof ConfigRecord.Put(Switch put)) {
         registered.add(put.name());
-        auditsByKey.computeIfAbsent(put.key(), _ -> auditsByName.get(put.name()));
+        auditsByKey.computeIfAbsent(put.key(), _ -> auditsByName.apply(put.name()));
       }
     }
     Long2ObjectMap<Resource> resources =
         tenants.computeIfAbsent(tenant, _ -> new Long2ObjectOpenHashMap<>());
     TenantRun run =
-        openRuns.computeIfAbsent(tenant, _ -> new TenantRun(tenant, resources, auditsByKey));
+        skipping
+            ? null
+            : openRuns.computeIfAbsent(tenant, _ -> new TenantRun(tenant, resources, auditsByKey));
     TenantRun.apply(records, resources);
     if (resources.isEmpty()) {
       tenants.remove(tenant);
     }
-    if (run.add(effect, records) == GROUPS_PER_RUN) {
+    if (run != null && run.add(effect, records) == GROUPS_PER_RUN) {
       openRuns.remove(tenant);
       compiling.add(ForkJoinPool.commonPool().submit(run));
     }

@@ -21,13 +21,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the committed order through a fresh state machine, and feeds the audits from it. */
 final class Replay {
+  interface Listener {
+    /** Takes a change from the committed order, with the resources that its replay gave. */
+    void committed(Listed change, Effect effect, Supplier<JsonNode> resources);
+  }
+
   private final ConfigMachine machine = new ConfigMachine();
-  private final ChangeAudit changes;
+  private final Listener changes;
   private final ReadAudit reads;
   private final Expectations expectations;
   private final Findings findings;
@@ -38,7 +44,7 @@ final class Replay {
   private long lastGroup;
   private int level;
 
-  Replay(ClientHistory history, ChangeAudit changes, Expectations expectations, Findings findings) {
+  Replay(ClientHistory history, Listener changes, Expectations expectations, Findings findings) {
     this.changes = changes;
     this.expectations = expectations;
     this.findings = findings;

@@ -13,7 +13,7 @@ import java.util.List;
  * Rebuilds one switch's table from its log, and after every bundle compares it with the table that
  * the bundle's group calls for. Tables are compared by the sum of their rules' 64-bit hashes.
  */
-final class SwitchAudit {
+final class SwitchAudit implements Expecting {
   /** One tenant's part in one group, on this switch. */
   private record Step(Effect effect, long digestChange, int sizeChange) {}
 
@@ -49,8 +49,9 @@ final class SwitchAudit {
     this.findings = findings;
   }
 
-  /** Any thread may call this, in any order, but not during {@link #readThrough}. */
-  synchronized void expect(Effect effect, long digestChange, int sizeChange) {
+  /** Not during {@link #readThrough}. */
+  @Override
+  public synchronized void expect(Effect effect, long digestChange, int sizeChange) {
     unsorted.add(new Step(effect, digestChange, sizeChange));
   }
 

@@ -25,14 +25,14 @@ final class TenantRun implements Runnable {
 
   private final int tenant;
   private final Long2ObjectMap<Resource> resources;
-  private final Map<Integer, SwitchAudit> audits;
+  private final Map<Integer, Expecting> audits;
   private final List<Version> versions = new ArrayList<>();
 
   /** Spelling a rule costs more than compiling it, and most rules recur in every version. */
   private final Object2LongOpenHashMap<EncodedRule> hashes = new Object2LongOpenHashMap<>();
 
   /** Copies {@code before}, the tenant's resources as {@link #apply} keeps them. */
-  TenantRun(int tenant, Long2ObjectMap<Resource> before, Map<Integer, SwitchAudit> audits) {
+  TenantRun(int tenant, Long2ObjectMap<Resource> before, Map<Integer, Expecting> audits) {
     this.tenant = tenant;
     this.resources = new Long2ObjectOpenHashMap<>(before);
     this.audits = audits;

@@ -1,5 +1,7 @@
 package dev.tern.check;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.within;
@@ -12,8 +14,11 @@ import dev.tern.load.Exchange;
 import dev.tern.load.Exchange.Attempt;
 import dev.tern.node.Json;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -420,7 +425,30 @@ class CheckTest {
   }
 
   private Set<Promise> broken() throws IOException {
+    requireTheSameByForecast(Files.createTempDirectory(dir, "spread"));
     return check().violations().keySet();
+  }
+
+  private void requireTheSameByForecast(Path record) throws IOException {
+    CheckReport whole = run.check(record, Set.of(0, 1, 2), false);
+    Path joined = Files.createDirectory(record.resolve("joined"));
+    var reports = new ArrayList<CheckReport>();
+    var logs = new HashMap<String, Path>();
+    for (int part = 0; part < 3; part++) {
+      Path own = record.resolve("part-" + part);
+      reports.add(Forecast.write(record, part, 3, own, _ -> {}));
+      try (var files = Files.newDirectoryStream(own)) {
+        for (Path file : files) {
+          Files.write(joined.resolve(file.getFileName()), Files.readAllBytes(file), CREATE, APPEND);
+        }
+      }
+      logs.put("hv-" + part, record.resolve("hv-" + part + ".jsonl"));
+    }
+    reports.add(Check.run(record, Map.of(), run.options, _ -> {}));
+    reports.add(Forecast.judge(joined, logs, run.options));
+    CheckReport spread = CheckReport.merge(reports);
+    assertThat(spread.violations().keySet()).isEqualTo(whole.violations().keySet());
+    assertThat(spread.switches()).isEqualTo(whole.switches());
   }
 
   private Bundle bundleTo(int group) {

@@ -3,6 +3,7 @@ package dev.tern.cli.local;
 import dev.tern.check.Check;
 import dev.tern.check.CheckOptions;
 import dev.tern.check.CheckReport;
+import dev.tern.check.Forecast;
 import dev.tern.cli.common.ClientOptions;
 import dev.tern.cli.common.OutputOptions;
 import dev.tern.daemon.ExitCode;
@@ -47,6 +48,29 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(names = "--fetch", description = "First complete the committed order from the API.")
   boolean fetch;
 
+  @Option(names = "--fetch-only", description = "Do only that, for a check without the cluster.")
+  boolean fetchOnly;
+
+  @Option(
+      names = "--forecast",
+      paramLabel = "FOLDER",
+      description =
+          "Write here what each switch should log. With --logs, judge by what is here: every part's"
+              + " files, those of one name joined.")
+  @Nullable Path forecast;
+
+  @Option(
+      names = "--parts",
+      paramLabel = "N",
+      description = "How many machines share the writing (default: 1).")
+  int parts = 1;
+
+  @Option(
+      names = "--part",
+      paramLabel = "N",
+      description = "Which of them this is, from 0 (default: 0).")
+  int part;
+
   @Option(
       names = "--merge",
       paramLabel = "REPORT",
@@ -59,19 +83,28 @@ public final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (fetch || fetchOnly) {
+      var folder = new RecordFolder(record.path(client.dir));
+      try (var order = new CommittedOrder(client.access(), folder)) {
+        order.catchUp();
+      }
+    }
+    if (fetchOnly) {
+      return 0;
+    }
     CheckReport report = reports.isEmpty() ? check() : merge();
     output.print(report, out -> out.print(report.text()));
     return report.passed() ? 0 : ExitCode.FAILED;
   }
 
   private CheckReport check() throws IOException {
-    Path folder = record.path(client.dir);
-    if (fetch) {
-      try (var order = new CommittedOrder(client.access(), new RecordFolder(folder))) {
-        order.catchUp();
-      }
+    if (forecast != null && logs != null) {
+      return Forecast.judge(forecast, switchLogs(), options);
     }
-    return Check.run(folder, switchLogs(), options, output.err()::println);
+    Path folder = record.path(client.dir);
+    return forecast != null
+        ? Forecast.write(folder, part, parts, forecast, output.err()::println)
+        : Check.run(folder, switchLogs(), options, output.err()::println);
   }
 
   private CheckReport merge() {

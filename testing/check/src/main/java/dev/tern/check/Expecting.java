@@ -1,0 +1,7 @@
+package dev.tern.check;
+
+/** Is told what each tenant's part in each group should do to one switch. */
+interface Expecting {
+  /** Any thread may call this, in any order. */
+  void expect(Effect effect, long digestChange, int sizeChange);
+}
