@@ -16,6 +16,9 @@ import dev.tern.launcher.Startup;
 import dev.tern.launcher.UsageMeter;
 import dev.tern.launcher.UsageMeter.Usage;
 import dev.tern.load.Bullies;
+import dev.tern.load.GiantOptions;
+import dev.tern.load.GiantStep;
+import dev.tern.load.GiantTenant;
 import dev.tern.load.HeavyWork;
 import dev.tern.load.HonestTenants;
 import dev.tern.load.HonestTimes;
@@ -38,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public record Bench(
     ClusterSpec spec,
     LoadOptions load,
+    GiantOptions giant,
     Disturbance disturbance,
     CheckOptions check,
     Consumer<String> progress) {
@@ -50,7 +54,8 @@ public record Bench(
       @Nullable TierRecovery recovery,
       @Nullable Bullying bullying,
       @Nullable HonestTimes honest,
-      @Nullable Rush rush) {}
+      @Nullable Rush rush,
+      @Nullable GiantRun giant) {}
 
   /** Runs in the scratch folders, which are kept if the run fails, or if asked. */
   public BenchReport run(Scratch scratch, boolean keep) throws IOException {
@@ -88,6 +93,9 @@ public record Bench(
     if (disturbance.scenario() == Scenario.BACKLOG) {
       check.outage = new Outage(events.getFirst().timeUs(), events.get(1).timeUs());
     }
+    if (played.giant != null) {
+      check.phases = played.giant.phases();
+    }
     CheckReport verdict = Check.run(record, cluster.switchLogs(), check, progress);
     return new BenchReport(
         disturbance.scenario(),
@@ -103,6 +111,7 @@ public record Bench(
         played.bullying,
         played.honest,
         played.rush,
+        played.giant,
         check.maxDelay.toMillis(),
         verdict);
   }
@@ -110,6 +119,11 @@ public record Bench(
   private Played play(LocalCluster cluster, Path record) throws IOException {
     var chaos = new Chaos(cluster, disturbance.severity(), progress);
     try (var generator = new Load(cluster.access(), load, record, progress);
+        var tenant =
+            giant.ports == 0
+                ? null
+                : new GiantTenant(
+                    cluster.access(), giant, load, generator.switches(), record, progress);
         var bullies = bullies(cluster, record);
         var bystanders = bystanders(cluster, bullies);
         var heavy =
@@ -118,6 +132,10 @@ public record Bench(
                 : null) {
       progress.accept("Loading tenants");
       generator.populate();
+      CompletableFuture<@Nullable GiantRun> stepped =
+          tenant == null
+              ? CompletableFuture.completedFuture(null)
+              : startGiant(tenant, generator, cluster, chaos);
       var meter = new CompletableFuture<UsageMeter>();
       var disturbed =
           meter.thenRunAsync(
@@ -142,6 +160,7 @@ public record Bench(
         progress.accept("The load has ended; the rest of the scenario runs without it");
       }
       await(disturbed);
+      GiantRun steps = await(stepped);
       var answers = await(bullied);
       HonestTimes honest = bystanders == null ? await(worked) : bystanders.times(Map.of());
       Bullying bullying = answers == null ? null : aftermath(cluster, answers);
@@ -157,8 +176,34 @@ public record Bench(
       }
       cluster.saveMetrics();
       return new Played(
-          summary, usage, Bullying.reloadsIn(cluster), recovery, bullying, honest, await(rushed));
+          summary,
+          usage,
+          Bullying.reloadsIn(cluster),
+          recovery,
+          bullying,
+          honest,
+          await(rushed),
+          steps);
     }
+  }
+
+  /** Returns once the giant is loaded. The generator goes on until its steps are over. */
+  private CompletableFuture<@Nullable GiantRun> startGiant(
+      GiantTenant tenant, Load generator, LocalCluster cluster, Chaos chaos) {
+    tenant.populate();
+    boolean alone = disturbance.scenario() == Scenario.GIANT;
+    TierRecovery refill =
+        alone && giant.steps.contains(GiantStep.REFILL)
+            ? TierRecovery.ofSwitches(cluster, chaos, progress)
+            : null;
+    Runnable killing = alone ? () -> disturbance.hitBesideGiant(cluster, chaos) : null;
+    CompletableFuture<@Nullable GiantRun> steps =
+        CompletableFuture.supplyAsync(
+            () -> new GiantRun(refill, tenant.play(killing)), Thread.ofPlatform().daemon()::start);
+    if (alone) {
+      generator.lastUntil(steps);
+    }
+    return steps;
   }
 
   private @Nullable Bullies bullies(LocalCluster cluster, Path record) throws IOException {

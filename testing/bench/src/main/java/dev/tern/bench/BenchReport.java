@@ -36,6 +36,7 @@ public record BenchReport(
     @Nullable Bullying bullying,
     @Nullable HonestTimes honest,
     @Nullable Rush rush,
+    @Nullable GiantRun giant,
     long boundMs,
     CheckReport check) {
 
@@ -84,6 +85,9 @@ public record BenchReport(
                 format(
                     "%-10s %,10d %10.2f %,12d%n",
                     role, used.processes(), used.cores(), used.memoryMb())));
+    if (giant != null) {
+      text.append('\n').append(giant.text(check));
+    }
     return text.append('\n').append(summary()).append('\n').toString();
   }
 
@@ -128,7 +132,12 @@ public record BenchReport(
                 load.refusal().p50Ms(),
                 load.refusal().p99Ms())
             : "")
-        + (EnumSet.of(Scenario.ZONE, Scenario.PAIR, Scenario.ONE_BY_ONE, Scenario.NODES)
+        + (EnumSet.of(
+                    Scenario.ZONE,
+                    Scenario.PAIR,
+                    Scenario.ONE_BY_ONE,
+                    Scenario.NODES,
+                    Scenario.GIANT)
                 .contains(scenario)
             ? format("%d 429s, %d reloads; ", load.statuses().getOrDefault("429", 0L), reloads)
             : "")

@@ -39,7 +39,7 @@ public record Disturbance(
     Severity severity) {
   void play(LocalCluster cluster, Chaos chaos, Duration measured) {
     switch (scenario) {
-      case CALM, WIDE, HEAVY, RATE, RESTART_ALL, REFILL, FLOOD -> {}
+      case CALM, WIDE, HEAVY, RATE, RESTART_ALL, REFILL, FLOOD, GIANT -> {}
       case BACKLOG -> hit(cluster, chaos, Fault.KILL, measured.minus(hold).dividedBy(4));
       case RANDOM ->
           new RandomFaults(seed, RandomFaults.allowedIn(cluster.spec()), hold.dividedBy(3))
@@ -70,6 +70,13 @@ public record Disturbance(
               Objects.requireNonNull(scenario.fault),
               hold.equals(measured) && scenario.lasts() ? Duration.ZERO : measured.dividedBy(4));
     }
+  }
+
+  /** The giant's step kill. It ends a while after the targets are back. */
+  void hitBesideGiant(LocalCluster cluster, Chaos chaos) {
+    Duration calm = hold.dividedBy(6);
+    hit(cluster, chaos, besides, calm);
+    Pause.sleep(calm);
   }
 
   private void hit(LocalCluster cluster, Chaos chaos, Fault fault, Duration after) {

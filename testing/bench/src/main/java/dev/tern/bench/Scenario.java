@@ -53,6 +53,8 @@ public enum Scenario {
   FLOOD(null),
   /** Honest heavy work: subnet moves, a drain and an import. */
   HEAVY(null),
+  /** A very large tenant takes its {@link dev.tern.load.GiantStep}s. */
+  GIANT(null),
   /** After the load, all controllers restart at once. */
   RESTART_ALL(null),
   /** After the load, all switches restart empty. */

@@ -66,7 +66,7 @@ public final class Check {
         totals,
         clients,
         changes.sizes(),
-        changes.timings(allLogs, options.absence, options.outage));
+        changes.timings(allLogs, options));
   }
 
   static Path groupsOf(Path record) {

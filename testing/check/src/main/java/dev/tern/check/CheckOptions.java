@@ -1,6 +1,7 @@
 package dev.tern.check;
 
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** How to judge a run. Commands take these options as a mixin; code sets the fields. */
@@ -32,6 +33,7 @@ public final class CheckOptions {
 
   public Absence absence = Absence.NONE;
   public Outage outage = Outage.NONE;
+  public List<Phase> phases = List.of();
 
   long maxDelayUs() {
     return maxDelay.toMillis() * 1000;

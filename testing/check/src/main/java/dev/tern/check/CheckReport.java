@@ -169,6 +169,11 @@ public record CheckReport(
     return named(near.label());
   }
 
+  /** Install time of the changes that fell due in the {@link Phase} of this name. */
+  public Latency during(String phase) {
+    return named(Phase.label(phase));
+  }
+
   private Latency named(String histogram) {
     return timings().latency(histogram);
   }

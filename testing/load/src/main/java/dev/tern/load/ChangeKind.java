@@ -14,6 +14,7 @@ public enum ChangeKind {
   BURST,
   SUBNET_MOVE,
   SURGE,
+  GIANT,
   BULLY;
 
   private final String label = name().toLowerCase(Locale.ROOT).replace('_', '-');

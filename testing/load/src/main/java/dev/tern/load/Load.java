@@ -42,6 +42,7 @@ public final class Load implements AutoCloseable {
   private final CompletableFuture<Void> following = new CompletableFuture<>();
   private final Thread follower;
   private final List<String> switches;
+  private boolean endless;
 
   public Load(ApiAccess access, LoadOptions options, Path record, Consumer<String> progress)
       throws IOException {
@@ -141,12 +142,20 @@ public final class Load implements AutoCloseable {
       throw unchecked(measuring.exceptionNow());
     }
     double ranSeconds = (WallClock.micros() - startUs) / 1e6 - options.warmUpSeconds();
-    return recorder.finish(Math.clamp(ranSeconds, 1e-3, options.measuredSeconds()));
+    return recorder.finish(
+        Math.clamp(ranSeconds, 1e-3, endless ? Double.MAX_VALUE : options.measuredSeconds()));
   }
 
   /** Makes {@link #run} return as soon as the changes sent so far are answered. */
   public void finishEarly() {
     lanes.forEach(WorkloadPlayer::finishEarly);
+  }
+
+  /** Makes {@link #run} last until some other work ends, whatever the duration. */
+  public void lastUntil(CompletableFuture<?> work) {
+    endless = true;
+    lanes.forEach(WorkloadPlayer::goOn);
+    work.whenComplete((_, _) -> finishEarly());
   }
 
   /**

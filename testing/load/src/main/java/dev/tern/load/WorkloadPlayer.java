@@ -97,6 +97,11 @@ final class WorkloadPlayer {
     return done;
   }
 
+  /** Schedules changes until {@link #finishEarly}. */
+  void goOn() {
+    endSeconds = TimeUnit.DAYS.toSeconds(1);
+  }
+
   /** Schedules nothing more. Any thread may call it. */
   void finishEarly() {
     endSeconds = 0;

@@ -12,6 +12,7 @@ import dev.tern.daemon.Converters;
 import dev.tern.daemon.ExitCode;
 import dev.tern.launcher.ClusterSpec;
 import dev.tern.launcher.Fault;
+import dev.tern.load.GiantOptions;
 import dev.tern.load.LoadOptions;
 import dev.tern.node.Json;
 import java.io.IOException;
@@ -25,7 +26,9 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code tern bench}. */
 @Command(
@@ -66,6 +69,8 @@ import picocli.CommandLine.Option;
       "  flood           --peak is offered for --hold; prints what is saved, and the recovery",
       "  heavy           ten subnet moves at once, a drain of 40 switches and an import of",
       "                  3,000 tenants, with revocations beside them",
+      "  giant           a tenant of 100,000 ports on 1,000 switches takes --giant-steps; the",
+      "                  default scale is 0.25, and chassis heaps are 2 GiB",
       "  restart-all     after the load, all controllers restart: time, and rules rewritten",
       "  refill          after the load, all switches restart empty: time to fill them",
       "  rate            calm runs at each of --rates, until p99 passes 100 ms"
@@ -89,7 +94,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--fault",
       paramLabel = "FAULT",
       description =
-          "What hits --targets in zone, pair, tight, bully, crowd and overload (default: kill).")
+          "What hits --targets in zone, pair, tight, bully, crowd, overload and giant (default: kill).")
   Fault fault = Fault.KILL;
 
   @Option(
@@ -116,6 +121,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin SeverityOptions severity = new SeverityOptions();
   @Mixin LoadOptions load = new LoadOptions();
+  @Mixin GiantOptions giant = new GiantOptions();
   @Mixin ShapeOptions shape = new ShapeOptions();
   @Mixin CheckOptions check = new CheckOptions();
 
@@ -127,6 +133,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin DirOption dir = new DirOption();
   @Mixin OutputOptions output = new OutputOptions();
+  @Spec @Nullable CommandSpec command;
 
   @Override
   public Integer call() throws IOException {
@@ -144,6 +151,9 @@ public final class BenchCommand implements Callable<Integer> {
       if (targets.isEmpty() || !targets.stream().allMatch(it -> it.endsWith(":controllers"))) {
         load.sample = 0;
       }
+    }
+    if (scenario == Scenario.GIANT) {
+      sizeGiant();
     }
     if (scenario == Scenario.PAIR && hold == null && fault == Fault.KILL) {
       hold = Duration.ZERO;
@@ -165,6 +175,19 @@ public final class BenchCommand implements Callable<Integer> {
     BenchReport report = run();
     print(report, report.text());
     return report.passed() ? 0 : ExitCode.FAILED;
+  }
+
+  private void sizeGiant() {
+    if (!Objects.requireNonNull(command)
+        .commandLine()
+        .getParseResult()
+        .hasMatchedOption("--scale")) {
+      load.scale = 0.25;
+    }
+    if (giant.ports == 0) {
+      giant.ports = 100 * Objects.requireNonNullElse(shape.switches, load.switches());
+    }
+    shape.jvm.addFirst("chassis:-Xmx2g"); // A later option wins.
   }
 
   private int climb() throws IOException {
@@ -197,11 +220,15 @@ public final class BenchCommand implements Callable<Integer> {
     ClusterSpec spec =
         shape.over(
             ShapeOptions.defaults(load.switches(), 0, scenario.partitions() || fault.onLink()));
+    if (giant.ports != 0) {
+      giant.validate(spec.switches() + spec.ovs());
+    }
     var disturbance = new Disturbance(scenario, targets, fault, held(), load.seed, severity.get());
     Path logs = shape.switchLogs == null ? Scratch.MEMORY : shape.switchLogs.toAbsolutePath();
     try (var scratch = new Scratch(dir.path(), logs)) {
       output.err().println(scratch.describe());
-      return new Bench(spec, load, disturbance, check, output.err()::println).run(scratch, keep);
+      return new Bench(spec, load, giant, disturbance, check, output.err()::println)
+          .run(scratch, keep);
     }
   }
 

@@ -12,6 +12,7 @@ import dev.tern.daemon.ExitCode;
 import dev.tern.launcher.ClusterSpec;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Severity;
+import dev.tern.load.GiantOptions;
 import dev.tern.load.LoadOptions;
 import dev.tern.node.Tuning;
 import java.io.IOException;
@@ -48,7 +49,13 @@ public final class DemoCommand implements Callable<Integer> {
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
     try (var scratch = new Scratch(temporary, temporary)) {
       BenchReport report =
-          new Bench(spec, load, kill, new CheckOptions(), news -> tell(start, news))
+          new Bench(
+                  spec,
+                  load,
+                  new GiantOptions(),
+                  kill,
+                  new CheckOptions(),
+                  news -> tell(start, news))
               .run(scratch, false);
       output.print(report, out -> conclude(report.check(), out));
       return report.check().passed() ? 0 : ExitCode.FAILED;

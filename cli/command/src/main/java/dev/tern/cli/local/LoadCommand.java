@@ -4,6 +4,9 @@ import dev.tern.bench.Bench;
 import dev.tern.cli.common.ClientOptions;
 import dev.tern.cli.common.OutputOptions;
 import dev.tern.daemon.ExitCode;
+import dev.tern.load.GiantOptions;
+import dev.tern.load.GiantStep;
+import dev.tern.load.GiantTenant;
 import dev.tern.load.HeavyWork;
 import dev.tern.load.HonestTimes;
 import dev.tern.load.Load;
@@ -14,6 +17,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +37,7 @@ import picocli.CommandLine.Option;
     })
 public final class LoadCommand implements Callable<Integer> {
   @Mixin LoadOptions options = new LoadOptions();
+  @Mixin GiantOptions giant = new GiantOptions();
 
   @Option(
       names = "--heavy",
@@ -62,8 +68,16 @@ public final class LoadCommand implements Callable<Integer> {
     }
     try (var load =
             new Load(client.access(), options, record.path(client.dir), output.err()::println);
-        var work = heavy ? new HeavyWork(client.access(), options, load.switches()) : null) {
+        var work = heavy ? new HeavyWork(client.access(), options, load.switches()) : null;
+        var tenant = giantTenant(load)) {
+      if (tenant != null) {
+        tenant.populate();
+      }
       load.populate();
+      var stepped =
+          CompletableFuture.supplyAsync(
+              () -> tenant == null ? List.<GiantStep.Played>of() : tenant.play(null),
+              Thread.ofPlatform().daemon()::start);
       var measuring = new CompletableFuture<Boolean>();
       var worked =
           measuring.thenApplyAsync(
@@ -77,22 +91,37 @@ public final class LoadCommand implements Callable<Integer> {
       }
       LoadSummary summary = load.run(() -> measuring.complete(true));
       measuring.complete(true);
-      HonestTimes times = Bench.await(worked);
-      if (times == null) {
-        output.print(summary, out -> out.print(summary.text()));
-      } else {
-        output.print(
-            Map.of("load", summary, "honest", times),
-            out ->
-                out.println(
-                    summary.text()
-                        + "\n"
-                        + times.text()
-                        + "\n"
-                        + times.summary().replaceFirst("; $", "")));
-      }
+      print(summary, Bench.await(worked), Bench.await(stepped));
       return load.settle(Duration.ofSeconds(60)) ? 0 : ExitCode.NOT_INSTALLED;
     }
+  }
+
+  /** Of several generators, the first plays the giant. */
+  private @Nullable GiantTenant giantTenant(Load load) throws IOException {
+    return giant.ports == 0 || options.part != 0
+        ? null
+        : new GiantTenant(
+            client.access(),
+            giant,
+            options,
+            load.switches(),
+            record.path(client.dir),
+            output.err()::println);
+  }
+
+  private void print(
+      LoadSummary summary, @Nullable HonestTimes times, List<GiantStep.Played> steps) {
+    var parts = new LinkedHashMap<String, Object>(Map.of("load", summary));
+    var text = new StringBuilder(summary.text());
+    if (times != null) {
+      parts.put("honest", times);
+      text.append("\n" + times.text() + "\n" + times.summary().replaceFirst("; $", "\n"));
+    }
+    if (!steps.isEmpty()) {
+      parts.put("giant", steps);
+      steps.forEach(step -> text.append("giant " + step.text() + "\n"));
+    }
+    output.print(parts.size() == 1 ? summary : parts, out -> out.print(text));
   }
 
   private static void finishOnceThere(Path file, Load load) {
