@@ -223,7 +223,7 @@ class ChangesTest {
   void refusesATenantThatWouldNeedTooManyRules() {
     assertThat(
             driver.refuse(
-                IntStream.range(0, 9)
+                IntStream.range(0, 15)
                     .mapToObj(i -> rangesIn("acme/g" + i, 1_000))
                     .toArray(String[]::new)))
         .startsWith("413")

@@ -12,6 +12,7 @@ import dev.tern.config.command.Group;
 import dev.tern.config.command.Result;
 import dev.tern.config.field.Limits;
 import dev.tern.config.parse.OperationParser;
+import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -20,12 +21,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** Most tests are at level 6, whose logs must replay to the same refusals. */
 class RewriteLimitTest {
   private static final String TOO_MANY = "413 the change counts as rewriting ";
   private static final String TO_OTHER_RANGE = "patch subnet %s/s {cidr: '10.9.0.0/16'}";
   private static final String DELETE = "delete tenant %s {cascade: true}";
 
-  private Driver driver = new Driver();
+  private Driver driver = Driver.atLevel(FeatureLevel.MENDED);
 
   @BeforeEach
   void switches() {
@@ -97,6 +99,44 @@ class RewriteLimitTest {
     }
     driver.accept(each(0, 10_000, "delete port t/p%d"::formatted));
     driver.accept(DELETE.formatted("t"));
+  }
+
+  @Test
+  void fromLevel7ATenantGrowsTo128000PortsAndGoesInOneChange() {
+    driver.accept(tenant("t", 4000));
+    driver.accept("put subnet t/big {network: 'net', cidr: '10.128.0.0/14'}");
+    driver.accept(inBig(4000, 12_000));
+    driver.accept(inBig(12_000, 20_000));
+    assertThat(driver.refuse(inBig(20_000, 20_001))).endsWith("the limit is 20000");
+
+    driver.apply(new Command.RaiseLevel(FeatureLevel.REGION));
+    for (int from = 20_000; from < 128_000; from += 18_000) {
+      driver.accept(inBig(from, from + 18_000));
+    }
+    assertThat(driver.refuse(inBig(128_000, 128_001))).endsWith("the limit is 128000");
+    driver.accept(TO_OTHER_RANGE.formatted("t"));
+    driver.accept("patch subnet t/s {network: 'other'}");
+    assertThat(driver.refuse("patch subnet t/big {dns_domain: 'example.org'}"))
+        .startsWith(TOO_MANY);
+    driver.accept(DELETE.formatted("t"));
+  }
+
+  @Test
+  void fromLevel7CopiesCountAThirdAndASwitchThatIsLeftCountsNothing() {
+    driver.apply(new Command.RaiseLevel(FeatureLevel.REGION));
+    driver.accept(tenant("t", 100));
+    limit(0);
+    assertThat(driver.refuse(TO_OTHER_RANGE.formatted("t")))
+        .startsWith(TOO_MANY + (100 * 2 * 105 / 3 + 100 * 2 * 4 + 30 * 2 * (105 + 400)));
+    assertThat(driver.refuse(each(0, 100, "delete port t/p%d"::formatted)))
+        .startsWith(TOO_MANY + (100 * 4 + 30 * (205 + 400)));
+    driver.accept(DELETE.formatted("t"));
+  }
+
+  private static String[] inBig(int from, int to) {
+    return Stream.of(ports("t", from, to))
+        .map(op -> op.replace("'s'", "'big'"))
+        .toArray(String[]::new);
   }
 
   @Test

@@ -18,11 +18,13 @@ public enum Kind implements StoredId {
   ROUTER(3, "routers", FeatureLevel.FIRST, 10_000, Router::read),
   SUBNET(4, "subnets", FeatureLevel.FIRST, 10_000, Subnet::read),
   SECURITY_GROUP(5, "security-groups", FeatureLevel.FIRST, 10_000, SecurityGroup::read),
-  PORT(6, "ports", FeatureLevel.FIRST, 20_000, Port::read),
+  PORT(6, "ports", FeatureLevel.FIRST, 128_000, Port::read),
   FLOATING_IP(8, "floating-ips", FeatureLevel.GUESTS, 10_000, FloatingIp::read);
 
   /** Every stored id is below this. */
   public static final int IDS = 63;
+
+  private static final int PORTS_BEFORE_REGION = 20_000;
 
   private static final StoredIds<Kind> BY_ID = new StoredIds<>("kind", List.of(values()));
 
@@ -68,10 +70,10 @@ public enum Kind implements StoredId {
 
   /**
    * How many a tenant may have, or the cluster if they are in no tenant. Logs are replayed under
-   * this number, so it cannot change once it is released.
+   * this number, so it can change only with the feature level.
    */
-  public int limit() {
-    return limit;
+  public int limit(int atLevel) {
+    return this == PORT && atLevel < FeatureLevel.REGION ? PORTS_BEFORE_REGION : limit;
   }
 
   /** The kind's segment in a URL, such as {@code security-groups}. */

@@ -1,9 +1,7 @@
 package dev.tern.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
 import dev.tern.consensus.disk.NoteFile;
 import dev.tern.input.InputController;
@@ -14,16 +12,14 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The data folder is 0.1.0's, from experiments/wide-tenants/upgrade.py. It has no snapshot. Its log
- * creates 12,000 ports on 1,000 switches and moves their subnet, each past today's limit on a
- * change.
+ * creates 12,000 ports on 1,000 switches and moves their subnet, each past the limit on a change
+ * that came later.
  */
 class WideChangeTest {
   private static final Path FOLDER =
@@ -32,7 +28,7 @@ class WideChangeTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   @Test
-  void whatAnOlderReleaseSavedStaysAndCanBeDeletedInParts(@TempDir Path data) throws IOException {
+  void whatAnOlderReleaseSavedStaysAndCanBeDeleted(@TempDir Path data) throws IOException {
     try (var zip = FileSystems.newFileSystem(FOLDER);
         Ports ports = Ports.reserve(SoleInput.PORTS)) {
       PathUtils.copyDirectory(zip.getPath("/"), data);
@@ -45,16 +41,6 @@ class WideChangeTest {
         assertThat(client.get("/v1/tenants/wide/ports/p11999").path("ip").asString())
             .startsWith("10.9.");
         SoleInput.finishUpgrade(cluster, client);
-        assertThatThrownBy(() -> client.call("DELETE", DELETE, null))
-            .isInstanceOfSatisfying(
-                RefusedException.class, it -> assertThat(it.status()).isEqualTo(413))
-            .hasMessageContaining("first move or delete its ports");
-
-        client.change(
-            IntStream.range(0, 5000)
-                .mapToObj(
-                    i -> Map.of("op", "delete", "kind", "port", "tenant", "wide", "name", "p" + i))
-                .toList());
         client.call("DELETE", DELETE, null);
         assertThat(client.get("/v1/tenants").path("items")).isEmpty();
       }

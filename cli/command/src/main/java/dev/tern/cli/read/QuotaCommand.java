@@ -8,6 +8,7 @@ import dev.tern.cli.common.TextTable;
 import dev.tern.client.TernClient;
 import dev.tern.config.field.ResourceName;
 import dev.tern.model.Kind;
+import dev.tern.node.FeatureLevel;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,7 +69,7 @@ public final class QuotaCommand implements Runnable {
             new Use(
                 catalog.list(kind, tenant).size(),
                 quota == null ? null : quota.asInt(),
-                kind.limit()));
+                kind.limit(FeatureLevel.TOP)));
       }
       output.print(
           uses,

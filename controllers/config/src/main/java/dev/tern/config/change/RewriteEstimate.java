@@ -40,6 +40,12 @@ final class RewriteEstimate {
   /** Each distinct rule is compiled, and one switch may need them all in a single bundle. */
   private static final int DISTINCT_WEIGHT = 30;
 
+  /**
+   * From level 7 on, so many copies of a shared rule count as one. It is encoded once, and each
+   * switch is sent the same bytes.
+   */
+  private static final int COPIES_FOR_ONE = 3;
+
   private static final int SHORT_LIST = 8;
 
   /** A tenant's shared rules or a security group's, which lie on the switches of some ports. */
@@ -81,6 +87,7 @@ final class RewriteEstimate {
   }
 
   private final Store store;
+  private final int level;
   private final List<Spread> spreads = new ArrayList<>(2);
 
   /** Numbers them by tenant and group. */
@@ -110,13 +117,21 @@ final class RewriteEstimate {
   /** The part of the work that the switches turn out to be spared. */
   private long spared;
 
-  private RewriteEstimate(Store store) {
+  /** The part of the work that is shared rules: on switches that stay or join, and that leave. */
+  private long copies;
+
+  private long dropped;
+
+  private boolean renames;
+
+  private RewriteEstimate(Store store, int level) {
+    this.level = level;
     this.store = store;
   }
 
   /** The store must hold the change's end state. */
   static RewriteEstimate of(Store store, Drafts drafts, int level) {
-    var estimate = new RewriteEstimate(store);
+    var estimate = new RewriteEstimate(store, level);
     for (Draft draft : drafts.of(Kind.SUBNET)) {
       if (draft.before instanceof Subnet subnet) {
         estimate.networksBefore.put(subnet.key(), subnet.network());
@@ -149,8 +164,14 @@ final class RewriteEstimate {
     return estimate;
   }
 
+  /** From level 7 on, a switch that a tenant leaves loses all its rules by a few deletions. */
   long work() {
-    return work;
+    return level < FeatureLevel.REGION ? work : work - dropped - copies + copies / COPIES_FOR_ONE;
+  }
+
+  /** Whether a subnet gets another domain, which rewrites a shared rule of each of its ports. */
+  boolean renames() {
+    return renames;
   }
 
   long cost() {
@@ -293,6 +314,7 @@ final class RewriteEstimate {
     addOneForEachPort(now);
     addOneForEachPort(now);
     if (!old.services().domain().equals(now.services().domain())) {
+      renames = true;
       spread(now.tenant(), RuleEstimate.ANY_GROUP).rewritten += 2L * store.referrerIds(now).size();
     }
   }
@@ -321,6 +343,8 @@ final class RewriteEstimate {
       }
     }
     work += tenant.work(after.shared(), after.switches() - joined, joined, left, 1);
+    copies += (after.switches() - joined) * tenant.rewritten + joined * after.shared();
+    dropped += left * (after.shared() - tenant.gained);
     loadAll(tenant);
   }
 

@@ -21,6 +21,7 @@ import java.util.Collection;
 final class SizeCheck {
   private final Store store;
   private final Collection<Draft> drafts;
+  private final int level;
 
   /** The tenants that the change makes. They may start above their quota, as their export may. */
   private final SmallMap founded = new SmallMap();
@@ -29,6 +30,7 @@ final class SizeCheck {
   SizeCheck(Store store, Collection<Draft> drafts, int level) {
     this.store = store;
     this.drafts = drafts;
+    this.level = level;
     for (Draft draft : drafts) {
       if (isNew(draft)) {
         draft.countBefore = store.countAround(draft.name);
@@ -83,9 +85,9 @@ final class SizeCheck {
 
   private void checkCount(Draft draft, Resource resource, int count) {
     Kind kind = resource.kind();
-    if (count > kind.limit()) {
+    if (count > kind.limit(level)) {
       throw new Refusal(
-          Code.TOO_LARGE, having(draft, count) + ", and the limit is " + kind.limit());
+          Code.TOO_LARGE, having(draft, count) + ", and the limit is " + kind.limit(level));
     }
     if (store.find(Kind.TENANT, resource.tenant()) instanceof Tenant tenant
         && count > tenant.quota().of(kind)
@@ -97,12 +99,19 @@ final class SizeCheck {
   }
 
   /** A tenant is not told the total, which shows how many switches it is on. */
-  private static void checkRules(RuleEstimate estimate, Access access) {
-    if (estimate.perSwitch() > Limits.RULES_PER_TENANT_ON_A_SWITCH) {
+  private void checkRules(RuleEstimate estimate, Access access) {
+    boolean older = level < FeatureLevel.REGION;
+    long onASwitch = older ? estimate.perSwitch() : estimate.toJoin();
+    long mostOnASwitch =
+        older ? Limits.OLDER_DISTINCT_RULES_PER_TENANT : Limits.RULES_TO_JOIN_A_TENANT;
+    if (onASwitch > mostOnASwitch) {
+      throw tooManyRules(onASwitch + " rules on a switch, and the limit is " + mostOnASwitch);
+    }
+    if (estimate.perSwitch() > Limits.DISTINCT_RULES_PER_TENANT) {
       throw tooManyRules(
           estimate.perSwitch()
-              + " rules on a switch, and the limit is "
-              + Limits.RULES_PER_TENANT_ON_A_SWITCH);
+              + " distinct rules, and the limit is "
+              + Limits.DISTINCT_RULES_PER_TENANT);
     }
     if (estimate.placedFilters() > Limits.PLACED_FILTERS_PER_TENANT) {
       throw tooManyRules(
@@ -112,12 +121,11 @@ final class SizeCheck {
                   + Limits.PLACED_FILTERS_PER_TENANT
               : "too many rules");
     }
-    if (estimate.inAll() > Limits.RULES_PER_TENANT) {
+    long mostInAll = older ? Limits.OLDER_RULES_PER_TENANT : Limits.RULES_PER_TENANT;
+    if (estimate.inAll() > mostInAll) {
       throw tooManyRules(
           access.isOperator()
-              ? estimate.inAll()
-                  + " rules on all its switches, and the limit is "
-                  + Limits.RULES_PER_TENANT
+              ? estimate.inAll() + " rules on all its switches, and the limit is " + mostInAll
               : "too many rules");
     }
   }

@@ -182,10 +182,7 @@ public final class Transaction {
         sizes.check(access);
       }
       rewrites = RewriteEstimate.of(store, drafts, levels.current());
-      // A change to one resource cannot be split, and the tenant's own limits bound it.
-      if (mostRules != null
-          && !drafts.isFailover()
-          && (drafts.all().size() > 1 || carried != null)) {
+      if (mostRules != null && !drafts.isFailover() && !isBoundedByItsTenant(ops, rewrites)) {
         SizeCheck.checkRewritten(rewrites.work(), mostRules, access);
       }
       List<Cutoff> cutoffs = mustSpare ? cutoffs() : List.of();
@@ -217,6 +214,15 @@ public final class Transaction {
           Code.INTERNAL,
           "Tern failed to work out this change, and applied none of it; the input controllers' logs have the cause");
     }
+  }
+
+  /** Whether it reaches one resource, or does nothing but delete one tenant. */
+  private boolean isBoundedByItsTenant(List<Operation> ops, RewriteEstimate estimate) {
+    return (drafts.all().size() <= 1 && carried == null && !estimate.renames())
+        || (levels.current() >= FeatureLevel.REGION
+            && ops.size() == 1
+            && ops.getFirst().verb() == Verb.DELETE
+            && ops.getFirst().target().kind() == Kind.TENANT);
   }
 
   /** Closes the change's tab. Call once, when it has its result. */

@@ -45,10 +45,19 @@ public final class Limits {
   public static final int TOKENS_PER_TENANT = 32;
   public static final int NAMED_TOKENS = 1_000;
 
-  /** These two bound the {@code RuleEstimate}. */
-  public static final long RULES_PER_TENANT = 50_000_000;
+  /** These bound the {@code RuleEstimate}, from level 7 on. This is for all switches together. */
+  public static final long RULES_PER_TENANT = 2_000_000_000;
 
-  public static final long RULES_PER_TENANT_ON_A_SWITCH = 250_000;
+  /** What a switch must take in one bundle when it gets the tenant's first port. */
+  public static final long RULES_TO_JOIN_A_TENANT = 400_000;
+
+  /** Each counted once, as the controllers hold them. */
+  public static final long DISTINCT_RULES_PER_TENANT = 1_500_000;
+
+  /** The bounds below level 7. */
+  public static final long OLDER_RULES_PER_TENANT = 50_000_000;
+
+  public static final long OLDER_DISTINCT_RULES_PER_TENANT = 250_000;
 
   /** Security groups' rules, counted once for each switch with a member. Controllers hold each. */
   public static final long PLACED_FILTERS_PER_TENANT = 1_000_000;

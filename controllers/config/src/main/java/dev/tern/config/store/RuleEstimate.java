@@ -97,6 +97,11 @@ public final class RuleEstimate {
     return shared + local() + filters;
   }
 
+  /** What a switch could need for its first port of the tenant, besides that port's own. */
+  public long toJoin() {
+    return shared + filters;
+  }
+
   /** What it could need on all its switches together. */
   public long inAll() {
     return shared * switches + local() + placedFilters;

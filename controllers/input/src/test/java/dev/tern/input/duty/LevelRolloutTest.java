@@ -101,14 +101,19 @@ class LevelRolloutTest {
       api.change("", IntStream.range(0, 1000).mapToObj(i -> putSwitch(i)).toArray(String[]::new))
           .ok();
       api.addTenant("t");
-      api.change("", ports(0, 6000)).ok();
-      api.change("", ports(6000, 12_000)).ok();
+      api.change("", ports(0, 14_000)).ok();
+      api.change("", put("network", "t/other", "")).ok();
       for (int node = 0; node < 3; node++) {
         for (String dryRun : List.of("false", "true")) {
-          String path = "/v1/tenants/t?cascade=true&dry_run=" + dryRun;
+          String path = "/v1/tenants/t/subnets/web?dry_run=" + dryRun;
           assertThat(
-                  inputs.api(node).send("DELETE", path, "").expect(413).path("detail").asString())
-              .contains("26213150 rules", "the limit is " + Limits.RULES_PER_CHANGE, "split it");
+                  inputs
+                      .api(node)
+                      .send("PATCH", path, "{\"network\": \"other\"}")
+                      .expect(413)
+                      .path("detail")
+                      .asString())
+              .contains("23822300 rules", "the limit is " + Limits.RULES_PER_CHANGE, "split it");
         }
       }
       api.get("/v1/tenants/t/ports/p0").ok();

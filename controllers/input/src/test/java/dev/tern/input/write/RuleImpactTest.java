@@ -1,7 +1,6 @@
 package dev.tern.input.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.RandomChanges;
@@ -10,11 +9,12 @@ import dev.tern.config.change.DryRun;
 import dev.tern.config.command.Caller;
 import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
-import dev.tern.model.ConfigRecord;
+import dev.tern.config.command.Cost;
 import dev.tern.model.Resource;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.pipeline.CompiledTenant;
 import dev.tern.pipeline.PlainCompiler;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +50,7 @@ class RuleImpactTest {
   }
 
   @Test
-  void theLimitOnAChangeCountsAtLeastWhatItDoesToTheTables() {
+  void aChangeCountsForAtLeastWhatItDoesToTheTables() {
     int checked = 0;
     for (int seed = 0; seed < 10; seed++) {
       var changes = new RandomChanges(seed, new Shape(8, 2, 40, true));
@@ -59,7 +59,6 @@ class RuleImpactTest {
       machine.replay(changes.nextGroup(1).changes());
       for (int step = 0; step < 300; step++) {
         Change change = changes.nextGroup(1).changes().getFirst();
-        limit(machine, Long.MAX_VALUE);
         var run = dryRun(machine, change);
         // Without the switches' records, their own base rules are left out.
         var records =
@@ -67,21 +66,17 @@ class RuleImpactTest {
         RuleImpact impact =
             RuleImpact.of(
                 new DryRun(run.answer(), run.before(), records, List.of(), List.of(), List.of()));
-        if (run.records().stream().map(ConfigRecord::key).distinct().count() > 2) {
-          limit(machine, impact.added() + impact.removed() - 1);
-          assertThatThrownBy(() -> dryRun(machine, change), change.toJson())
-              .hasMessageContaining("counts as rewriting");
-          checked++;
-        }
-        limit(machine, Long.MAX_VALUE);
-        machine.replay(List.of(change));
+        List<Cost> costs = new ArrayList<>();
+        machine.apply(0, List.of(new Command.Submit(Caller.OPERATOR, change).encode()), costs::add);
+        assertThat(costs.getFirst().rules())
+            .as(change.toJson())
+            .isGreaterThanOrEqualTo(impact.added() + impact.removed());
+        checked += run.records().size() > 2 ? 1 : 0;
+        machine.apply(
+            0, List.of(new Command.Settle(machine.position().group(), List.of()).encode()));
       }
     }
     assertThat(checked).isGreaterThan(300);
-  }
-
-  private static void limit(ConfigMachine machine, long rules) {
-    machine.apply(0, List.of(new Command.LimitRules(rules).encode()));
   }
 
   private static Set<Placed> tables(ConfigMachine machine) {
