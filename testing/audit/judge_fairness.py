@@ -21,10 +21,12 @@ def judge(history, arrivals, verdicts):
                       if send.status == 429 and history.changes[send.number].register in PROMPT)
     verdicts.notes["fair"].append(f"429s to the modest tenants in the whole run: {dict(refused) or 'none'}")
     for window in history.windows("overloaded"):
-        for send in history.lines["send"]:
-            if send.status == 429 and window.start < send.start < window.end:
-                verdicts.check("refusals", "429s under overload that came in time", send.end - send.start <= LONGEST_HOLD,
-                               send, history.during(send.start))
+        refusals = [send for send in history.lines["send"] if send.status == 429 and window.start < send.start < window.end]
+        for send in refusals:
+            verdicts.check("refusals", "429s under overload that came in time", send.end - send.start <= LONGEST_HOLD,
+                           send, history.during(send.start))
+        slowest = max((send.end - send.start for send in refusals), default=0)
+        verdicts.notes["refusals"].append(f"the slowest 429 of an overload: {slowest / SECOND:.2f} s")
         for change in history.committed():
             if change.register.startswith("bully") and change.acks and window.start < change.acks[0].start < window.end:
                 took = installed(change) - change.acks[0].start

@@ -78,6 +78,10 @@ class HeldBytesTest {
   }
 
   private static long held() {
+    return held(api);
+  }
+
+  static long held(CheckedApi api) {
     String text = api.get("/metrics").text();
     String line = text.lines().filter(it -> it.startsWith("tern_http_held")).findFirst().get();
     return (long) Double.parseDouble(line.substring(line.indexOf(' ')));

@@ -4,7 +4,10 @@ import static dev.tern.input.api.CheckedApi.put;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Caller;
 import dev.tern.input.api.CheckedApi;
+import dev.tern.input.http.Call;
+import dev.tern.input.http.Deadlines;
 import dev.tern.launcher.Waiting;
 import java.io.IOException;
 import java.net.Socket;
@@ -13,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -49,6 +53,33 @@ class QueuesTest {
       for (Future<CheckedApi.Reply> move : moves) {
         move.get().ok();
       }
+    }
+  }
+
+  @Test
+  void theWaitToBeParsedCountsTowardAChangesDeadline() throws Exception {
+    try (var inputs = new Inputs(dir, 1, Map.of());
+        var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      CheckedApi operator = inputs.api(0);
+      operator.addTenant("busy");
+      CheckedApi tenant = operator.as(operator.issueToken("busy"));
+      var access = inputs.controller(0).configuration().accessOf(Caller.Token.of(tenant.token()));
+      var busy = new CompletableFuture<Void>();
+      var other = new Call(null, null, access, Map.of(), null);
+      inputs.controller(0).workers().bulk(other).execute(busy::join);
+      String path = "/v1/tenants/busy/security-groups/g";
+      var late = clients.submit(() -> tenant.send("PUT", path, "{}" + " ".repeat(100_000)));
+      try {
+        assertThat(
+                Waiting.until(
+                    Duration.ofSeconds(60), () -> HeldBytesTest.held(operator) >= 100_000))
+            .isTrue();
+        Thread.sleep(Duration.ofNanos(Deadlines.DEADLINE));
+      } finally {
+        busy.complete(null);
+      }
+      assertThat(late.get().expect(429).get("detail").asString()).contains("waited too long");
+      tenant.get(path).expect(404);
     }
   }
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,17 +20,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param variables the path's values for the route's {@code {placeholders}}
  * @param barrier the read barrier that checking its token takes, if any
+ * @param queuedNanos how long its jobs have waited for {@link Workers}, all together
  */
 public record Call(
     Request request,
     Caller caller,
     Access access,
     Map<String, String> variables,
-    @Nullable CompletableFuture<Void> barrier) {
+    @Nullable CompletableFuture<Void> barrier,
+    AtomicLong queuedNanos) {
   static final Duration LONGEST_WAIT = Duration.ofMinutes(10);
 
   private static final int LONGEST_KEY = 255;
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+  public Call(
+      Request request,
+      Caller caller,
+      Access access,
+      Map<String, String> variables,
+      @Nullable CompletableFuture<Void> barrier) {
+    this(request, caller, access, variables, barrier, new AtomicLong());
+  }
 
   /** A placeholder's value, or the empty string if the route has no such placeholder. */
   public String variable(String name) {

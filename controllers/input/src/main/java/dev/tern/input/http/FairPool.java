@@ -2,9 +2,9 @@ package dev.tern.input.http;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -14,14 +14,20 @@ import java.util.concurrent.TimeUnit;
  * Threads that callers share by time. A caller's jobs wait in a lane of their own, and only so many
  * of them are in the common queue or running. After a long job, the lane's next one queues as if it
  * had come that much later for each caller that waits. A tenant that keeps its lane busy is also
- * held to its share of a processor. One that asks for one thing at a time is never slowed.
+ * held to its share of a processor. One that asks for one thing at a time is never slowed, and no
+ * job is held back past its deadline, by which its request must be refused.
  */
 final class FairPool implements AutoCloseable {
   private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();
 
   private static final class Lane {
-    final ArrayDeque<Runnable> waiting = new ArrayDeque<>(2);
+    /** By their deadlines. */
+    final PriorityQueue<Turn> waiting = new PriorityQueue<>(2);
+
     int turns;
+
+    /** Done unless the lane is being held to its share. */
+    CompletableFuture<Boolean> rest = CompletableFuture.completedFuture(true);
 
     /** Until when its share of a processor is spent. */
     long paidNanos = System.nanoTime();
@@ -65,13 +71,18 @@ final class FairPool implements AutoCloseable {
   }
 
   /** Runs the job in its turn, on one of {@code width} threads at most. Tenants are above 0. */
-  synchronized void execute(int caller, int width, Runnable job) {
+  void execute(int caller, int width, Runnable job) {
+    execute(caller, width, System.nanoTime() + Deadlines.WAIT, job);
+  }
+
+  synchronized void execute(int caller, int width, long deadlineNanos, Runnable job) {
     Lane lane = lanes.computeIfAbsent(caller, _ -> new Lane());
     if (lane.turns < width) {
       queue(caller, lane, job, System.nanoTime());
       lane.turns++;
     } else {
-      lane.waiting.add(job);
+      lane.waiting.add(new Turn(deadlineNanos, job));
+      lane.rest.completeOnTimeout(true, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
   }
 
@@ -94,18 +105,21 @@ final class FairPool implements AutoCloseable {
     long aheadNanos = Math.max(0, lane.paidNanos - now) + (long) (tookNanos / share);
     long restNanos = Math.min(aheadNanos - creditNanos, Deadlines.WAIT / 2);
     lane.paidNanos = now + creditNanos + restNanos;
-    if (caller > 0 && restNanos > 0 && !lane.waiting.isEmpty()) {
-      CompletableFuture.delayedExecutor(restNanos, TimeUnit.NANOSECONDS, Runnable::run)
-          .execute(() -> advance(caller, lane, 0));
+    Turn first = lane.waiting.peek();
+    long pauseNanos = first == null ? 0 : Math.min(restNanos, first.dueNanos - now);
+    if (caller > 0 && pauseNanos > 0) {
+      lane.rest = new CompletableFuture<>();
+      lane.rest.thenRun(() -> advance(caller, lane, 0));
+      lane.rest.completeOnTimeout(true, pauseNanos, TimeUnit.NANOSECONDS);
     } else {
       advance(caller, lane, tookNanos);
     }
   }
 
   private synchronized void advance(int caller, Lane lane, long tookNanos) {
-    Runnable job = lane.waiting.poll();
-    if (job != null && !threads.isShutdown()) {
-      queue(caller, lane, job, System.nanoTime() + tookNanos * threads.getQueue().size());
+    Turn first = lane.waiting.poll();
+    if (first != null && !threads.isShutdown()) {
+      queue(caller, lane, first.job, System.nanoTime() + tookNanos * threads.getQueue().size());
     } else if (--lane.turns == 0) {
       lanes.remove(caller);
     }

@@ -40,7 +40,24 @@ public final class Workers implements AutoCloseable {
 
   /** The same, on behalf of whoever made the call. */
   public Executor bulk(Call call) {
-    return call.access().isOperator() ? bulk() : job -> bulk.execute(call.access().key(), 1, job);
+    return call.access().isOperator()
+        ? lane(bulk, Resource.SYSTEM_TENANT, BULK_THREADS - 1, call)
+        : lane(bulk, call.access().key(), 1, call);
+  }
+
+  /** All of a call's jobs share one {@link Deadlines#WAIT}. */
+  private static Executor lane(FairPool pool, int caller, int width, Call call) {
+    return job -> {
+      long sinceNanos = System.nanoTime();
+      pool.execute(
+          caller,
+          width,
+          sinceNanos + Deadlines.WAIT - call.queuedNanos().get(),
+          () -> {
+            call.queuedNanos().addAndGet(System.nanoTime() - sinceNanos);
+            job.run();
+          });
+    };
   }
 
   /** For the controller's own periodic work. */
@@ -50,7 +67,7 @@ public final class Workers implements AutoCloseable {
 
   /** For work that may compile whole tenants. */
   public Executor compiler(Call call) {
-    return job -> compilers.execute(call.access().key(), 1, job);
+    return lane(compilers, call.access().key(), 1, call);
   }
 
   /** Whether these are quicker to print on the connection's thread. */
@@ -67,19 +84,23 @@ public final class Workers implements AutoCloseable {
    * has room for it. One that has waited too long behind its caller's others is refused.
    */
   public static <T> CompletableFuture<T> ifWanted(Call call, Executor where, Supplier<T> job) {
-    long sinceNanos = System.nanoTime();
     return CompletableFuture.supplyAsync(
         () -> {
           if (call.request().over().isDone() || call.request().lease().crowded()) {
             throw new ApiException(Room.FULL);
           }
-          if (!call.access().isOperator() && System.nanoTime() - sinceNanos > Deadlines.WAIT) {
-            InputMetrics.RATE_LIMITED.inc();
-            throw new ApiException(429, "the request waited too long behind this tenant's others");
-          }
+          refuseIfOverdue(call);
           return job.get();
         },
         where);
+  }
+
+  /** Throws the 429 for a tenant's call that has waited too long behind its others. */
+  public static void refuseIfOverdue(Call call) {
+    if (!call.access().isOperator() && call.queuedNanos().get() >= Deadlines.WAIT) {
+      InputMetrics.RATE_LIMITED.inc();
+      throw new ApiException(429, "the request waited too long behind this tenant's others");
+    }
   }
 
   @Override

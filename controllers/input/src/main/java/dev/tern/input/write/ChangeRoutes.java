@@ -125,6 +125,7 @@ public record ChangeRoutes(
     byte[] body = call.request().takeBody();
     Function<byte[], CompletableFuture<Response>> rest =
         bytes -> {
+          Workers.refuseIfOverdue(call);
           List<Refusal> nullGuards = new ArrayList<>(0);
           List<Operation> asked = parser.apply(bytes, nullGuards::add);
           Optional<Problem> unmeant =
@@ -272,7 +273,7 @@ public record ChangeRoutes(
 
   /** A node that is not ready lets the log say so: a 503 sends the client to another. */
   private Submitter.Gate gate(Call call, String tenant, boolean revokes) {
-    long since = System.nanoTime() - call.request().unreadNanos();
+    long since = System.nanoTime() - call.request().unreadNanos() - call.queuedNanos().get();
     var ask =
         new Admission.Ask(
             tenant, call.access().isOperator(), revokes, since, call.request().over());

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -49,6 +50,22 @@ class FairPoolTest {
       released.complete(null);
       done.await();
       assertThat(System.nanoTime() - start).isGreaterThan(5 * 100_000_000L);
+    }
+  }
+
+  @Test
+  void noJobIsHeldBackPastItsDeadline() throws InterruptedException {
+    // With so small a share, each job earns a rest of two seconds.
+    try (var pool = new FairPool("test", 1, 1e-9, 0)) {
+      var done = new CountDownLatch(100);
+      long deadline = System.nanoTime() + 100_000_000;
+      pool.execute(1, 1, released::join);
+      for (int i = 0; i < 100; i++) {
+        pool.execute(1, 1, deadline + 3_600_000_000_000L, () -> {});
+        pool.execute(1, 1, deadline, done::countDown);
+      }
+      released.complete(null);
+      assertThat(done.await(20, TimeUnit.SECONDS)).isTrue();
     }
   }
 
