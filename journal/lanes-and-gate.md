@@ -31,6 +31,9 @@ One commit passed the full run on a quiet machine, and then failed two tests in 
 - **`AgentMemoryTest` had found a gap between two fixes,** in a later run. A gateway asks for an address that it loses, so that the heir's answer sets the physical
   network right. One that had yielded asked then, and not again when its rules went. The test most likely passed whenever the heir happened to use
   that same address to ask for its router. The gateway now asks both times.
+- **The audit had found [a wait that was not counted](bugs/wait-to-be-parsed-is-not-counted.md).** With that fixed, one overload in five still had a late 429 on a machine with 126 runnable threads,
+  where a trip through the log took over a second. CI had given the audit 100, since it ran beside the three lanes that start processes.
+  It now runs at the start, beside the first lane, which yields its cores.
 
 So a pass says little about a test with a race in it, and a few passes do not say much more: these had passed every full run before.
 Running the suites over and over on a machine with twice as many runnable threads as cores is a cheap way to find such tests.

@@ -417,6 +417,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [uplink-in-a-namespace-counts-as-dead](uplink-in-a-namespace-counts-as-dead.md): A working uplink in another namespace counted as having no link
 - [variables-outrank-dir](variables-outrank-dir.md): A delete with `--dir` hit the cluster that the environment named
 - [vlan-tags-reach-the-uplink](vlan-tags-reach-the-uplink.md): A guest's tagged frames reached other guests and any VLAN of the uplink
+- [wait-to-be-parsed-is-not-counted](wait-to-be-parsed-is-not-counted.md): A long change's wait to be parsed did not count toward its deadline
 - [watched-tap-stays-dark](watched-tap-stays-dark.md): A rebooted guest stayed dark if tcpdump watched its tap
 - [way-out-reaches-tunnels](way-out-reaches-tunnels.md): A tenant could reach a tunnel's end through its way out
 - [wide-change-starves-on-unsettled](wide-change-starves-on-unsettled.md): A change that moved many ports got 503 for as long as other tenants moved theirs
