@@ -12,6 +12,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [rooms](rooms.md) | Packages by job, duties and one view of health; matches of 128 bits, one address type, and the map of registers |
 | [floor](floor.md) | The least program that does the main job, and what each design choice gains in it |
 | [ten-times](ten-times.md) | The bottlenecks at 40,000 switches, in order; pacing the heap's growth, which lost |
+| [region](region.md) | 15,000 switches in three zones on separate machines: the questions, the figures and the misses |
 | [floor-on-separate-machines](floor-on-separate-machines.md) | The same across a network; where 0.3.0 stood at ten times the size, and on 1,000 machines |
 | [raft-transport-and-log](raft-transport-and-log.md) | JRaft's core on Tern's own links and files; a change is bound to one term |
 | [election-timeout](election-timeout.md) | A short timeout that grows while peers' pings come late |

@@ -3,16 +3,16 @@ import socket
 import subprocess
 from pathlib import Path
 
-from plan import CONTROLLER_PORT, CONTROLLERS, SWITCH_PORT
+from plan import CONTROLLERS
 
 SOURCES = Path(__file__).resolve().parents[2] / "experiments/floor"
 
 
 def shape(plan):
-    words = []
+    words = ["--shape", plan.shape]
     for option, role in (("--inputs", "input"), ("--logical", "logical"), ("--chassis", "chassis")):
-        words += [option, ",".join(f"{host}:{CONTROLLER_PORT}" for host in plan.roles[role])]
-    return words + ["--switches", ",".join(f"{host}:{SWITCH_PORT}:{len(plan.switch_numbers(index))}"
+        words += [option, ",".join(f"{host}:{plan.controller_port}" for host in plan.roles[role])]
+    return words + ["--switches", ",".join(f"{host}:{plan.switch_port}:{len(plan.switch_numbers(index))}"
                                            for index, host in enumerate(plan.roles["switches"]))]
 
 
@@ -22,12 +22,12 @@ def run(host):
     if host.role == "switches":
         address = socket.gethostbyname(host.args.host)
         for place, number in enumerate(host.plan.switch_numbers(host.index)):
-            host.spawn(f"switch-{number}", release / "libexec/tern-switch", "--listen", f"{address}:{SWITCH_PORT + place}",
+            host.spawn(f"switch-{number}", release / "libexec/tern-switch", "--listen", f"{address}:{host.plan.switch_port + place}",
                        "--datapath-id", f"{number + 1:x}", "--log", scratch / f"hv-{number}.jsonl", log="floor")
         return None
     if host.role == "generator" and host.index > 0:
         return None
-    jdk = Path(subprocess.check_output([release / "libexec/jdk-home"], text=True).strip()) / "bin"
+    jdk = host.jdk()
     subprocess.run([jdk / "javac", "-cp", f"{release}/lib/*", "-d", scratch / "floor", *SOURCES.glob("*.java")], check=True)
     java = [jdk / "java", "-XX:+UseZGC", "-Xms512m", "--enable-native-access=ALL-UNNAMED", "-cp", scratch / "floor", "Floor"]
     if host.role in CONTROLLERS:

@@ -1,5 +1,4 @@
 """One host's share of each step."""
-import gzip
 import json
 import os
 import resource
@@ -8,14 +7,14 @@ import signal
 import ssl
 import subprocess
 import sys
-import tarfile
 import time
 import urllib.request
 from pathlib import Path
 
-from plan import CONTROLLER_PORT, CONTROLLERS, FILES_PORT, SWITCH_PORT, Plan
+from plan import CONTROLLERS, Plan
 
-PATIENCE_SECONDS = 540
+PATIENCE_SECONDS = 1800
+NEW_START = "--- started"
 
 
 def wait_for(what, condition):
@@ -28,11 +27,6 @@ def wait_for(what, condition):
             pass
         time.sleep(0.5)
     sys.exit(f"gave up waiting for {what}")
-
-
-def pack(folder, out):
-    with tarfile.open(fileobj=out, mode="w|") as archive:
-        archive.add(folder, ".")
 
 
 def birth(pid):
@@ -48,6 +42,7 @@ class Host:
         self.role, self.index = self.plan.place(args.host)
         self.name = f"{self.role}-{self.index}"
         self.results, self.record, self.served = args.results, args.scratch / "record", args.scratch / "served"
+        self.until = args.scratch / "until"
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
         self.tls = ssl.create_default_context(cafile=args.plan / "tls/ca.pem")
@@ -56,7 +51,7 @@ class Host:
 
     def get(self, path):
         """Asks this host's own controller."""
-        url = f"https://{self.args.host}:{CONTROLLER_PORT}{path}"
+        url = f"https://{self.args.host}:{self.plan.controller_port}{path}"
         with urllib.request.urlopen(url, context=self.tls, timeout=2) as answer:
             return answer.read().decode()
 
@@ -68,10 +63,14 @@ class Host:
         except OSError:
             return None
 
+    def pids(self):
+        return list(filter(None, (self.pid(file.stem) for file in self.args.scratch.glob("*.pid"))))
+
     def spawn(self, job, *command, log=None):
         if self.pid(job):
             return
         with open(self.results / f"{log or job}.log", "a") as out:
+            print(NEW_START, file=out, flush=True)
             child = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=out, stderr=out,
                                      start_new_session=True)
         (self.args.scratch / f"{job}.pid").write_text(f"{child.pid} {birth(child.pid)}")
@@ -79,7 +78,7 @@ class Host:
     def said(self, job, words):
         """Whether the job has logged the words. It is an error if the job ended without."""
         running = self.pid(job)
-        log = (self.results / f"{job}.log").read_text()
+        log = (self.results / f"{job}.log").read_text().rpartition(NEW_START)[2]
         if not running and words not in log:
             sys.exit(f"{job} ended: {log[-500:]}")
         return words in log
@@ -88,7 +87,11 @@ class Host:
         access = json.loads((self.args.plan / "cluster.json").read_text())
         os.environ.update(TERN_API=",".join(access["api"]), TERN_TOKEN=access["token"],
                           TERN_CA=str(self.args.plan / access["ca"]))
-        return [self.args.tern, *words]
+        return list(map(str, [self.args.tern, *words]))
+
+    def jdk(self):
+        finder = self.args.tern.resolve().parents[1] / "libexec/jdk-home"
+        return Path(subprocess.check_output([finder], text=True).strip()) / "bin"
 
     def start(self):
         if self.role in CONTROLLERS:
@@ -100,8 +103,8 @@ class Host:
             numbers = self.plan.switch_numbers(self.index)
             self.spawn(self.name, *self.tern(
                 "switches", "--first", numbers.start, "--count", len(numbers), "--host", self.args.host,
-                "--base-port", SWITCH_PORT, "--plaintext", "--logs", self.args.scratch / "switches",
-                "--register", "--patience", "5m"))
+                "--base-port", self.plan.switch_port, "--plaintext", "--logs", self.args.scratch / "switches",
+                "--register", "--patience", "5m", *self.plan.zone_option(self.args.host)))
         self.spawn("watch", sys.executable, sys.argv[0], "watch", "--host", self.args.host, "--plan", self.args.plan,
                    "--scratch", self.args.scratch, "--results", self.results)
         if self.role == "switches":
@@ -111,79 +114,20 @@ class Host:
         if self.role != "generator":
             return
         self.spawn("load", *self.tern(
-            "load", "--scale", self.plan.switches / 4000, "--parts", len(self.plan.roles["generator"]),
-            "--part", self.index, "--record", self.record, *self.args.options))
+            "load", "--shape", self.plan.shape, "--scale", self.plan.scale, "--parts", len(self.plan.roles["generator"]),
+            "--part", self.index, "--record", self.record, "--until", self.until, *self.args.options))
         wait_for("the warm-up to end", lambda: self.said("load", "measuring"))
         (self.results / "began").write_text(str(time.time()))
 
-    def check(self):
-        if self.role == "generator":
-            wait_for("the load to end", lambda: not self.pid("load"))
-            self.save_times()
-            if self.index == 0:
-                with open(self.record / "groups.jsonl", "rb") as groups:
-                    self.serve("groups.gz", lambda out: shutil.copyfileobj(groups, out))
-            return None if self.args.times_only else self.judge()
-        judges = "chassis" if self.args.on_chassis else "switches"
-        if self.args.times_only or self.role not in (judges, "switches"):
-            return None
-        logs = self.args.scratch / "switches"
-        if self.role != judges:
-            wait_for("the load to end", lambda: self.download(self.plan.roles["generator"][0], "groups.gz").close() or True)
-            return self.serve("logs.tar.gz", lambda out: pack(logs, out))
-        wait_for("the saved groups", self.fetch_groups)
-        if self.args.on_chassis:
-            for host in self.plan.roles["switches"][self.index::len(self.plan.roles["chassis"])]:
-                wait_for(f"the logs of {host}", lambda: self.fetch_logs(host, logs))
-        return self.judge("--logs", logs) if logs.exists() else None
-
-    def save_times(self):
-        """For each change that waited, and a tenth of the rest: when due, µs taken, how it ended, its 429s."""
-        with open(self.record / f"client-{self.index}.jsonl") as lines, \
-                gzip.open(self.results / "times.gz", "wt") as out:
-            for number, line in enumerate(lines):
-                waited = "wait=installed" in line
-                change = json.loads(line) if waited or number % 10 == 0 else {}
-                if change.get("key") and change["attempts"]:
-                    # A slow change is sent to several nodes, and the first 200 ends it.
-                    last = min(change["attempts"], key=lambda attempt: (attempt["status"] != 200, attempt["answered_us"]))
-                    late = waited and last["status"] == 200 and not json.loads(last["answer"])["installed"]
-                    end = "unsaved" if last["status"] != 200 else "late" if late else "installed" if waited else "saved"
-                    print(change["scheduled_us"], last["answered_us"] - change["scheduled_us"], end,
-                          sum(attempt["status"] == 429 for attempt in change["attempts"]), file=out)
-
-    def serve(self, name, write):
-        """Offers the other hosts a compressed file, once it is whole."""
-        with gzip.open(self.served / "partial", "wb", compresslevel=1) as out:
-            write(out)
-        (self.served / "partial").rename(self.served / name)
-        self.spawn("files", sys.executable, "-m", "http.server", "--bind", self.args.host,
-                   "--directory", self.served, FILES_PORT)
-
-    @staticmethod
-    def download(host, name):
-        return urllib.request.urlopen(f"http://{host}:{FILES_PORT}/{name}", timeout=60)
-
-    def fetch_groups(self):
-        with self.download(self.plan.roles["generator"][0], "groups.gz") as answer, \
-                open(self.record / "groups.jsonl", "wb") as out:
-            shutil.copyfileobj(gzip.open(answer), out)
-        return True
-
-    def fetch_logs(self, host, folder):
-        with self.download(host, "logs.tar.gz") as answer, tarfile.open(fileobj=answer, mode="r|gz") as logs:
-            logs.extractall(folder)
-        return True
-
-    def judge(self, *options):
-        with open(self.results / "check.json", "w") as out, open(self.results / "check.log", "w") as log:
-            return subprocess.run(self.tern("check", "--record", self.record, "--fetch", "-o", "json", *options),
-                                  stdout=out, stderr=log).returncode
+    def profile(self):
+        if self.role in CONTROLLERS:
+            subprocess.run([self.jdk() / "jcmd", str(self.pid(self.name)), "JFR.start", "settings=profile",
+                            f"duration={self.args.seconds}s", f"filename={self.results.resolve()}/{time.time():.0f}.jfr"],
+                           check=True, stdout=subprocess.DEVNULL)
 
     def stop(self):
-        jobs = [file.stem for file in self.args.scratch.glob("*.pid")]
-        for pid in filter(None, map(self.pid, jobs)):
+        for pid in self.pids():
             os.kill(pid, signal.SIGTERM)
-        wait_for("the jobs to end", lambda: not any(map(self.pid, jobs)))
-        for folder in (self.args.scratch, self.args.data):
+        wait_for("the jobs to end", lambda: not self.pids())
+        for folder in () if self.args.keep else (self.args.scratch, self.args.data):
             shutil.rmtree(folder, ignore_errors=True)

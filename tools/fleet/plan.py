@@ -4,9 +4,8 @@ import subprocess
 import sys
 
 FILE = "plan.json"
-# The ports of a host: a controller's first, the probe's, a generator's files, and the first switch's.
-CONTROLLER_PORT, PROBE_PORT, FILES_PORT, SWITCH_PORT = 8400, 8410, 8411, 9000
 CONTROLLERS = ("input", "logical", "chassis")
+SWITCHES_AT_SCALE_1 = {"site": 4000, "region": 15000}
 
 
 def make(args):
@@ -17,18 +16,30 @@ def make(args):
     roles["switches"] = hosts
     if not hosts or len(set(args.hosts)) < len(args.hosts):
         sys.exit("name each host once, and enough of them that some are left for the switches")
-    subprocess.run([args.tern, "init", "--dir", args.plan, "--base-port", str(CONTROLLER_PORT),
-                    "--inputs", ",".join(roles["input"]), "--logical", ",".join(roles["logical"]),
-                    "--chassis", ",".join(roles["chassis"])], check=True, stdout=subprocess.DEVNULL)
-    (args.plan / FILE).write_text(json.dumps({"roles": roles, "switches": args.switches}))
+    zones = {host: f"zone-{index % args.zones}" for role, members in roles.items()
+             for index, host in enumerate(members) if args.zones and role != "generator"}
+    command = [args.tern, "init", "--dir", args.plan, "--base-port", str(args.base_port),
+               "--inputs", ",".join(roles["input"]), "--logical", ",".join(roles["logical"]),
+               "--chassis", ",".join(roles["chassis"])]
+    for zone in sorted(set(zones.values())):
+        if within := [host for role in CONTROLLERS for host in roles[role] if zones[host] == zone]:
+            command += ["--zone", f"{zone}={','.join(within)}"]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    (args.plan / FILE).write_text(json.dumps({
+        "roles": roles, "zones": zones, "shape": args.shape, "port": args.base_port,
+        "switches": args.switches or SWITCHES_AT_SCALE_1[args.shape]}))
     for role, members in roles.items():
         print(f"{role}: {' '.join(members)}")
 
 
 class Plan:
     def __init__(self, folder):
-        saved = json.loads((folder / FILE).read_text())
-        self.roles, self.switches = saved["roles"], saved["switches"]
+        self.file = folder / FILE
+        self.saved = saved = json.loads(self.file.read_text())
+        self.roles, self.zones, self.shape, self.switches = (saved[key] for key in ("roles", "zones", "shape", "switches"))
+        self.controller_port, self.probe_port, self.files_port, self.switch_port = (
+            saved["port"] + offset for offset in (0, 10, 11, 20))
+        self.scale = self.switches / SWITCHES_AT_SCALE_1[self.shape]
 
     def place(self, host):
         """The host's role, and its index among those with that role."""
@@ -36,6 +47,17 @@ class Plan:
             if host in members:
                 return role, members.index(host)
         sys.exit(f"the plan has no host {host}; give --host")
+
+    def add(self, host, like):
+        """Gives a new host the role and zone of another, and the next index."""
+        members = self.roles[self.place(like)[0]]
+        if host not in members:
+            members.append(host)
+        self.zones[host] = self.zones.get(like)
+        self.file.write_text(json.dumps(self.saved))
+
+    def zone_option(self, host):
+        return ["--zone", self.zones[host]] if self.zones.get(host) else []
 
     def switch_numbers(self, index):
         hosts = len(self.roles["switches"])

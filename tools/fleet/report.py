@@ -1,13 +1,17 @@
 """Joins the hosts' results."""
 import gzip
 import json
+import math
 import statistics
 import subprocess
-from collections import Counter, defaultdict
+import sys
+from bisect import bisect_left
+from collections import Counter, defaultdict, namedtuple
 
 from plan import CONTROLLERS
 
 STRETCH_SECONDS = 10
+Change = namedtuple("Change", "due ms end refusals tenant")
 
 
 def spread(values):
@@ -19,24 +23,53 @@ def spread(values):
 
 
 def read_changes(folder, began):
-    """Each sampled change's second, its milliseconds, how it ended, and its 429s."""
     for file in folder.rglob("times.gz"):
         with gzip.open(file, "rt") as lines:
-            for due, taken, end, refusals in map(str.split, lines):
-                yield int(due) / 1e6 - began, int(taken) / 1000, end, int(refusals)
+            for due, taken, end, refusals, tenant in map(str.split, lines):
+                yield Change(int(due) / 1e6 - began, int(taken) / 1000, sys.intern(end), int(refusals), tenant)
+
+
+def due_within(changes, first, last):
+    return changes[bisect_left(changes, (first,)):bisect_left(changes, (last,))]
 
 
 def installs(changes):
-    return spread(ms for _, ms, end, _ in changes if end in ("installed", "late"))
+    return spread(change.ms for change in changes if change.end in ("installed", "reached", "late"))
 
 
 def show_changes(changes):
-    ends = Counter(end for _, _, end, _ in changes)
+    ends = Counter(change.end for change in changes)
     print("  installed   ", installs(changes))
-    print("  never refused", installs([change for change in changes if not change[3]]))
-    print("  acknowledged", spread(ms for _, ms, end, _ in changes if end == "saved"))
-    print(f"  of those sampled: {ends['late']} waits ran out, {ends['unsaved']} were not saved,",
-          f"{sum(change[3] for change in changes)} answers were 429")
+    for tenant in sorted({change.tenant for change in changes} - {"-"}):
+        print(f"  {tenant}", installs(change for change in changes if change.tenant == tenant))
+    if ends["saved"]:
+        print("  acknowledged", spread(it.ms for it in changes if it.end == "saved" and not it.refusals))
+    print(f"  {ends['reached']:,} answers left switches out, {ends['late']:,} waits ran out,",
+          f"{ends['unsaved']:,} changes were not saved, {sum(change.refusals for change in changes):,} answers were 429")
+
+
+def current_at(samples, back):
+    """When an input controller first had no switch in trouble, and all had what it had saved a sample earlier."""
+    kept = [sample for sample in samples if "lagging" in sample and sample["at"] >= back]
+    return next((now["at"] for before, now in zip(kept, kept[1:])
+                 if not now["lagging"] and now["committed"] > before["committed"] <= now["installed"]), math.inf)
+
+
+def show_fault(changes, nodes, first, back, last):
+    def answered(change):
+        return change.due + change.ms / 1000
+
+    during, after = due_within(changes, first, back), due_within(changes, back, last)
+    print(f"A fault from {first:.0f} to {back:.0f} s:")
+    show_changes(during)
+    print(f"Its end, until {last:.0f} s:")
+    show_changes(after)
+    flowing = min((answered(it) for it in during + after if it.end in ("installed", "reached") and answered(it) > back),
+                  default=math.inf)
+    cleared = max([back, *(answered(change) for change in during + after if change.ms > 1000)])
+    current = max(current_at(samples, back) for name, samples in nodes.items() if name.startswith("input"))
+    print(f"  changes flowed after {flowing - back:.1f} s, the last that took over a second ended after {cleared - back:.1f} s,",
+          f"and every input controller saw all switches current after {current - back:.1f} s")
 
 
 def growth(samples, field):
@@ -75,8 +108,8 @@ def show_role(role, nodes):
 
 def show(args):
     began = max(float(file.read_text()) for file in args.gathered.rglob("began"))
-    changes = list(read_changes(args.gathered, began))
-    end = max(change[0] for change in changes)
+    changes = sorted(read_changes(args.gathered, began))
+    end = changes[-1].due
     nodes = defaultdict(list)
     for file in args.gathered.rglob("samples.jsonl"):
         for line in file.read_text().splitlines(keepends=True):
@@ -86,18 +119,21 @@ def show(args):
 
     print(f"Measuring began at {began:.0f}. Install times, by the second when a change was due:")
     for second in range(0, int(end), STRETCH_SECONDS):
-        print(f"  {second:4}", installs([change for change in changes if 0 <= change[0] - second < STRETCH_SECONDS]))
+        print(f"  {second:4}", installs(due_within(changes, second, second + STRETCH_SECONDS)))
     for name, samples in sorted(nodes.items()):
-        started = [sample["at"] for sample in samples if "started" in sample][-1]
-        ready = [sample["at"] for sample in samples if "ready" in sample and sample["at"] >= started]
-        if started > 0 and ready:
-            print(f"{name} was started at {started:.0f} s, and was ready {ready[0] - started:.1f} s later")
+        samples.sort(key=lambda sample: sample["at"])
+        events = [sample for sample in samples if "started" in sample or "ready" in sample]
+        for start, then in zip(events, events[1:]):
+            if start["at"] > 0 and "ready" in then:
+                print(f"{name} was started at {start['at']:.0f} s, and was ready {then['at'] - start['at']:.1f} s later")
+    for fault in args.fault:
+        show_fault(changes, nodes, *map(float, fault.split(":")))
     for first, last in [map(float, window.split(":")) for window in args.window] or [(0, end)]:
         print(f"From {first:.0f} to {last:.0f} s:")
-        show_changes([change for change in changes if first <= change[0] < last])
+        show_changes(due_within(changes, first, last))
         for role in ("generator", *CONTROLLERS, "switches"):
             show_role(role, [[sample for sample in samples if first <= sample["at"] < last]
                              for name, samples in nodes.items() if name.startswith(role)])
     print(flush=True)
-    checks = list(args.gathered.rglob("check.json"))
+    checks = list(args.gathered.rglob("check-*.json"))
     return subprocess.run([args.tern, "check", "--merge", *checks]).returncode if checks else "nothing was checked"
