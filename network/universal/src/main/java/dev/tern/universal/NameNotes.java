@@ -3,6 +3,7 @@ package dev.tern.universal;
 import dev.tern.node.Sha256;
 import dev.tern.node.Wire;
 import dev.tern.openflow.Action;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,12 @@ import java.util.Optional;
 public final class NameNotes {
   /** A port's rule here matches its {@link Question#NETWORK} and {@link Question#ADDRESS}. */
   public static final int HOSTS = 35;
+
+  /** Here it matches its network, and the two halves of its IPv6 address. */
+  public static final int ALIASES = 79;
+
+  public static final MatchField HIGH = MatchField.XREG6;
+  public static final MatchField LOW = MatchField.XREG7;
 
   /** One of a subnet's rules here has its domain. */
   public static final int DOMAINS = 10;

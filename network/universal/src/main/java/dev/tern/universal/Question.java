@@ -1,7 +1,9 @@
 package dev.tern.universal;
 
+import dev.tern.openflow.Action;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.PacketIn;
+import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,7 @@ public enum Question {
   ANNOUNCED(1),
   /** The MAC of {@link #ADDRESS}, behind an uplink, is not known. */
   NEIGHBOUR_WANTED(2),
-  /** An ARP reply has come through an uplink. */
+  /** An ARP reply or a neighbour advertisement has come through an uplink. */
   NEIGHBOUR_FOUND(3),
   /** The packet exceeds {@link #MTU}. */
   TOO_LARGE(4),
@@ -39,6 +41,11 @@ public enum Question {
    */
   ORPHAN(10),
   /**
+   * IPv6 asks for a router, a lease, or the neighbour whose {@link #MAC} is loaded, if any. The
+   * note is a guest's {@link Lease6}, or one byte for an uplink.
+   */
+  SOLICITED(11),
+  /**
    * Never asked. In {@link #QUIET}, the agent counts a packet from the port with this mark, or from
    * the outside {@link #ADDRESS} behind that uplink. A port's address is 0.
    */
@@ -48,6 +55,9 @@ public enum Question {
 
   /** The id of the agent's connection. */
   public static final int AGENT = 0x7472;
+
+  /** Loads the {@link #MTU} of a {@link #NETWORK}, or by a rule that names none the usual one. */
+  public static final int MTUS = 4;
 
   /** Sends a frame to wherever its MAC is in its {@link #NETWORK}. */
   public static final int LOCATE = 20;
@@ -60,6 +70,12 @@ public enum Question {
    * its cookie is the physical router's address.
    */
   public static final int OUTSIDE = 60;
+
+  /**
+   * Has one rule for each IPv6 prefix that the switch is the gateway for. It matches the uplink's
+   * mark and loads the router's outside {@link #MAC}. Its note is the physical router's address.
+   */
+  public static final int PREFIXES = 83;
 
   /** Takes a packet back from the agent, with its registers. */
   public static final int RESUME = 72;
@@ -86,6 +102,13 @@ public enum Question {
   /** The other such operation. By it, a restored cluster says that it has the target address. */
   public static final int ARP_NOTICE = 25;
 
+  /**
+   * The {@link #ADDRESS} of an IPv6 next hop, which is in {@link #HOP6_HIGH} and {@link #HOP6_LOW}.
+   */
+  public static final long HOP6 = 0xffff_ffffL;
+
+  public static final MatchField HOP6_HIGH = MatchField.XREG5;
+  public static final MatchField HOP6_LOW = MatchField.XREG7;
   public static final MatchField ROUTER = MatchField.REG1;
   public static final Slice NETWORK = MatchField.REG0.all();
   public static final Slice CODE = MatchField.REG9.slice(8, 4);
@@ -104,6 +127,16 @@ public enum Question {
 
   public int code() {
     return code;
+  }
+
+  /** What a rule puts into a register, or 0. */
+  public static long loadedBy(Rule rule, MatchField register) {
+    for (Action action : rule.actions()) {
+      if (action instanceof Action.SetField set && set.field() == register) {
+        return set.value();
+      }
+    }
+    return 0;
   }
 
   public static @Nullable Question in(PacketIn packet) {

@@ -1,6 +1,7 @@
 package dev.tern.agent.answer;
 
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Bits;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.PacketIn;
@@ -44,6 +45,7 @@ final class Allowances {
         switch (question) {
           case ASSOCIATION -> like(packet, Question.ASKER, Question.CODE, Association.STRANGER);
           case ORPHAN -> like(packet, Question.ASKER, Question.CODE);
+          case SOLICITED -> like(packet, Question.ASKER, Question.CODE, MatchField.IN_PORT.all());
           default -> like(packet, Question.ASKER);
         };
     return charge(asker, microsOf(question), now);
@@ -51,13 +53,23 @@ final class Allowances {
 
   /** Charges an IP packet to its sender too, who is thus shut out before the asker is. */
   void chargeSender(PacketIn packet, int micros, long now) {
-    ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
-    Match sender =
-        like(packet, Question.ASKER, Question.CODE, Association.CLAIM)
-            .with(MatchField.ETH_TYPE, 0x0800)
-            .with(MatchField.IP_SRC, frame.getUnsignedInt(Headers.IP_SOURCE))
-            .with(MatchField.IP_DST, frame.getUnsignedInt(Headers.IP_DESTINATION));
-    var _ = charge(sender, micros, now);
+    Match asker = like(packet, Question.ASKER, Question.CODE, Association.CLAIM);
+    var _ = charge(asker.and(addressesOf(packet.frame())), micros, now);
+  }
+
+  private static Match addressesOf(byte[] bytes) {
+    if (Packet6.isIn(bytes)) {
+      Packet6 packet = Packet6.in(bytes);
+      return Match.ANY
+          .with(MatchField.ETH_TYPE, Packet6.ETHER_TYPE)
+          .with(MatchField.IPV6_SRC, packet.from().ip(), Bits.ALL)
+          .with(MatchField.IPV6_DST, packet.to().ip(), Bits.ALL);
+    }
+    ByteBuf frame = Unpooled.wrappedBuffer(bytes);
+    return Match.ANY
+        .with(MatchField.ETH_TYPE, 0x0800)
+        .with(MatchField.IP_SRC, frame.getUnsignedInt(Headers.IP_SOURCE))
+        .with(MatchField.IP_DST, frame.getUnsignedInt(Headers.IP_DESTINATION));
   }
 
   private static Match like(PacketIn packet, Slice... in) {
@@ -93,6 +105,7 @@ final class Allowances {
     return switch (question) {
       case DHCP, ORPHAN -> 50_000;
       case ANNOUNCED, HOLDS -> 10_000;
+      case SOLICITED -> 2_000;
       case ASSOCIATION -> 200;
       default -> 1_000;
     };

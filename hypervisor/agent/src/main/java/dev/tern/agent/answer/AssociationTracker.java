@@ -1,11 +1,11 @@
 package dev.tern.agent.answer;
 
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Bits;
 import dev.tern.openflow.PacketIn;
 import dev.tern.universal.Association;
 import dev.tern.universal.Association.Claim;
 import dev.tern.universal.Question;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,7 +36,8 @@ final class AssociationTracker {
   private static final long MAC = Question.MAC.mask();
 
   /** Seen from the end that is asked about. */
-  private record Key(long owner, int protocol, int address, long remote, int ports) {}
+  private record Key(
+      long owner, int protocol, boolean ipv6, Bits address, Bits remote, int ports) {}
 
   private record Memory(KnownPart part, long peer, long usedAt) {}
 
@@ -93,19 +94,22 @@ final class AssociationTracker {
   /** Null if the packet is refused. */
   KnownPart.@Nullable Pass judge(PacketIn packet, long now) {
     var zone = zones.computeIfAbsent(packet.get(Question.ASKER), _ -> new LinkedHashMap<>());
-    ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
+    Piece piece = Piece.in(packet.frame());
+    Piece.Datagram datagram = piece.of();
     boolean inbound = packet.get(Association.INBOUND) == 1;
-    int ports = frame.getInt(Headers.payload(frame));
+    int ports = piece.payload().getInt(0);
+    Bits remote = inbound ? datagram.source() : datagram.destination();
     var key =
         new Key(
             packet.get(Question.OWNER),
-            frame.getUnsignedByte(Headers.IP_PROTOCOL),
-            frame.getInt(inbound ? Headers.IP_DESTINATION : Headers.IP_SOURCE),
-            packet.get(Question.ADDRESS),
+            piece.protocol(),
+            datagram.ipv6(),
+            inbound ? datagram.destination() : datagram.source(),
+            datagram.ipv6() ? remote : new Bits(0, packet.get(Question.ADDRESS)),
             inbound ? Integer.rotateLeft(ports, Short.SIZE) : ports);
     long peer = packet.get(Association.PEER);
     if (!inbound) {
-      peer = (peer & ~MAC) | Headers.mac(frame, 0);
+      peer = (peer & ~MAC) | Headers.mac(Unpooled.wrappedBuffer(packet.frame()), 0);
     }
     Memory memory = zone.get(key);
     if (memory == null
@@ -119,7 +123,7 @@ final class AssociationTracker {
             packet.get(Association.MAY_OPEN) == 1, packet.get(Association.MAY_SERVE) == 1);
     KnownPart.Pass pass =
         inbound
-            ? memory.part.receive(Claim.in(packet), may, Fragments.isWhole(frame))
+            ? memory.part.receive(Claim.in(packet), may, piece.isWhole())
             : memory.part.send(may);
     KnownPart known = pass == null ? memory.part : pass.known();
     if (known != KnownPart.UNKNOWN) {

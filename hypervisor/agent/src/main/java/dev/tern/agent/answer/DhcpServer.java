@@ -1,14 +1,11 @@
 package dev.tern.agent.answer;
 
-import dev.tern.openflow.Action;
-import dev.tern.openflow.MatchField;
 import dev.tern.universal.Lease;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -81,12 +78,8 @@ final class DhcpServer {
     desk.answers(
         Question.DHCP,
         (packet, _) -> {
-          byte[] reply =
-              answer(packet.frame(), Lease.decode(packet.note()), (int) packet.get(Question.MTU));
-          if (reply != null) {
-            desk.out.send(
-                List.of(Action.output((int) packet.fields().value(MatchField.IN_PORT))), reply);
-          }
+          Lease lease = Lease.decode(packet.note());
+          desk.out.reply(packet, answer(packet.frame(), lease, (int) packet.get(Question.MTU)));
         });
   }
 

@@ -3,8 +3,6 @@ package dev.tern.agent.answer;
 import dev.tern.openflow.PacketIn;
 import dev.tern.universal.Association;
 import dev.tern.universal.Question;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,13 +15,11 @@ import org.jspecify.annotations.Nullable;
  * all of them at once, so few datagrams are ever open here, but they may come in any order.
  */
 final class Fragments {
-  private static final int MORE = 0x2000;
-  private static final int OFFSET = 0x1fff;
   private static final int MOST_OPEN = 64;
   private static final int MOST_BYTES = 0xffff;
   private static final long LIFE_MILLIS = 1000;
 
-  private record Key(long zone, long inbound, long addresses, int protocol, int id) {}
+  private record Key(long zone, long inbound, Piece.Datagram datagram) {}
 
   private static final class Open {
     final long since;
@@ -39,34 +35,21 @@ final class Fragments {
 
   private final LinkedHashMap<Key, Open> open = new LinkedHashMap<>();
 
-  static boolean isWhole(ByteBuf frame) {
-    return (frame.getShort(Headers.IP_FRAGMENT) & (MORE | OFFSET)) == 0;
-  }
-
   /** {@code judge} gets a whole packet or a first fragment, and says what to do with each part. */
   void take(PacketIn packet, long now, Function<PacketIn, Consumer<PacketIn>> judge) {
-    ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
-    if (isWhole(frame)) {
+    Piece piece = Piece.in(packet.frame());
+    if (piece.isWhole()) {
       judge.apply(packet).accept(packet);
       return;
     }
-    var key =
-        new Key(
-            packet.get(Question.ASKER),
-            packet.get(Association.INBOUND),
-            frame.getLong(Headers.IP_SOURCE),
-            frame.getByte(Headers.IP_PROTOCOL),
-            frame.getShort(Headers.IP_FRAGMENT - Short.BYTES));
+    var key = new Key(packet.get(Question.ASKER), packet.get(Association.INBOUND), piece.of());
     Open datagram = open.remove(key);
     if (datagram == null || now - datagram.since > LIFE_MILLIS) {
       datagram = new Open(now);
     }
-    int flags = frame.getShort(Headers.IP_FRAGMENT);
-    int offset = (flags & OFFSET) * Long.BYTES;
-    int bytes = Headers.IP + frame.getUnsignedShort(Headers.IP_LENGTH) - Headers.payload(frame);
-    datagram.bytes += bytes;
-    datagram.length = (flags & MORE) == 0 ? offset + bytes : datagram.length;
-    datagram.fate = offset == 0 ? judge.apply(packet) : datagram.fate;
+    datagram.bytes += piece.bytes();
+    datagram.length = piece.more() ? datagram.length : piece.offset() + piece.bytes();
+    datagram.fate = piece.offset() == 0 ? judge.apply(packet) : datagram.fate;
     datagram.waiting.add(packet);
     if (datagram.fate != null) {
       datagram.waiting.forEach(datagram.fate);

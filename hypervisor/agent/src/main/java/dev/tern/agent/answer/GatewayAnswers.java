@@ -38,6 +38,14 @@ final class GatewayAnswers {
               rivals.addressesAre(rules, now);
             });
     desk.reads(Question.NEIGHBOURS, neighbours::tableHas);
+    desk.reads(
+        Question.PREFIXES,
+        (rules, _) -> {
+          addresses.prefixesAre(rules);
+          if (!rules.isEmpty()) {
+            neighbours.askForRouters();
+          }
+        });
     desk.overhears(
         (reply, now) -> {
           if (reply instanceof Reply.Flows version && version.xid() == InterfaceMap.VERSION) {

@@ -25,7 +25,7 @@ public final class Headers {
   static final int ARP_TARGET_MAC = 32;
   static final int ARP_TARGET_IP = 38;
 
-  private static final int TTL = 64;
+  static final int TTL = 64;
 
   private Headers() {}
 
@@ -33,10 +33,14 @@ public final class Headers {
     return (long) frame.getUnsignedShort(at) << Integer.SIZE | frame.getUnsignedInt(at + 2);
   }
 
-  /** Whether IPv4 or ARP follows the addresses, with no tag in between, as the offsets assume. */
+  static int etherType(byte[] frame) {
+    return Unpooled.wrappedBuffer(frame).getUnsignedShort(IP - Short.BYTES);
+  }
+
+  /** Whether IP or ARP follows the addresses, with no tag in between, as the offsets assume. */
   static boolean plain(byte[] frame) {
-    int type = Unpooled.wrappedBuffer(frame).getUnsignedShort(IP - Short.BYTES);
-    return type == 0x0800 || type == 0x0806;
+    int type = etherType(frame);
+    return type == 0x0800 || type == 0x0806 || type == 0x86dd;
   }
 
   /** Where an IP packet's payload starts. */
@@ -80,11 +84,11 @@ public final class Headers {
     bytes.setShort(at, ~sum);
   }
 
-  private static ByteBuf ethernet(long to, long from, int type) {
+  static ByteBuf ethernet(long to, long from, int type) {
     return writeMac(writeMac(Unpooled.buffer(), to), from).writeShort(type);
   }
 
-  private static ByteBuf writeMac(ByteBuf out, long mac) {
+  static ByteBuf writeMac(ByteBuf out, long mac) {
     return out.writeShort((int) (mac >>> Integer.SIZE)).writeInt((int) mac);
   }
 }

@@ -3,7 +3,6 @@ package dev.tern.agent.answer;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.Match;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
@@ -23,21 +22,11 @@ import java.util.stream.Collectors;
 
 /**
  * The MACs of the hosts behind uplinks. A packet for an unknown one waits here for the answer to an
- * ARP request. The router, and others while packets go to them, are asked again every few seconds.
- * Their rules do not expire, so traffic goes on without the agent. For that, the physical router is
- * learned before any packet needs it.
+ * ARP request or a neighbour solicitation. The router, and others while packets go to them, are
+ * asked again every few seconds. Their rules do not expire, so traffic goes on without the agent.
+ * For that, the physical router is learned before any packet needs it.
  */
 final class NextHops {
-  private record Key(long mark, int ip) {
-    EncodedRule rule(long mac) {
-      Match match =
-          Match.ANY
-              .with(InterfaceMap.MARK, mark)
-              .with(Question.ADDRESS, Integer.toUnsignedLong(ip));
-      return Rule.of(Question.NEIGHBOURS, 0, match, Action.set(Question.MAC, mac)).encode();
-    }
-  }
-
   private record Wanted(long since, List<PacketIn> packets) {}
 
   private record Known(long mac, long heardAt) {}
@@ -57,12 +46,15 @@ final class NextHops {
   private final Supplier<IntPredicate> inUse;
 
   /** The oldest come first, and give way. So nobody can keep others out by asking for many. */
-  private final LinkedHashMap<Key, Wanted> wanted = new LinkedHashMap<>();
+  private final LinkedHashMap<Hop, Wanted> wanted = new LinkedHashMap<>();
 
-  private final LinkedHashMap<Key, Known> known = new LinkedHashMap<>();
+  private final LinkedHashMap<Hop, Known> known = new LinkedHashMap<>();
   private long refreshedAt;
 
-  /** {@code inUse} tells which addresses packets have gone to in the last few seconds. */
+  /**
+   * {@code inUse} tells which addresses packets have gone to in the last few seconds. All of IPv6
+   * count as one.
+   */
   NextHops(Outbox out, OutsideAddresses addresses, Supplier<IntPredicate> inUse) {
     this.inUse = inUse;
     this.out = out;
@@ -97,37 +89,31 @@ final class NextHops {
           && known.size() < MOST_KNOWN
           && rule.actions().size() == 1
           && rule.actions().getFirst() instanceof Action.SetField mac) {
-        Match match = rule.match();
-        var key =
-            new Key(match.value(InterfaceMap.MARK), (int) match.value(Question.ADDRESS.field()));
-        known.putIfAbsent(key, new Known(mac.value(), now - 2 * REFRESH_MILLIS));
+        known.putIfAbsent(Hop.in(rule.match()), new Known(mac.value(), now - 2 * REFRESH_MILLIS));
       }
     }
     Set<EncodedRule> own = new HashSet<>();
-    known.forEach((key, neighbour) -> own.add(key.rule(neighbour.mac)));
+    known.forEach((hop, neighbour) -> own.add(hop.rule(neighbour.mac)));
     rules.stream().filter(rule -> !own.contains(rule)).forEach(out::remove);
   }
 
   void wanted(PacketIn packet, long now) {
-    var key = new Key(packet.fields().value(InterfaceMap.MARK), (int) packet.get(Question.ADDRESS));
-    Known found = known.get(key);
+    Hop hop = Hop.in(packet.fields());
+    Known found = known.get(hop);
     if (found != null) {
-      out.add(key.rule(found.mac));
+      out.add(hop.rule(found.mac));
       out.resume(packet, Question.NEIGHBOUR_WANTED, packet.frame());
       return;
     }
-    Wanted waiting = wanted.get(key);
+    Wanted waiting = wanted.get(hop);
     if (waiting == null) {
       ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
-      out.toInterface(
-          key.mark,
-          Headers.arpRequest(
-              Headers.BROADCAST,
-              Headers.mac(frame, Headers.SOURCE_MAC),
-              frame.getInt(Headers.IP_SOURCE),
-              key.ip));
+      var sender =
+          new OutsideAddresses.Address(
+              hop.mark(), frame.getInt(Headers.IP_SOURCE), Headers.mac(frame, Headers.SOURCE_MAC));
+      out.toInterface(hop.mark(), hop.question(Headers.BROADCAST, sender));
       waiting = new Wanted(now, new ArrayList<>());
-      wanted.put(key, waiting);
+      wanted.put(hop, waiting);
       if (wanted.size() > MOST_WANTED) {
         wanted.pollFirstEntry();
       }
@@ -137,21 +123,31 @@ final class NextHops {
     }
   }
 
-  /** Only an answer that was asked for counts. */
   void found(PacketIn packet, long now) {
-    ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
-    var key =
-        new Key(packet.fields().value(InterfaceMap.MARK), frame.getInt(Headers.ARP_SENDER_IP));
-    long mac = Headers.mac(frame, Headers.ARP_SENDER_MAC);
-    Known before = known.get(key);
-    if (mac == 0 || (before == null && !isRouter(key) && !wanted.containsKey(key))) {
+    long mark = packet.fields().value(InterfaceMap.MARK);
+    if (!Packet6.isIn(packet.frame())) {
+      ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
+      Hop hop = Hop.v4(mark, frame.getInt(Headers.ARP_SENDER_IP));
+      learn(hop, Headers.mac(frame, Headers.ARP_SENDER_MAC), now);
       return;
     }
-    known.put(key, new Known(mac, now));
-    if (before == null || before.mac != mac) {
-      out.add(key.rule(mac));
+    Packet6 answer = Packet6.in(packet.frame());
+    if (Discovery.is(answer, Discovery.ADVERTISEMENT)) {
+      learn(Hop.v6(mark, Discovery.target(answer)), Discovery.targetsMac(answer), now);
     }
-    Wanted waiting = wanted.remove(key);
+  }
+
+  /** Only an answer that was asked for counts. */
+  private void learn(Hop hop, long mac, long now) {
+    Known before = known.get(hop);
+    if (mac == 0 || (before == null && !isRouter(hop) && !wanted.containsKey(hop))) {
+      return;
+    }
+    known.put(hop, new Known(mac, now));
+    if (before == null || before.mac != mac) {
+      out.add(hop.rule(mac));
+    }
+    Wanted waiting = wanted.remove(hop);
     if (waiting != null) {
       waiting.packets.forEach(each -> out.resume(each, Question.NEIGHBOUR_WANTED, each.frame()));
     }
@@ -171,32 +167,30 @@ final class NextHops {
     }
   }
 
-  private boolean isRouter(Key key) {
-    return key.ip != 0
-        && addresses.routers().contains(new OutsideAddresses.Router(key.mark, key.ip));
+  private boolean isRouter(Hop hop) {
+    return hop.ip() != 0 && addresses.routers().contains(hop);
   }
 
   /** Those that are not known. */
   void askForRouters() {
-    for (OutsideAddresses.Router router : addresses.routers()) {
-      var key = new Key(router.mark(), router.ip());
-      OutsideAddresses.Address own = addresses.near(key.mark, key.ip);
-      if (own != null && isRouter(key) && !known.containsKey(key)) {
-        out.toInterface(key.mark, own.ask(Headers.BROADCAST, key.ip));
+    for (Hop hop : addresses.routers()) {
+      OutsideAddresses.Address own = addresses.near(hop);
+      if (own != null && isRouter(hop) && !known.containsKey(hop)) {
+        out.toInterface(hop.mark(), hop.question(Headers.BROADCAST, own));
       }
     }
   }
 
   /** Returns whether it is kept. One that missed the last request may have another MAC by now. */
-  private boolean refresh(Key key, Known neighbour, IntPredicate used, long now) {
-    OutsideAddresses.Address own = addresses.near(key.mark, key.ip);
+  private boolean refresh(Hop hop, Known neighbour, IntPredicate used, long now) {
+    OutsideAddresses.Address own = addresses.near(hop);
     if (own == null || now - neighbour.heardAt > SILENCE_MILLIS) {
-      out.remove(key.rule(0));
+      out.remove(hop.rule(0));
       return false;
     }
     boolean missed = now - neighbour.heardAt > REFRESH_MILLIS * 3 / 2;
-    if (isRouter(key) || used.test(key.ip)) {
-      out.toInterface(key.mark, own.ask(missed ? Headers.BROADCAST : neighbour.mac, key.ip));
+    if (isRouter(hop) || used.test(hop.ip())) {
+      out.toInterface(hop.mark(), hop.question(missed ? Headers.BROADCAST : neighbour.mac, own));
     }
     return true;
   }

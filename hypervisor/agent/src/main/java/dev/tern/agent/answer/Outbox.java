@@ -11,6 +11,7 @@ import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the responder tells the switch. It goes out before the next wait. */
 record Outbox(ByteBuf bytes) {
@@ -33,6 +34,13 @@ record Outbox(ByteBuf bytes) {
 
   void send(List<Action> actions, byte[] frame) {
     PacketIn.send(bytes, XID, actions, frame);
+  }
+
+  /** Sends a frame, if there is one, out where a packet came in. */
+  void reply(PacketIn asked, byte @Nullable [] frame) {
+    if (frame != null) {
+      send(List.of(Action.output((int) asked.fields().value(MatchField.IN_PORT))), frame);
+    }
   }
 
   void toInterface(long mark, byte[] frame) {

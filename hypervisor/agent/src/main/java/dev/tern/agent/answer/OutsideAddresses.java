@@ -1,6 +1,7 @@
 package dev.tern.agent.answer;
 
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Bits;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
@@ -37,9 +38,6 @@ final class OutsideAddresses {
     }
   }
 
-  /** The physical router of a range behind the uplink with this mark. Older rules name 0. */
-  record Router(long mark, int ip) {}
-
   private static final int CALLS = 3;
   private static final long APART_MILLIS = 500;
 
@@ -56,7 +54,13 @@ final class OutsideAddresses {
   private Set<Long> marks = Set.of();
 
   /** One address of each range. */
-  private Map<Router, Address> byRouter = Map.of();
+  private Map<Hop, Address> byRouter = Map.of();
+
+  /** The MACs of the routers that have a prefix behind each physical router of IPv6. */
+  private Map<Hop, Set<Long>> macsByRouter6 = Map.of();
+
+  /** One address of each range, and one of those routers' for each such router. */
+  private Map<Hop, Address> askers = Map.of();
 
   private Map<Long, InterfaceMap.Entry> interfaces = Map.of();
   private Set<Long> mapped = Set.of();
@@ -71,16 +75,42 @@ final class OutsideAddresses {
     this.out = out;
   }
 
-  /** One on this uplink to ask for a host from: in the host's own range, if there is one. */
-  @Nullable Address near(long mark, int host) {
-    return byRouter.values().stream()
-        .filter(address -> address.mark == mark)
-        .min(Comparator.comparingLong(address -> Integer.toUnsignedLong(address.ip ^ host)))
+  /** One on its uplink to ask for a host from: in the host's own range, if there is one. */
+  @Nullable Address near(Hop host) {
+    return askers.entrySet().stream()
+        .filter(each -> each.getKey().isBeside(host))
+        .map(Map.Entry::getValue)
+        .min(Comparator.comparingLong(address -> Integer.toUnsignedLong(address.ip ^ host.ip())))
         .orElse(null);
   }
 
-  Set<Router> routers() {
-    return byRouter.keySet();
+  /** The physical routers. Older rules name the address 0. */
+  Set<Hop> routers() {
+    return askers.keySet();
+  }
+
+  /** Takes the rules of {@link Question#PREFIXES}. */
+  void prefixesAre(List<EncodedRule> rules) {
+    macsByRouter6 = new HashMap<>();
+    for (Rule rule : rules.stream().flatMap(each -> each.decode().stream()).toList()) {
+      rule.note()
+          .filter(note -> note.isReadable(Bits.SIZE / Byte.SIZE))
+          .map(note -> Hop.v6(rule.match().value(InterfaceMap.MARK), Packet6.readAddress(note)))
+          .map(router -> macsByRouter6.computeIfAbsent(router, _ -> new HashSet<>()))
+          .ifPresent(macs -> macs.add(Question.loadedBy(rule, Question.MAC.field())));
+    }
+    chooseAskers();
+  }
+
+  /** Only a MAC that it holds may speak, or the physical network would look for that here. */
+  private void chooseAskers() {
+    askers = new HashMap<>(byRouter);
+    macsByRouter6.forEach(
+        (router, macs) ->
+            held.stream()
+                .filter(address -> address.mark == router.mark() && macs.contains(address.mac))
+                .findAny()
+                .ifPresent(address -> askers.put(router, address)));
   }
 
   boolean busy() {
@@ -103,8 +133,9 @@ final class OutsideAddresses {
     byRouter = new HashMap<>();
     for (Rule rule : known) {
       given(rule)
-          .forEach(address -> byRouter.put(new Router(address.mark, (int) rule.cookie()), address));
+          .forEach(address -> byRouter.put(Hop.v4(address.mark, (int) rule.cookie()), address));
     }
+    chooseAskers();
     marks = held.stream().map(Address::mark).collect(Collectors.toSet());
     uplinks.accept(marks);
     for (Address address : Stream.concat(before.stream(), held.stream()).toList()) {

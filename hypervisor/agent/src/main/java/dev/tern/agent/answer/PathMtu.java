@@ -11,10 +11,9 @@ import java.util.List;
 final class PathMtu {
   private static final int ICMP = 1;
   private static final int FRAGMENTATION_NEEDED = 0x0304;
+  private static final int PACKET_TOO_BIG = 0x0200;
   private static final int QUOTED_BYTES = 520;
   private static final int DONT_FRAGMENT = 0x4000;
-  private static final int MORE_FRAGMENTS = 0x2000;
-  private static final int OFFSET = 0x1fff;
   private static final int UNIT = 8;
 
   private PathMtu() {}
@@ -26,13 +25,34 @@ final class PathMtu {
   static void answer(PacketIn packet, Outbox out) {
     ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
     int mtu = (int) packet.get(Question.MTU);
+    if (Packet6.isIn(packet.frame())) {
+      answer6(packet, mtu, out);
+      return;
+    }
     int flags = frame.getUnsignedShort(Headers.IP_FRAGMENT);
     if (frame.getUnsignedShort(Headers.IP_LENGTH) <= mtu) {
       out.resume(packet, Question.TOO_LARGE, packet.frame()); // It goes with its datagram's others.
     } else if ((flags & DONT_FRAGMENT) == 0) {
       fragments(frame, mtu).forEach(each -> out.resume(packet, Question.TOO_LARGE, each));
-    } else if ((flags & OFFSET) == 0) {
+    } else if ((flags & Piece.OFFSET) == 0) {
       out.resume(packet, Question.ERROR, error(frame, mtu));
+    }
+  }
+
+  /** No router may cut IPv6. An error gets no error, and a datagram only one. */
+  private static void answer6(PacketIn asked, int mtu, Outbox out) {
+    byte[] frame = asked.frame();
+    Packet6 packet = Packet6.in(frame);
+    if (frame.length - Headers.IP <= mtu) {
+      out.resume(asked, Question.TOO_LARGE, frame);
+    } else if (packet.offset() == 0 && !packet.isError()) {
+      ByteBuf icmp = Unpooled.buffer().writeShort(PACKET_TOO_BIG).writeShort(0).writeInt(mtu);
+      icmp.writeBytes(
+          frame, Headers.IP, Packet6.LEAST_MTU - Packet6.HEADER_BYTES - icmp.readableBytes());
+      out.resume(
+          asked,
+          Question.ERROR,
+          Packet6.frame(packet.to(), packet.from(), Headers.TTL, Packet6.ICMP, icmp));
     }
   }
 
@@ -60,7 +80,7 @@ final class PathMtu {
     int flags = frame.getUnsignedShort(Headers.IP_FRAGMENT);
     int most = (mtu - header) / UNIT * UNIT;
     int count = Math.max(1, Math.ceilDiv(bytes, most));
-    int each = (flags & MORE_FRAGMENTS) == 0 ? most : UNIT * Math.ceilDiv(bytes, count * UNIT);
+    int each = (flags & Piece.MORE) == 0 ? most : UNIT * Math.ceilDiv(bytes, count * UNIT);
     List<byte[]> fragments = new ArrayList<>(count);
     for (int from = 0; from < bytes; from += each) {
       int length = Math.min(each, bytes - from);
@@ -68,8 +88,7 @@ final class PathMtu {
           Unpooled.buffer().writeBytes(frame, 0, start).writeBytes(frame, start + from, length);
       fragment.setShort(Headers.IP_LENGTH, header + length);
       fragment.setShort(
-          Headers.IP_FRAGMENT,
-          (flags + from / UNIT) | (from + length < bytes ? MORE_FRAGMENTS : 0));
+          Headers.IP_FRAGMENT, (flags + from / UNIT) | (from + length < bytes ? Piece.MORE : 0));
       fragments.add(Headers.sealed(fragment));
     }
     return fragments;

@@ -67,7 +67,13 @@ final class ReadPorts {
   }
 
   private void spare(int protocol) {
-    Match match = Match.ANY.with(MatchField.ETH_TYPE, 0x0800).with(MatchField.IP_PROTO, protocol);
+    spare(0x0800, protocol);
+    spare(Packet6.ETHER_TYPE, protocol);
+  }
+
+  private void spare(int etherType, int protocol) {
+    Match match =
+        Match.ANY.with(MatchField.ETH_TYPE, etherType).with(MatchField.IP_PROTO, protocol);
     EncodedRule rule =
         Rule.of(
                 Question.FLAGS,

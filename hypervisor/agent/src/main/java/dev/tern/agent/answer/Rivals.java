@@ -145,7 +145,7 @@ final class Rivals {
                 address ->
                     held.put(
                         new Place(address.mark(), address.ip()),
-                        new Held(address, routerOf(rule), encoded)));
+                        new Held(address, Question.loadedBy(rule, Question.ROUTER), encoded)));
       }
     }
     yielded
@@ -156,15 +156,6 @@ final class Rivals {
     if (busy() && (!before.containsAll(held.keySet()) || !yielded.isEmpty())) {
       askForVersion();
     }
-  }
-
-  private static long routerOf(Rule rule) {
-    for (Action action : rule.actions()) {
-      if (action instanceof Action.SetField set && set.field() == Question.ROUTER) {
-        return set.value();
-      }
-    }
-    return 0;
   }
 
   void heard(PacketIn packet) {

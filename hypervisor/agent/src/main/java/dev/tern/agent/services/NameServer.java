@@ -1,16 +1,17 @@
 package dev.tern.agent.services;
 
-import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.AAAARecord;
 import org.xbill.DNS.ARecord;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.ExtendedFlags;
@@ -25,6 +26,7 @@ import org.xbill.DNS.PTRRecord;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Record;
 import org.xbill.DNS.Resolver;
+import org.xbill.DNS.ReverseMap;
 import org.xbill.DNS.Section;
 import org.xbill.DNS.SimpleResolver;
 import org.xbill.DNS.Type;
@@ -42,15 +44,15 @@ record NameServer(@Nullable Upstream upstream) {
   private static final int TTL_SECONDS = 10;
   private static final int PLAIN_DATAGRAM = 512;
   private static final Duration EACH_RESOLVER = Duration.ofSeconds(2);
-  private static final Name REVERSE = Name.fromConstantString("in-addr.arpa.");
+  private static final Name REVERSE = Name.fromConstantString("arpa.");
 
-  record Host(String name, int network, int ip) {}
+  record Host(String name, int network, InetAddress ip) {}
 
   /** What one tenant has. Names are in small letters, with no dot at the end. */
   interface Names {
-    List<Host> called(String name) throws IOException;
+    List<Host> called(String name, boolean withIpv6) throws IOException;
 
-    List<Host> at(int ip) throws IOException;
+    List<Host> at(InetAddress ip) throws IOException;
 
     boolean hasDomain(String name) throws IOException;
   }
@@ -140,15 +142,17 @@ record NameServer(@Nullable Upstream upstream) {
     if (question.getDClass() != DClass.IN || !(Type.isRR(type) || type == Type.ANY)) {
       return Rcode.REFUSED;
     }
-    byte[] address = addressIn(name);
+    InetAddress address = addressIn(name);
     List<Host> hosts =
-        address == null ? names.called(plain(name)) : names.at(ByteBuffer.wrap(address).getInt());
+        address == null
+            ? names.called(plain(name), type == Type.AAAA || type == Type.ANY)
+            : names.at(address);
     if (hosts.isEmpty()) {
       // The operator's resolvers may know private addresses, but not the tenant's.
       boolean own =
           address == null
               ? name.labels() > 2 && names.hasDomain(plain(new Name(name, 1)))
-              : InetAddress.getByAddress(address).isSiteLocalAddress();
+              : isPrivate(address);
       if (!own) {
         return forward(query, reply);
       }
@@ -159,11 +163,7 @@ record NameServer(@Nullable Upstream upstream) {
     for (Host host : hosts) {
       Record record =
           address == null
-              ? new ARecord(
-                  name,
-                  DClass.IN,
-                  TTL_SECONDS,
-                  ByteBuffer.allocate(Integer.BYTES).putInt(host.ip).array())
+              ? addressRecord(name, host.ip)
               : new PTRRecord(name, DClass.IN, TTL_SECONDS, Name.fromString(host.name, Name.root));
       if ((!near || host.network == network) && (type == record.getType() || type == Type.ANY)) {
         records.add(record);
@@ -191,16 +191,28 @@ record NameServer(@Nullable Upstream upstream) {
     return told.getRcode();
   }
 
-  /** The IPv4 address that a reverse name stands for, if it is one. */
-  private static byte @Nullable [] addressIn(Name name) {
-    if (name.labels() != REVERSE.labels() + Integer.BYTES || !name.subdomain(REVERSE)) {
+  private static Record addressRecord(Name name, InetAddress ip) {
+    return ip instanceof Inet6Address
+        ? new AAAARecord(name, DClass.IN, TTL_SECONDS, ip)
+        : new ARecord(name, DClass.IN, TTL_SECONDS, ip);
+  }
+
+  private static boolean isPrivate(InetAddress ip) {
+    return ip.isSiteLocalAddress()
+        || (ip instanceof Inet6Address && (ip.getAddress()[0] & 0xfe) == 0xfc);
+  }
+
+  /** The address that a reverse name stands for, if it names a whole one. */
+  private static @Nullable InetAddress addressIn(Name name) {
+    if (!name.subdomain(REVERSE)) {
       return null;
     }
-    String text =
-        String.join(".", IntStream.of(3, 2, 1, 0).mapToObj(name::getLabelString).toList());
-    return NetUtil.isValidIpV4Address(text)
-        ? NetUtil.createByteArrayFromIpAddressString(text)
-        : null;
+    try {
+      InetAddress ip = ReverseMap.fromName(name);
+      return ReverseMap.fromAddress(ip).equals(name) ? ip : null;
+    } catch (UnknownHostException _) {
+      return null;
+    }
   }
 
   private static String plain(Name name) {

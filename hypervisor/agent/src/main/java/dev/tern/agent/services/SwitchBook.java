@@ -15,7 +15,12 @@ import dev.tern.universal.NameNotes;
 import dev.tern.universal.Question;
 import dev.tern.universal.ServedPort;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
@@ -63,15 +68,28 @@ final class SwitchBook {
     int tenant = asker.tenant();
     return new NameServer.Names() {
       @Override
-      public List<Host> called(String name) throws IOException {
-        return hosts(named(name, find(NameNotes.cookie(tenant, name), WHOLE, Match.ANY)));
+      public List<Host> called(String name, boolean withIpv6) throws IOException {
+        List<Rule> rules = new ArrayList<>();
+        for (int table : List.of(NameNotes.HOSTS, NameNotes.ALIASES)) {
+          rules.addAll(named(name, find(table, NameNotes.cookie(tenant, name), WHOLE, Match.ANY)));
+          if (!withIpv6 || rules.isEmpty()) { // Every port has an IPv4 address.
+            break;
+          }
+        }
+        return hosts(rules);
       }
 
       @Override
-      public List<Host> at(int ip) throws IOException {
+      public List<Host> at(InetAddress ip) throws IOException {
         charge.accept(SEARCH);
-        Match address = Match.ANY.with(Question.ADDRESS, Integer.toUnsignedLong(ip));
-        return hosts(find(NameNotes.cookie(tenant), NameNotes.TENANT, address));
+        var in = ByteBuffer.wrap(ip.getAddress());
+        boolean ipv6 = ip instanceof Inet6Address;
+        Match address =
+            ipv6
+                ? Match.ANY.with(NameNotes.HIGH, in.getLong()).with(NameNotes.LOW, in.getLong())
+                : Match.ANY.with(Question.ADDRESS, Integer.toUnsignedLong(in.getInt()));
+        int table = ipv6 ? NameNotes.ALIASES : NameNotes.HOSTS;
+        return hosts(find(table, NameNotes.cookie(tenant), NameNotes.TENANT, address));
       }
 
       @Override
@@ -81,13 +99,13 @@ final class SwitchBook {
       }
 
       // A list that was cut short may lack the hosts on the asker's network, which come first.
-      private List<Rule> find(long cookie, long mask, Match match) throws IOException {
-        List<Rule> any = read(NameNotes.HOSTS, cookie, mask, match, charge);
+      private List<Rule> find(int table, long cookie, long mask, Match match) throws IOException {
+        List<Rule> any = read(table, cookie, mask, match, charge);
         if (any.size() < MOST_RULES) {
           return any;
         }
         Match here = match.with(Question.NETWORK, asker.network());
-        List<Rule> near = read(NameNotes.HOSTS, cookie, mask, here, charge);
+        List<Rule> near = read(table, cookie, mask, here, charge);
         return near.isEmpty() ? any : near;
       }
     };
@@ -99,19 +117,21 @@ final class SwitchBook {
         .toList();
   }
 
-  private static List<Host> hosts(List<Rule> rules) {
-    return rules.stream()
-        .flatMap(
-            rule ->
-                NameNotes.in(rule)
-                    .map(
-                        name ->
-                            new Host(
-                                name,
-                                (int) rule.match().value(Question.NETWORK.field()),
-                                (int) rule.match().value(Question.ADDRESS.field())))
-                    .stream())
-        .toList();
+  private static List<Host> hosts(List<Rule> rules) throws IOException {
+    List<Host> hosts = new ArrayList<>();
+    for (Rule rule : rules) {
+      Match match = rule.match();
+      ByteBuf ip = Unpooled.buffer(2 * Long.BYTES);
+      if (rule.table() == NameNotes.ALIASES) {
+        ip.writeLong(match.value(NameNotes.HIGH)).writeLong(match.value(NameNotes.LOW));
+      } else {
+        ip.writeInt((int) match.value(Question.ADDRESS.field()));
+      }
+      var address = InetAddress.getByAddress(ByteBufUtil.getBytes(ip));
+      int network = (int) match.value(Question.NETWORK.field());
+      NameNotes.in(rule).ifPresent(name -> hosts.add(new Host(name, network, address)));
+    }
+    return hosts;
   }
 
   /** Has the switch drop what the port sends to the services, for a second or two. */

@@ -19,6 +19,7 @@ record UserSpaceTracker(LocalSwitch ovs, String datapath) implements Tracker {
   public void prepare(long connections) throws IOException {
     dpctl("ct-set-maxconns", Long.toString(connections));
     dpctl("ipf-set-min-frag", "v4", "400");
+    dpctl("ipf-set-min-frag", "v6", "400");
     dpctl("ipf-set-max-nfrags", "5000");
   }
 

@@ -11,6 +11,7 @@ import dev.tern.universal.Association.Claim;
 import dev.tern.universal.Question;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,32 @@ class AssociationTrackerTest {
         }
       }
     }
+  }
+
+  @Test
+  void theFragmentsOfIpv6ShareTheFateOfThePortsBehindItsExtensionHeaders() {
+    List<Integer> ports = new ArrayList<>();
+    List<PacketIn> passed = new ArrayList<>();
+    PacketIn first = fragment6("3c00000100000007" + "8400010400000000" + "1388003500000000");
+    PacketIn last = fragment6("3c00001000000007" + "ffffffffffffffff");
+    var fragments = new Fragments();
+    for (PacketIn each : List.of(last, fragment6("3c00001000000008" + "ffffffffffffffff"), first)) {
+      fragments.take(
+          each,
+          0,
+          judged -> {
+            ports.add(Piece.in(judged.frame()).payload().getInt(0));
+            return passed::add;
+          });
+    }
+    assertThat(ports).containsExactly(0x1388_0035);
+    assertThat(passed).containsExactly(last, first);
+  }
+
+  private static PacketIn fragment6(String payload) {
+    String headers =
+        "00".repeat(12) + "86dd60000000%04x2c40".formatted(payload.length() / 2) + "20".repeat(32);
+    return new PacketIn(0, HexFormat.of().parseHex(headers + payload), Match.ANY, new byte[0]);
   }
 
   private static boolean passes(KnownPart[] ends, Rights[] rights, int from) {

@@ -3,7 +3,9 @@ package dev.tern.agent.answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Bits;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
@@ -105,5 +107,31 @@ class NextHopsTest {
         List.of(giving(Question.OUTSIDE, OWN_IP, OWN_MAC).withCookie(HOP).encode()), NOW);
     hops.tick(NOW);
     assertThat(ByteBufUtil.hexDump(out.bytes())).endsWith(BROADCAST_REQUEST);
+  }
+
+  @Test
+  void anIpv6RouterIsSolicitedOnlyFromAMacThatIsHeldAndItsAnswerIsKept() {
+    var router = new Bits(0x2001_0db8L << 32, 0x0102_0304);
+    Action note =
+        Action.Note.of(ByteBufUtil.getBytes(Packet6.writeAddress(Unpooled.buffer(), router)));
+    Match uplink = Match.ANY.with(InterfaceMap.MARK, 1);
+    addresses.prefixesAre(
+        List.of(
+            Rule.of(Question.PREFIXES, 0, uplink, Action.set(Question.MAC, OWN_MAC), note)
+                .encode()));
+    hops.askForRouters();
+    assertThat(out.bytes().isReadable()).isFalse();
+
+    addresses.tableHas(List.of(giving(Question.OUTSIDE, OWN_IP, OWN_MAC).encode()), NOW);
+    hops.askForRouters();
+    assertThat(ByteBufUtil.hexDump(out.bytes())).contains("3333ff020304" + "0a740a00000a" + "86dd");
+
+    byte[] answer =
+        Discovery.answer(Packet6.in(Discovery.ask(Headers.BROADCAST, OWN_MAC, router)), 0x52);
+    out.bytes().clear();
+    hops.found(new PacketIn(0, answer, uplink, new byte[1]), NOW);
+    var expected = new Outbox(Unpooled.buffer());
+    expected.add(Hop.v6(1, router).rule(0x52));
+    assertThat(out).isEqualTo(expected);
   }
 }

@@ -47,7 +47,7 @@ class ResponderTest {
       byte[] frame = new byte[random.nextInt(120)];
       random.nextBytes(frame);
       if (frame.length > Headers.IP) {
-        Unpooled.wrappedBuffer(frame).setShort(12, i % 2 == 0 ? 0x0800 : 0x0806);
+        Unpooled.wrappedBuffer(frame).setShort(12, List.of(0x0800, 0x0806, 0x86dd).get(i % 3));
       }
       ask(questions.get(random.nextInt(questions.size())), frame);
     }

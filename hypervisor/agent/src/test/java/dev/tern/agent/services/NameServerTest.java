@@ -1,9 +1,11 @@
 package dev.tern.agent.services;
 
+import static java.net.InetAddress.ofLiteral;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.agent.services.NameServer.Host;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -29,9 +31,9 @@ class NameServerTest implements NameServer.Names {
   private final List<Host> hosts =
       new ArrayList<>(
           List.of(
-              new Host("web.shop.test", NETWORK, 0x0a00_0102),
-              new Host("web.shop.test", 2, 0x0a00_0202),
-              new Host("db.shop.test", 2, 0x0a00_0102)));
+              new Host("web.shop.test", NETWORK, ofLiteral("10.0.1.2")),
+              new Host("web.shop.test", 2, ofLiteral("10.0.2.2")),
+              new Host("db.shop.test", 2, ofLiteral("10.0.1.2"))));
   private final List<Message> forwarded = new ArrayList<>();
   private NameServer server = new NameServer(this::upstream);
 
@@ -42,6 +44,21 @@ class NameServerTest implements NameServer.Names {
     assertThat(answers("2.1.0.10.IN-ADDR.arpa.", Type.PTR)).isEqualTo("NOERROR [web.shop.test.]");
     assertThat(ask(query("WeB.Shop.test.", Type.A), false).getSection(Section.ANSWER).toString())
         .contains("WeB.Shop.test.");
+  }
+
+  @Test
+  void aDualStackHostHasBothAddressesAndBothReverseNames() throws IOException {
+    hosts.add(new Host("db.shop.test", 2, ofLiteral("2001:db8::a")));
+    assertThat(answers("db.shop.test.", Type.AAAA)).isEqualTo("NOERROR [2001:db8:0:0:0:0:0:a]");
+    assertThat(answers("db.shop.test.", Type.A)).isEqualTo("NOERROR [10.0.1.2]");
+    String reverse = "A." + "0.".repeat(23) + "8.B.d.0.1.0.0.2.IP6.arpa.";
+    assertThat(answers(reverse, Type.PTR)).isEqualTo("NOERROR [db.shop.test.]");
+    assertThat(answers("0.".repeat(30) + "d.f.ip6.arpa.", Type.PTR)).isEqualTo("NXDOMAIN []");
+    assertThat(forwarded).isEmpty();
+    for (String none :
+        List.of(reverse.substring(2), "0." + reverse, "x" + reverse, "258.1.0.10.in-addr.arpa.")) {
+      assertThat(answers(none, Type.TXT)).isEqualTo("NOERROR [upstream]");
+    }
   }
 
   @Test
@@ -73,7 +90,8 @@ class NameServerTest implements NameServer.Names {
 
   @Test
   void anAnswerTooLongForADatagramIsMarkedAndComesWholeByTcp() throws IOException {
-    IntStream.range(0, 200).forEach(i -> hosts.add(new Host("many.shop.test", NETWORK, i)));
+    IntStream.range(0, 200)
+        .forEach(i -> hosts.add(new Host("many.shop.test", NETWORK, ofLiteral("10.0.0." + i))));
     byte[] query = query("many.shop.test.", Type.A);
     assertThat(ask(query, false).getHeader().getFlag(Flags.TC)).isTrue();
     assertThat(ask(query, false).numBytes()).isLessThanOrEqualTo(NameServer.MOST_BYTES);
@@ -126,13 +144,13 @@ class NameServerTest implements NameServer.Names {
   }
 
   @Override
-  public List<Host> called(String name) {
+  public List<Host> called(String name, boolean withIpv6) {
     return hosts.stream().filter(host -> host.name().equals(name)).toList();
   }
 
   @Override
-  public List<Host> at(int ip) {
-    return hosts.stream().filter(host -> host.ip() == ip).toList();
+  public List<Host> at(InetAddress ip) {
+    return hosts.stream().filter(host -> host.ip().equals(ip)).toList();
   }
 
   @Override

@@ -1,0 +1,208 @@
+package dev.tern.agent.answer;
+
+import dev.tern.agent.answer.Advertisement.Prefix;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Messages;
+import dev.tern.openflow.Reply;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Lease6;
+import dev.tern.universal.Question;
+import dev.tern.universal.Seat;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.stream.Collectors;
+
+/**
+ * Sends the router advertisements that nobody asked for: each minute, and a few soon after a
+ * change. It remembers only what it has said, so that it can take that back.
+ */
+final class Advertiser {
+  static final long PERIOD_MILLIS = 60_000;
+  static final long REPEAT_MILLIS = 3000;
+
+  /** So that thousands of guests, after a start or a change, hold up no answer. */
+  static final int MOST_AT_ONCE = 128;
+
+  /** No table has this number, so no other reading has it as its xid. */
+  static final int XID = 0x600;
+
+  private static final int REPEATS = 2;
+  private static final int MOST_FORMER = 4;
+
+  /** A port, as the rules know its frames. */
+  private record Guest(long mark, int number, long mac) {
+    static Guest in(Match match) {
+      return new Guest(
+          match.value(InterfaceMap.MARK),
+          (int) match.value(MatchField.IN_PORT),
+          match.value(MatchField.ETH_SRC));
+    }
+
+    /** A tap that has not spoken yet gets nothing, since it would keep that until it is stale. */
+    List<Action> way() {
+      return mark == Seat.UNMARKED
+          ? List.of(Action.output(number))
+          : List.of(
+              Action.set(InterfaceMap.MARK, mark),
+              Action.set(InterfaceMap.ARRIVING, 1),
+              Action.resubmit(InterfaceMap.TO));
+    }
+  }
+
+  private record Link(long network, Lease6 lease) {}
+
+  private static final class Told {
+    final SequencedSet<Prefix> former = new LinkedHashSet<>();
+    Advertisement latest;
+    int repeats = REPEATS;
+    long dueAt;
+
+    Told(Advertisement first, long now) {
+      latest = first;
+      dueAt = now;
+    }
+
+    void change(Advertisement next, long now) {
+      if (!next.equals(latest)) {
+        former.addLast(latest.prefix());
+        if (next.lease().advertised()) {
+          former.remove(next.prefix());
+        }
+        if (former.size() > MOST_FORMER) {
+          former.removeFirst();
+        }
+        latest = next;
+        repeats = REPEATS;
+        dueAt = Math.min(dueAt, now);
+      }
+    }
+  }
+
+  private final Outbox out;
+  private final Map<Guest, Link> links = new HashMap<>();
+  private final Map<Long, Integer> mtus = new HashMap<>();
+  private final Map<Guest, Told> told = new HashMap<>();
+
+  /** Those whose rule has gone, until the switch has said if their ports are still here. */
+  private final Map<Guest, Told> lost = new HashMap<>();
+
+  private int asking;
+
+  private Advertiser(Outbox out) {
+    this.out = out;
+  }
+
+  static void register(Desk desk) {
+    var advertiser = new Advertiser(desk.out);
+    desk.reads(Question.MTUS, advertiser::mtusAre);
+    desk.reads(Lease6.TABLE, advertiser::linksAre);
+    desk.overhears(
+        (reply, now) -> {
+          if (reply instanceof Reply.Flows part && part.xid() == XID) {
+            advertiser.admitted(part, now);
+          }
+        });
+    desk.ticks(() -> !advertiser.told.isEmpty(), advertiser::tick);
+  }
+
+  private void mtusAre(List<EncodedRule> rules, long now) {
+    mtus.clear();
+    for (Rule rule : decoded(rules)) {
+      mtus.put(
+          rule.match().value(Question.NETWORK.field()),
+          (int) Question.loadedBy(rule, Question.MTU.field()));
+    }
+    compare(now);
+  }
+
+  private void linksAre(List<EncodedRule> rules, long now) {
+    links.clear();
+    for (Rule rule : decoded(rules)) {
+      Lease6.in(rule)
+          .ifPresent(
+              lease ->
+                  links.put(
+                      Guest.in(rule.match()),
+                      new Link(Question.loadedBy(rule, Question.NETWORK.field()), lease)));
+    }
+    List<Guest> gone = told.keySet().stream().filter(guest -> !links.containsKey(guest)).toList();
+    gone.forEach(guest -> lost.put(guest, told.remove(guest)));
+    if (!gone.isEmpty()) {
+      // A port may have lost only the MAC of one of its pairs.
+      var served = links.keySet().stream().map(Guest::way).collect(Collectors.toSet());
+      lost.keySet().removeIf(guest -> served.contains(guest.way()));
+      asking++;
+      Messages.dumpFlows(out.bytes(), XID, InterfaceMap.ADMIT);
+    }
+    compare(now);
+  }
+
+  private void compare(long now) {
+    links.forEach(
+        (guest, link) -> {
+          int mtu = mtus.getOrDefault(link.network, mtus.getOrDefault(0L, Packet6.LEAST_MTU));
+          var next = new Advertisement(guest.mac, link.lease, mtu);
+          Told before = told.get(guest);
+          if (before != null) {
+            before.change(next, now);
+          } else if (link.lease.advertised()) {
+            told.put(guest, new Told(next, now));
+          }
+        });
+  }
+
+  /** A port that is still here has lost IPv6. One that has migrated must keep its router. */
+  private void admitted(Reply.Flows part, long now) {
+    for (Rule rule : decoded(part.rules())) {
+      Guest guest = Guest.in(rule.match());
+      Told before = lost.remove(guest);
+      if (before != null) {
+        Advertisement last = before.latest;
+        var none = new Lease6(last.lease().ip(), false, false, false);
+        before.change(new Advertisement(last.mac(), none, last.mtu()), now);
+        told.put(guest, before);
+      }
+    }
+    if (!part.more() && --asking == 0) {
+      lost.clear();
+      compare(now); // It may have IPv6 again by now.
+    }
+  }
+
+  private void tick(long now) {
+    if (out.full()) {
+      return;
+    }
+    told.entrySet().stream()
+        .filter(each -> each.getValue().dueAt <= now)
+        .sorted(Comparator.comparingLong(each -> each.getValue().dueAt))
+        .limit(MOST_AT_ONCE)
+        .toList()
+        .forEach(each -> tell(each.getKey(), each.getValue(), now));
+  }
+
+  private void tell(Guest guest, Told what, long now) {
+    out.send(guest.way(), what.latest.frame(Discovery.ALL_NODES, what.former));
+    if (what.repeats > 0) {
+      what.repeats--;
+      what.dueAt = now + REPEAT_MILLIS;
+    } else if (what.latest.lease().advertised()) {
+      what.former.clear();
+      what.dueAt = now + PERIOD_MILLIS;
+    } else {
+      told.remove(guest);
+    }
+  }
+
+  private static List<Rule> decoded(List<EncodedRule> rules) {
+    return rules.stream().flatMap(rule -> rule.decode().stream()).toList();
+  }
+}

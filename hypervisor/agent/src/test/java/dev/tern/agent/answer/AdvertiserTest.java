@@ -1,0 +1,143 @@
+package dev.tern.agent.answer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.agent.answer.Advertisement.Prefix;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.Bits;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Reply;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Lease6;
+import dev.tern.universal.Question;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AdvertiserTest {
+  private static final long MAC = 0x5254_0000_0102L;
+  private static final long OLD = 0x2001_0db8_0000_0001L;
+  private static final long NEW = OLD + 1;
+  private static final int PACKET_OUT = 13;
+
+  private final ByteBuf out = Unpooled.buffer();
+  private final Desk desk = new Desk(out);
+  private long now = -1_000_000;
+
+  @BeforeEach
+  void register() {
+    Advertiser.register(desk);
+    mtuIs(1450);
+  }
+
+  @Test
+  void aGuestHearsThreeAtFirstAndThenOneAMinute() throws Exception {
+    tableHas(Lease6.TABLE, link(1, lease(OLD, true)), link(2, lease(OLD, false)));
+    assertThat(sentWithin(10)).hasSize(3).allMatch(it -> it.endsWith(frame(OLD, true, 1450)));
+    assertThat(sentWithin(600)).hasSize(10);
+  }
+
+  @Test
+  void aChangeIsToldAtOnceAndEndsTheFormerPrefix() throws Exception {
+    tableHas(Lease6.TABLE, link(1, lease(OLD, true)));
+    sentWithin(10);
+    mtuIs(1300);
+    assertThat(sentWithin(1)).singleElement().asString().endsWith(frame(OLD, true, 1300));
+    tableHas(Lease6.TABLE, link(1, lease(NEW, true)));
+    assertThat(sentWithin(10)).hasSize(3).allMatch(it -> it.endsWith(frame(NEW, true, 1300, OLD)));
+  }
+
+  @Test
+  void aPortThatLosesIpv6IsToldAndOneThatLeavesIsNot() throws Exception {
+    tableHas(Lease6.TABLE, link(1, lease(OLD, true)), link(2, lease(NEW, true)));
+    sentWithin(10);
+    tableHas(Lease6.TABLE);
+    tableHas(Advertiser.XID, Rule.of(InterfaceMap.ADMIT, 3, port(1).with(Question.ADDRESS, 5)));
+    assertThat(sentWithin(600))
+        .hasSize(3)
+        .allMatch(it -> it.endsWith(frame(OLD, false, 1450, OLD)));
+    assertThat(desk.busy()).isFalse();
+  }
+
+  @Test
+  void aPortThatLosesOneOfItsMacsKeepsItsRouter() throws Exception {
+    Rule own = link(1, lease(OLD, true));
+    Match pair = Match.ANY.with(InterfaceMap.MARK, 1).with(MatchField.ETH_SRC, MAC + 1);
+    tableHas(Lease6.TABLE, own, new Rule(Lease6.TABLE, 0, pair, own.actions()));
+    sentWithin(10);
+    tableHas(Lease6.TABLE, own);
+    tableHas(Advertiser.XID, Rule.of(InterfaceMap.ADMIT, 2, pair));
+    assertThat(sentWithin(10)).isEmpty();
+  }
+
+  @Test
+  void aCrowdIsToldInTurn() throws Exception {
+    int count = 8 * Advertiser.MOST_AT_ONCE;
+    tableHas(
+        Lease6.TABLE,
+        IntStream.rangeClosed(1, count)
+            .mapToObj(i -> link(i, lease(OLD, true)))
+            .toArray(Rule[]::new));
+    List<String> first = sentWithin(1);
+    assertThat(first).hasSize(count / 2);
+    assertThat(sentWithin(1)).hasSize(count / 2).doesNotContainAnyElementsOf(first);
+  }
+
+  private static Lease6 lease(long prefix, boolean advertised) {
+    return new Lease6(new Bits(prefix, Discovery.interfaceId(MAC)), advertised, true, true);
+  }
+
+  private static String frame(long prefix, boolean advertised, int mtu, Long... former) {
+    return ByteBufUtil.hexDump(
+        new Advertisement(MAC, lease(prefix, advertised), mtu)
+            .frame(
+                Discovery.ALL_NODES, Stream.of(former).map(it -> new Prefix(it, true)).toList()));
+  }
+
+  private static Match port(long mark) {
+    return Match.ANY.with(InterfaceMap.MARK, mark).with(MatchField.ETH_SRC, MAC);
+  }
+
+  private static Rule link(long mark, Lease6 lease) {
+    return Rule.of(
+        Lease6.TABLE,
+        0,
+        port(mark),
+        Action.set(Question.NETWORK, 7),
+        new Action.Controller(Question.AGENT, HexFormat.of().formatHex(lease.encode())));
+  }
+
+  private void mtuIs(int mtu) {
+    Match network = Match.ANY.with(Question.NETWORK, 7);
+    tableHas(Question.MTUS, Rule.of(Question.MTUS, 1, network, Action.set(Question.MTU, mtu)));
+  }
+
+  private void tableHas(int xid, Rule... rules) {
+    desk.handle(new Reply.Flows(xid, Stream.of(rules).map(Rule::encode).toList(), false), now);
+  }
+
+  /** The messages that send a frame, in hex. */
+  private List<String> sentWithin(int seconds) throws Exception {
+    for (int i = 0; i < 4 * seconds; i++) {
+      now += 250;
+      desk.tick(now);
+    }
+    List<String> sent = new ArrayList<>();
+    while (out.isReadable()) {
+      ByteBuf message = out.readSlice(out.getUnsignedShort(out.readerIndex() + 2));
+      if (message.getByte(1) == PACKET_OUT) {
+        sent.add(ByteBufUtil.hexDump(message));
+      }
+    }
+    return sent;
+  }
+}
