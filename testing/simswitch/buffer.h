@@ -14,6 +14,10 @@ struct buffer {
     size_t capacity;
 };
 
+/* For a buffer that holds an array. */
+#define COUNT(buffer, type) ((buffer).size / sizeof(type))
+#define ITEM(buffer, type, i) ((type *) (buffer).data + (i))
+
 /* Prints the message and exits with status 1. */
 _Noreturn void fatal(const char *format, ...);
 
@@ -82,6 +86,11 @@ static inline unsigned get16(const uint8_t *at)
 static inline uint32_t get32(const uint8_t *at)
 {
     return (uint32_t) get16(at) << 16 | get16(at + 2);
+}
+
+static inline uint64_t get64(const uint8_t *at)
+{
+    return (uint64_t) get32(at) << 32 | get32(at + 4);
 }
 
 static inline size_t padded(size_t length)

@@ -1,5 +1,6 @@
 #include "bundle.h"
 
+#include "pool.h"
 #include "reply.h"
 
 #define BUNDLE_BYTES 16
@@ -146,6 +147,22 @@ enum error bundle_add(struct bundles *bundles, const uint8_t *message, int64_t n
     }
     enum error error = transaction_add(&bundle->transaction, message + BUNDLE_BYTES);
     return error == OK ? OK : discard(bundle, error);
+}
+
+void bundles_expect(const uint8_t *messages, size_t bytes)
+{
+    while (pool_bytes && bytes >= HEADER_BYTES) {
+        size_t length = get16(messages + 2);
+        if (length < HEADER_BYTES || length > bytes) {
+            break;
+        }
+        if (messages[1] == BUNDLE_ADD && length > BUNDLE_BYTES) {
+            transaction_expect(messages + BUNDLE_BYTES, length - BUNDLE_BYTES);
+        }
+        messages += length;
+        bytes -= length;
+    }
+    pool_fetch();
 }
 
 int64_t bundles_expire(struct bundles *bundles, int64_t limit_ms, struct buffer *out)

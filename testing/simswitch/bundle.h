@@ -28,6 +28,9 @@ enum error bundle_control(struct bundles *, const uint8_t *message, int64_t now_
                           struct buffer *out);
 enum error bundle_add(struct bundles *, const uint8_t *message, int64_t now_ms);
 
+/* Has the pool fetch what the adds among some unchecked messages will need. */
+void bundles_expect(const uint8_t *messages, size_t bytes);
+
 /* Discards the bundles last used at or before the limit, each with an error. Returns when the
  * stalest of the others was last used, or NEVER. */
 int64_t bundles_expire(struct bundles *, int64_t limit_ms, struct buffer *out);

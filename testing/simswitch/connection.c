@@ -30,6 +30,7 @@ void connection_close(struct connection *connection)
     close(connection->socket);
     monitor_close(&connection->out);
     bundles_free(&connection->bundles);
+    dump_free(&connection->dump);
     buffer_free(&connection->in);
     buffer_free(&connection->out);
     free(connection);
@@ -82,7 +83,7 @@ static enum error handle(struct connection *connection, const uint8_t *message, 
     case FLOW_MOD:
         return apply_alone(message, out);
     case MULTIPART_REQUEST:
-        return dump_answer(message, out);
+        return dump_answer(message, out, &connection->dump);
     case BARRIER_REQUEST:
         start = reply_begin(out, BARRIER_REPLY, xid);
         break;
@@ -111,7 +112,12 @@ static enum error handle(struct connection *connection, const uint8_t *message, 
 
 bool connection_wants_input(const struct connection *connection)
 {
-    return connection->out.size < MAX_UNSENT_BYTES;
+    return connection->out.size < MAX_UNSENT_BYTES && !connection->dump.ahead.size;
+}
+
+bool connection_has_output(const struct connection *connection)
+{
+    return connection->out.size || connection->dump.ahead.size;
 }
 
 static bool is_passing(int error)
@@ -127,6 +133,7 @@ void connection_receive(struct connection *connection, int64_t now_ms)
     if (count > 0) {
         in->size += (size_t) count;
         connection->heard_ms = now_ms;
+        bundles_expect(in->data, in->size);
     } else if (count == 0 || !is_passing(errno)) {
         connection->broken = true;
     }
@@ -157,15 +164,16 @@ static bool handle_messages(struct connection *connection, int64_t now_ms)
 
 static void send_answers(struct connection *connection)
 {
-    struct buffer *out = &connection->out;
+    struct buffer *out = connection->dump.ahead.size ? &connection->dump.ahead : &connection->out;
     ssize_t count = out->size ? write(connection->socket, out->data, out->size) : 0;
     if (count >= 0) {
         buffer_consume(out, (size_t) count);
     } else if (!is_passing(errno)) {
         connection->broken = true;
     }
-    if (out->size == 0) {
-        monitor_drained(out);
+    dump_continue(&connection->dump);
+    if (!connection_has_output(connection)) {
+        monitor_drained(&connection->out);
     }
 }
 

@@ -3,6 +3,7 @@
 #define CONNECTION_H
 
 #include "bundle.h"
+#include "dump.h"
 
 struct connection {
     int socket; /* Non-blocking. */
@@ -12,6 +13,7 @@ struct connection {
     int64_t heard_ms;
     struct buffer in;
     struct buffer out;
+    struct dump dump;
     struct bundles bundles;
 };
 
@@ -21,6 +23,7 @@ void connection_close(struct connection *);
 
 /* False while so many answers are unsent that no more requests are taken. */
 bool connection_wants_input(const struct connection *);
+bool connection_has_output(const struct connection *);
 
 /* Reads once. */
 void connection_receive(struct connection *, int64_t now_ms);

@@ -1,6 +1,7 @@
 #include "dump.h"
 
 #include "monitor.h"
+#include "pool.h"
 #include "reply.h"
 #include "table.h"
 
@@ -42,7 +43,37 @@ static void put_entry(struct buffer *out, const struct rule *rule)
     put_bytes(out, rule->bytes + rule->match_length, rule->length - rule->match_length);
 }
 
-static enum error dump_rules(const uint8_t *request, struct buffer *out)
+static void put_part(struct dump *dump, struct buffer *out)
+{
+    size_t start = begin_part(out, dump->request);
+    for (; dump->done < COUNT(dump->rules, struct rule *); dump->done++) {
+        const struct rule *rule = *ITEM(dump->rules, struct rule *, dump->done);
+        if (out->size - start + entry_bytes(rule) > MAX_MESSAGE_BYTES) {
+            set_number(out->data + start + 10, 2, MORE_FOLLOWS);
+            reply_end(out, start);
+            return;
+        }
+        put_entry(out, rule);
+    }
+    reply_end(out, start);
+    buffer_free(&dump->rules);
+    dump->done = 0;
+}
+
+void dump_continue(struct dump *dump)
+{
+    if (dump->rules.size && !dump->ahead.size) {
+        put_part(dump, &dump->ahead);
+    }
+}
+
+void dump_free(struct dump *dump)
+{
+    buffer_free(&dump->rules);
+    buffer_free(&dump->ahead);
+}
+
+static enum error dump_rules(const uint8_t *request, struct buffer *out, struct dump *dump)
 {
     size_t length = get16(request + 2);
     if (length < FLOW_REQUEST_BYTES) {
@@ -56,16 +87,16 @@ static enum error dump_rules(const uint8_t *request, struct buffer *out)
     };
     TRY(match_read(request + FLOW_REQUEST_BYTES, length - FLOW_REQUEST_BYTES, &filter.match));
 
-    size_t start = begin_part(out, request);
-    for (const struct rule *rule = NULL; (rule = table_next(rule, &filter));) {
-        if (out->size - start + entry_bytes(rule) > MAX_MESSAGE_BYTES) {
-            set_number(out->data + start + 10, 2, MORE_FOLLOWS);
-            reply_end(out, start);
-            start = begin_part(out, request);
-        }
-        put_entry(out, rule);
+    memcpy(dump->request, request, sizeof dump->request);
+    table_select(&filter, &dump->rules);
+    do { /* An own rule may be freed by the next commit. */
+        put_part(dump, out);
+    } while (dump->rules.size && !pool_has(*ITEM(dump->rules, struct rule *, dump->done)));
+    if (dump->rules.size) {
+        buffer_free(&dump->ahead);
+        dump->ahead = *out;
+        *out = (struct buffer) {0};
     }
-    reply_end(out, start);
     return OK;
 }
 
@@ -78,14 +109,14 @@ static void describe_tables(const uint8_t *request, struct buffer *out)
     reply_end(out, start);
 }
 
-enum error dump_answer(const uint8_t *request, struct buffer *out)
+enum error dump_answer(const uint8_t *request, struct buffer *out, struct dump *dump)
 {
     if (get16(request + 2) < MULTIPART_BYTES) {
         return REQUEST_BAD_LENGTH;
     }
     switch (get16(request + 8)) {
     case FLOW_DESCRIPTIONS:
-        return dump_rules(request, out);
+        return dump_rules(request, out, dump);
     case FLOW_MONITOR:
         TRY(monitor_request(request, out));
         reply_end(out, begin_part(out, request));

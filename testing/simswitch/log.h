@@ -11,9 +11,11 @@ void log_open(const char *path);
 /* Appends the text of a rule's key, which is all of a "del" entry and the start of an "add". */
 void log_format_key(struct buffer *, const struct rule *, const struct match *);
 
-/* These three make one line. Deletions come first. */
+/* These make one line. Deletions come first. Shared rules are named by number. */
 void log_deleted(const struct rule *);
-void log_added(const struct rule *, const uint8_t *text, size_t length);
+void log_added(struct rule *, const struct buffer *texts);
+void log_deleted_shared(uint32_t number);
+void log_added_shared(uint32_t number);
 void log_write(void);
 
 #endif

@@ -5,11 +5,13 @@
 #include <stdlib.h>
 
 #include "log.h"
+#include "pool.h"
 #include "server.h"
 #include "transaction.h"
 
 static const char usage[] =
     "usage: tern-switch --listen IP:PORT --datapath-id HEX --log FILE [--bundle-idle-ms 10000]\n"
+    "                   [--shared-rules FOLDER]\n"
     "SIGUSR1 makes it refuse rules, and SIGUSR2 makes it accept them again.";
 
 static uint64_t parse_number(const char *option, const char *text, int base, size_t max_digits)
@@ -36,7 +38,7 @@ static void handle_signal(int signal, void (*handler)(int))
 
 int main(int argc, char **argv)
 {
-    const char *address = "", *datapath = "", *log_path = "", *idle = "10000";
+    const char *address = "", *datapath = "", *log_path = "", *idle = "10000", *shared = "";
     for (int i = 1; i < argc; i += 2) {
         if (!strcmp(argv[i], "--help")) {
             puts(usage);
@@ -45,6 +47,7 @@ int main(int argc, char **argv)
         const char **value = !strcmp(argv[i], "--listen") ? &address
             : !strcmp(argv[i], "--datapath-id") ? &datapath
             : !strcmp(argv[i], "--log") ? &log_path
+            : !strcmp(argv[i], "--shared-rules") ? &shared
             : !strcmp(argv[i], "--bundle-idle-ms") ? &idle : NULL;
         if (value && i + 1 < argc) {
             *value = argv[i + 1];
@@ -64,6 +67,9 @@ int main(int argc, char **argv)
 
     /* Listen first: a second start on the same port must not log a boot of the running switch. */
     int listener = server_listen(address);
+    if (*shared) {
+        pool_open(shared);
+    }
     log_open(log_path);
     server_run(listener, datapath_id, bundle_idle_ms);
 }

@@ -96,7 +96,7 @@ static void await(struct pollfd *polled, int listener, int timeout_ms)
     for (size_t i = 0; i < connection_count; i++) {
         const struct connection *connection = connections[i];
         short events = (connection_wants_input(connection) ? POLLIN : 0)
-            | (connection->out.size ? POLLOUT : 0);
+            | (connection_has_output(connection) ? POLLOUT : 0);
         polled[i] = (struct pollfd) {.fd = connection->socket, .events = events};
     }
     polled[connection_count] = (struct pollfd) {.fd = listener, .events = POLLIN};

@@ -2,6 +2,9 @@
 
 #include <stdlib.h>
 
+#include "holding.h"
+#include "pool.h"
+
 static struct rule **buckets;
 static size_t bucket_count; /* A power of two, once there has been a rule. */
 static size_t rule_count;
@@ -9,60 +12,6 @@ static size_t rule_count;
 /* Every bundle searches the version table and the one after it, where Open vSwitch has an index.
  * So the tables from there on have a bucket of their own. */
 static struct rule *versions;
-
-static uint32_t hash_key(const struct rule *rule)
-{
-    uint64_t hash = (uint64_t) rule->table << 16 | rule->priority;
-    for (size_t at = 0; at < rule->match_length; at += 8) {
-        uint64_t word;
-        memcpy(&word, rule->bytes + at, 8);
-        hash = (hash + word) * UINT64_C(0x9e3779b97f4a7c15);
-        hash ^= hash >> 29;
-    }
-    return (uint32_t) (hash * UINT64_C(0x9e3779b97f4a7c15) >> 32);
-}
-
-struct rule *rule_create(unsigned table, unsigned priority, uint64_t cookie,
-                         const struct match *match, const uint8_t *instructions, size_t length)
-{
-    static struct buffer key;
-    key.size = 0;
-    match_write(&key, match);
-
-    struct rule *rule = reallocate(NULL, sizeof *rule + key.size + length);
-    *rule = (struct rule) {
-        .cookie = cookie,
-        .priority = (uint16_t) priority,
-        .match_length = (uint16_t) key.size,
-        .length = (uint16_t) (key.size + length),
-        .table = (uint8_t) table,
-    };
-    memcpy(rule->bytes, key.data, key.size);
-    memcpy(rule->bytes + key.size, instructions, length);
-    rule->hash = hash_key(rule);
-    return rule;
-}
-
-void rule_match(const struct rule *rule, struct match *match)
-{
-    if (match_read(rule->bytes, rule->match_length, match) != OK) {
-        fatal("a stored match does not decode");
-    }
-}
-
-static bool passes(const struct rule *rule, const struct filter *filter)
-{
-    if ((filter->table != ALL_TABLES && filter->table != rule->table)
-        || (rule->cookie ^ filter->cookie) & filter->cookie_mask) {
-        return false;
-    }
-    if (filter->match.count == 0) {
-        return true;
-    }
-    struct match match;
-    rule_match(rule, &match);
-    return match_covers(&filter->match, &match);
-}
 
 static struct rule **bucket_of(const struct rule *rule)
 {
@@ -72,13 +21,11 @@ static struct rule **bucket_of(const struct rule *rule)
 struct rule *table_find(const struct rule *key)
 {
     for (struct rule *rule = buckets ? *bucket_of(key) : NULL; rule; rule = rule->next) {
-        if (rule->hash == key->hash && rule->table == key->table && rule->priority == key->priority
-            && rule->match_length == key->match_length
-            && !memcmp(rule->bytes, key->bytes, key->match_length)) {
+        if (rule_has_key_of(rule, key)) {
             return rule;
         }
     }
-    return NULL;
+    return key->table < VERSION_TABLE ? holding_find(key) : NULL;
 }
 
 static void link_rule(struct rule *rule)
@@ -107,6 +54,10 @@ static void grow(void)
 
 void table_insert(struct rule *rule)
 {
+    if (pool_has(rule)) {
+        holding_insert(rule);
+        return;
+    }
     if (rule_count++ >= bucket_count / 2) {
         grow();
     }
@@ -116,6 +67,10 @@ void table_insert(struct rule *rule)
 
 void table_remove(struct rule *rule)
 {
+    if (pool_has(rule)) {
+        holding_remove(rule);
+        return;
+    }
     struct rule **link = bucket_of(rule);
     while (*link != rule) {
         link = &(*link)->next;
@@ -125,27 +80,22 @@ void table_remove(struct rule *rule)
     rule_count--;
 }
 
-/* The version table comes first. */
-static struct rule *next_in(const struct rule *rule, unsigned table)
+static void select_in(struct rule *bucket, const struct filter *filter, struct buffer *selected)
 {
-    struct rule *next = rule ? rule->next : versions;
-    if (next || (table >= VERSION_TABLE && table != ALL_TABLES)) {
-        return next;
-    }
-    bool begun = rule && rule->table < VERSION_TABLE;
-    for (size_t i = begun ? (size_t) (bucket_of(rule) - buckets) + 1 : 0; i < bucket_count; i++) {
-        if (buckets[i]) {
-            return buckets[i];
+    for (struct rule *rule = bucket; rule; rule = rule->next) {
+        if (filter_admits(filter, rule->table, rule->cookie) && filter_covers(filter, rule)) {
+            put_bytes(selected, &rule, sizeof rule);
         }
     }
-    return NULL;
 }
 
-struct rule *table_next(const struct rule *rule, const struct filter *filter)
+void table_select(const struct filter *filter, struct buffer *selected)
 {
-    struct rule *next = next_in(rule, filter->table);
-    while (next && !passes(next, filter)) {
-        next = next_in(next, filter->table);
+    select_in(versions, filter, selected);
+    if (filter->table < VERSION_TABLE || filter->table == ALL_TABLES) {
+        for (size_t i = 0; i < bucket_count; i++) {
+            select_in(buckets[i], filter, selected);
+        }
+        holding_select(filter, selected);
     }
-    return next;
 }

@@ -1,12 +1,21 @@
 #include "transaction.h"
 
 #include <stdlib.h>
+#ifdef __GLIBC__
+#include <malloc.h>
+#else
+#define malloc_trim(pad) (void) 0
+#endif
 
 #include "actions.h"
+#include "holding.h"
 #include "log.h"
 #include "monitor.h"
+#include "pool.h"
 
 #define FLOW_MOD_BYTES 48
+#define FETCHED_AHEAD 12
+#define MANY_STEPS 8192
 #define MAX_STEPS (4 * 1000 * 1000)
 
 /* Leaves room for the headers of a dump. */
@@ -18,13 +27,11 @@ enum { CHECK_OVERLAP = 2 };
 /* An add with this cookie takes that of the rule it replaces. */
 #define NO_COOKIE UINT64_MAX
 
+/* Steps and edits are small, since hundreds of switches may each be taking 200,000 of them. */
 struct step {
-    struct rule *rule; /* Owned by the step until a commit hands it to the table. */
-    uint64_t cookie_mask;
-    size_t text_start;
-    size_t text_length;
+    struct rule *rule; /* Unless shared, owned by the step until a commit hands it to the table. */
     uint32_t xid;
-    enum command command;
+    uint8_t command;
     bool check_overlap;
     bool names_group; /* No group exists, which Open vSwitch finds only at the commit. */
 };
@@ -32,20 +39,17 @@ struct step {
 /* One rule put in the table or taken out. A modification puts in a rule that no step owns. */
 struct edit {
     struct rule *rule;
-    struct step *step;
-    enum event event;
-    bool replaced;
-    size_t text_start;
-    size_t text_length;
+    uint32_t number; /* If the rule is shared. It spares the log a visit to the pool. */
+    unsigned step : 24;
+    unsigned event : 7;
+    bool replaced : 1;
 };
 
 volatile sig_atomic_t refusing_rules;
 
-/* The edits of the commit under way. */
+/* The edits of the commit under way, and the step that it has reached. */
 static struct buffer edits;
-
-#define COUNT(buffer, type) ((buffer).size / sizeof(type))
-#define ITEM(buffer, type, i) ((type *) (buffer).data + (i))
+static uint32_t current_step;
 
 static enum error check_header(const uint8_t *message)
 {
@@ -76,15 +80,67 @@ static bool names_group(const uint8_t *instructions, size_t length)
 }
 
 /* Appends the rule's entry in the log, and checks its actions. */
-static enum error format_rule(struct buffer *texts, const struct rule *rule,
-                              const struct match *match)
+static enum error format_rule(struct buffer *texts, struct rule *rule, const struct match *match)
 {
+    rule->text_start = (uint32_t) texts->size;
     if (rule->table != VERSION_TABLE) {
         log_format_key(texts, rule, match);
         put_string(texts, " actions=");
     }
-    return actions_format(texts, rule->bytes + rule->match_length,
-                          (size_t) (rule->length - rule->match_length), rule->table, match);
+    TRY(actions_format(texts, rule->bytes + rule->match_length,
+                       (size_t) (rule->length - rule->match_length), rule->table, match));
+    rule->text_length = (uint32_t) texts->size - rule->text_start;
+    return texts->size <= UINT32_MAX ? OK : BUNDLE_TOO_MANY_MESSAGES;
+}
+
+static void free_rule(struct rule *rule)
+{
+    if (!pool_has(rule)) {
+        free(rule);
+    }
+}
+
+/* Checks the actions of an add or a modification. An add's rule goes to the pool, if it can. */
+static enum error check_actions(struct step *step, const struct match *match, struct buffer *texts)
+{
+    struct rule *rule = step->rule, *shared = NULL;
+    bool sharable = step->command == ADD && rule->table < VERSION_TABLE && rule->cookie != NO_COOKIE;
+    if (sharable) {
+        shared = pool_find(rule->table, rule->priority, rule->cookie, rule->bytes, rule->length);
+    }
+    if (!shared) {
+        TRY(format_rule(texts, rule, match));
+        shared = sharable ? pool_add(rule, texts->data + rule->text_start, rule->text_length) : NULL;
+        texts->size = shared ? rule->text_start : texts->size;
+    }
+    if (shared) {
+        free(rule);
+        step->rule = shared;
+    }
+    return OK;
+}
+
+static enum error read_rule(struct step *step, const uint8_t *message, struct buffer *texts)
+{
+    size_t length = get16(message + 2), kept = texts->size;
+    struct match match;
+    TRY(match_read(message + FLOW_MOD_BYTES, length - FLOW_MOD_BYTES, &match));
+    TRY(check_header(message));
+
+    const uint8_t *instructions = message + FLOW_MOD_BYTES + match_bytes(message + FLOW_MOD_BYTES);
+    length = step->command < DELETE ? (size_t) (message + length - instructions) : 0;
+    step->rule = rule_create(message[24], get16(message + 30), get64(message + 8), &match,
+                             instructions, length);
+    step->names_group = names_group(instructions, length);
+    enum error error =
+        step->command < DELETE && !step->names_group ? check_actions(step, &match, texts) : OK;
+    if (error != OK) {
+        texts->size = kept;
+        free(step->rule);
+    } else if (step->command != ADD) {
+        step->rule->cookie_mask = get64(message + 16);
+    }
+    return error;
 }
 
 enum error transaction_add(struct transaction *transaction, const uint8_t *message)
@@ -96,67 +152,72 @@ enum error transaction_add(struct transaction *transaction, const uint8_t *messa
     if (COUNT(transaction->steps, struct step) == MAX_STEPS) {
         return BUNDLE_TOO_MANY_MESSAGES;
     }
-    struct match match;
-    TRY(match_read(message + FLOW_MOD_BYTES, length - FLOW_MOD_BYTES, &match));
-    TRY(check_header(message));
-
-    struct buffer *texts = &transaction->texts;
     struct step step = {
-        .cookie_mask = get_number(message + 16, 8),
-        .text_start = texts->size,
         .xid = get32(message + 4),
         .command = message[25],
         .check_overlap = get16(message + 44) & CHECK_OVERLAP,
     };
-    const uint8_t *instructions = message + FLOW_MOD_BYTES + match_bytes(message + FLOW_MOD_BYTES);
-    length = step.command < DELETE ? (size_t) (message + length - instructions) : 0;
-    step.rule = rule_create(message[24], get16(message + 30), get_number(message + 8, 8), &match,
-                            instructions, length);
-    step.names_group = names_group(instructions, length);
-    if (step.command < DELETE && !step.names_group) {
-        enum error error = format_rule(texts, step.rule, &match);
-        if (error != OK) {
-            texts->size = step.text_start;
-            free(step.rule);
-            return error;
-        }
-        step.text_length = texts->size - step.text_start;
+    /* If the pool has these very bytes, some switch has checked them. */
+    if (step.command == ADD && check_header(message) == OK) {
+        step.rule = pool_find(message[24], get16(message + 30), get64(message + 8),
+                              message + FLOW_MOD_BYTES, length - FLOW_MOD_BYTES);
+    }
+    if (!step.rule) {
+        TRY(read_rule(&step, message, &transaction->texts));
     }
     put_bytes(&transaction->steps, &step, sizeof step);
     return OK;
 }
 
-static void remove_rule(struct step *step, struct rule *rule, bool replaced)
+void transaction_expect(const uint8_t *message, size_t length)
 {
-    table_remove(rule);
-    struct edit edit = {.rule = rule, .step = step, .event = REMOVED, .replaced = replaced};
+    if (length > FLOW_MOD_BYTES && message[25] == ADD) {
+        pool_expect(message[24], get16(message + 30), get64(message + 8), message + FLOW_MOD_BYTES,
+                    length - FLOW_MOD_BYTES);
+    }
+}
+
+static void note_edit(struct rule *rule, enum event event, bool replaced)
+{
+    struct edit edit = {rule, pool_has(rule) ? rule->number : 0, current_step, event, replaced};
     put_bytes(&edits, &edit, sizeof edit);
 }
 
-static void insert_rule(struct edit edit, struct rule *old)
+static void remove_rule(struct rule *rule, bool replaced)
+{
+    table_remove(rule);
+    note_edit(rule, REMOVED, replaced);
+}
+
+static void insert_rule(struct rule *rule, enum event event, struct rule *old)
 {
     if (old) {
-        edit.rule->logged = old->logged;
-        remove_rule(edit.step, old, true);
+        if (!pool_has(rule)) {
+            rule->logged = old->logged;
+        }
+        remove_rule(old, true);
     }
-    table_insert(edit.rule);
-    put_bytes(&edits, &edit, sizeof edit);
+    table_insert(rule);
+    note_edit(rule, event, false);
 }
 
 static bool overlaps_another(const struct rule *rule)
 {
     struct filter same_table = {.table = rule->table};
+    struct buffer others = {0};
+    table_select(&same_table, &others);
     struct match match, other_match;
     rule_match(rule, &match);
-    for (struct rule *other = NULL; (other = table_next(other, &same_table));) {
+    bool overlaps = false;
+    for (size_t i = 0; !overlaps && i < COUNT(others, struct rule *); i++) {
+        const struct rule *other = *ITEM(others, struct rule *, i);
         if (other->priority == rule->priority) {
             rule_match(other, &other_match);
-            if (match_overlaps(&match, &other_match)) {
-                return true;
-            }
+            overlaps = match_overlaps(&match, &other_match);
         }
     }
-    return false;
+    buffer_free(&others);
+    return overlaps;
 }
 
 /* As in Open vSwitch, overlap is not checked when a rule with the very same key exists. */
@@ -172,8 +233,7 @@ static enum error add(struct step *step)
     if (old && step->rule->cookie == NO_COOKIE) {
         step->rule->cookie = old->cookie;
     }
-    insert_rule((struct edit) {step->rule, step, ADDED, false, step->text_start, step->text_length},
-                old);
+    insert_rule(step->rule, ADDED, old);
     return OK;
 }
 
@@ -189,32 +249,29 @@ static enum error modify(struct step *step, struct rule *old, struct buffer *tex
                                     given->bytes + given->match_length,
                                     (size_t) (given->length - given->match_length));
     bool same = rule->length == old->length && !memcmp(rule->bytes, old->bytes, old->length);
-    size_t start = texts->size;
     enum error error = format_rule(texts, rule, &match);
     if (same || error != OK) {
         free(rule);
         return error;
     }
-    insert_rule((struct edit) {rule, step, MODIFIED, false, start, texts->size - start}, old);
+    insert_rule(rule, MODIFIED, old);
     return OK;
 }
 
 /* Lists the rules that a modification or deletion is about. */
 static void select_rules(const struct step *step, struct buffer *selected)
 {
-    struct rule *rule = NULL;
+    const struct rule *given = step->rule;
     if (step->command == MODIFY_STRICT || step->command == DELETE_STRICT) {
-        rule = table_find(step->rule);
-        if (rule && !((rule->cookie ^ step->rule->cookie) & step->cookie_mask)) {
+        struct rule *rule = table_find(given);
+        if (rule && !((rule->cookie ^ given->cookie) & given->cookie_mask)) {
             put_bytes(selected, &rule, sizeof rule);
         }
         return;
     }
-    struct filter filter = {step->rule->table, step->rule->cookie, step->cookie_mask, {0}};
-    rule_match(step->rule, &filter.match);
-    while ((rule = table_next(rule, &filter))) {
-        put_bytes(selected, &rule, sizeof rule);
-    }
+    struct filter filter = {given->table, given->cookie, given->cookie_mask, {0}};
+    rule_match(given, &filter.match);
+    table_select(&filter, selected);
 }
 
 static enum error apply(struct step *step, struct buffer *texts)
@@ -234,7 +291,7 @@ static enum error apply(struct step *step, struct buffer *texts)
         if (step->command < DELETE) {
             TRY(modify(step, rule, texts));
         } else {
-            remove_rule(step, rule, false);
+            remove_rule(rule, false);
         }
     }
     return OK;
@@ -256,32 +313,37 @@ static void log_edits(const struct buffer *texts)
 {
     for (size_t i = 0; i < COUNT(edits, struct edit); i++) {
         struct edit *edit = ITEM(edits, struct edit, i);
-        if (edit->event == REMOVED && !edit->replaced && edit->rule->logged) {
+        bool deleted = edit->event == REMOVED && !edit->replaced;
+        if (deleted && edit->number) {
+            log_deleted_shared(edit->number);
+        } else if (deleted && edit->rule->logged) {
             log_deleted(edit->rule);
         }
     }
     for (size_t i = 0; i < COUNT(edits, struct edit); i++) {
         struct edit *edit = ITEM(edits, struct edit, i);
-        if (edit->event != REMOVED && edit->rule->installed) {
-            log_added(edit->rule, texts->data + edit->text_start, edit->text_length);
-            edit->rule->logged = true;
+        if (edit->event != REMOVED && holding_has(edit->number)) {
+            log_added_shared(edit->number);
+        } else if (edit->event != REMOVED && edit->rule->installed) {
+            log_added(edit->rule, texts);
         }
     }
     log_write();
 }
 
 /* Tells the monitors, hands inserted rules to the table, and frees those that left it. */
-static void settle_edits(const struct buffer *writer)
+static void settle_edits(const struct buffer *steps, const struct buffer *writer)
 {
     for (size_t i = 0; i < COUNT(edits, struct edit); i++) {
         struct edit *edit = ITEM(edits, struct edit, i);
+        struct step *step = ITEM(*steps, struct step, edit->step);
         if (!edit->replaced) {
-            monitor_event(edit->event, edit->rule, writer, edit->step->xid);
+            monitor_event(edit->event, edit->rule, writer, step->xid);
         }
         if (edit->event == ADDED) {
-            edit->step->rule = NULL;
+            step->rule = NULL;
         } else if (edit->event == REMOVED) {
-            free(edit->rule);
+            free_rule(edit->rule);
         }
     }
     monitor_flush();
@@ -293,12 +355,17 @@ enum error transaction_commit(struct transaction *transaction, const struct buff
     enum error error = OK;
     for (size_t i = 0; error == OK && i < COUNT(transaction->steps, struct step); i++) {
         struct step *step = ITEM(transaction->steps, struct step, i);
+        if (i + FETCHED_AHEAD < COUNT(transaction->steps, struct step)) {
+            __builtin_prefetch(&step[FETCHED_AHEAD].rule->number);
+            __builtin_prefetch(&step[FETCHED_AHEAD].rule->table);
+        }
+        current_step = (uint32_t) i;
         *failed_xid = step->xid;
         error = apply(step, &transaction->texts);
     }
     if (error == OK) {
         log_edits(&transaction->texts);
-        settle_edits(writer);
+        settle_edits(&transaction->steps, writer);
     } else {
         roll_back();
     }
@@ -308,11 +375,15 @@ enum error transaction_commit(struct transaction *transaction, const struct buff
 
 void transaction_clear(struct transaction *transaction)
 {
-    for (size_t i = 0; i < COUNT(transaction->steps, struct step); i++) {
-        free(ITEM(transaction->steps, struct step, i)->rule);
+    size_t steps = COUNT(transaction->steps, struct step);
+    for (size_t i = 0; i < steps; i++) {
+        free_rule(ITEM(transaction->steps, struct step, i)->rule);
     }
     buffer_consume(&transaction->steps, transaction->steps.size);
     buffer_consume(&transaction->texts, transaction->texts.size);
+    if (pool_bytes && steps >= MANY_STEPS) {
+        malloc_trim(0); /* Or each switch would keep many times the memory that its table takes. */
+    }
 }
 
 void transaction_free(struct transaction *transaction)

@@ -19,6 +19,9 @@ extern volatile sig_atomic_t refusing_rules;
 /* Adds a whole flow-mod message. One that is refused leaves the transaction as it was. */
 enum error transaction_add(struct transaction *, const uint8_t *message);
 
+/* Tells the pool of a flow-mod of so many bytes, which may be of any form. */
+void transaction_expect(const uint8_t *message, size_t length);
+
 /* Applies and logs the flow-mods, or else changes nothing and gives the xid of the one that
  * failed. Either way, transaction_clear() must come next. The writer is the output of the
  * connection that asked. */

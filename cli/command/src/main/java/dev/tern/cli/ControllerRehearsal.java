@@ -83,7 +83,8 @@ public final class ControllerRehearsal {
             SWITCHES,
             Sites.one(HOST, null),
             basePort + CONTROLLER_PORTS,
-            dir.resolve("switches"));
+            dir.resolve("switches"),
+            false);
     List<Node> switches = range.start();
     try (var _ = new Cleanup(() -> Processes.kill(switches))) {
       try (var plain = new Controllers(describe(null));

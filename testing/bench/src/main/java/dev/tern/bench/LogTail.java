@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** What a switch logs after some moment. */
 record LogTail(Path file, long offset) {
@@ -34,7 +36,9 @@ record LogTail(Path file, long offset) {
       return tail.substring(0, tail.lastIndexOf('\n') + 1)
           .lines()
           .map(Json.MAPPER::readTree)
-          .mapToLong(line -> (long) line.path("add").size() + line.path("del").size())
+          .flatMap(line -> Stream.of(line.path("add"), line.path("del")))
+          .flatMap(JsonNode::valueStream)
+          .mapToLong(entry -> entry.isArray() ? entry.path(1).asLong() : 1)
           .sum();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -33,9 +33,11 @@ public final class Check {
     var folder = new RecordFolder(record);
     Path groups = groupsOf(record);
     var findings = new Findings();
+    var shared = SharedRules.of(switchLogs.values(), findings);
     var audits = new TreeMap<String, SwitchAudit>();
     switchLogs.forEach(
-        (name, log) -> audits.put(name, new SwitchAudit(name, log, options, findings)));
+        (name, log) ->
+            audits.put(name, new SwitchAudit(name, log, shared.apply(log), options, findings)));
     List<SwitchAudit> switches = List.copyOf(audits.values());
     var history = new ClientHistory(folder.clients(), findings);
     progress.accept("read " + history.changes().size() + " changes of the client record");

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts the replayed groups into {@link TenantRun}s and has them compiled in the background. */
 final class Expectations {
-  private static final int GROUPS_PER_RUN = 64;
+  /** A tenant with more resources than this is too large to compile whole after each group. */
+  private static final int LARGE = 6000;
 
   private final Function<String, @Nullable Expecting> auditsByName;
   private final Map<Integer, Expecting> auditsByKey = new ConcurrentHashMap<>();
@@ -53,12 +54,14 @@ final class Expectations {
     TenantRun run =
         skipping
             ? null
-            : openRuns.computeIfAbsent(tenant, _ -> new TenantRun(tenant, resources, auditsByKey));
+            : openRuns.computeIfAbsent(
+                tenant,
+                _ -> new TenantRun(tenant, resources, auditsByKey, resources.size() > LARGE));
     TenantRun.apply(records, resources);
     if (resources.isEmpty()) {
       tenants.remove(tenant);
     }
-    if (run != null && run.add(effect, records) == GROUPS_PER_RUN) {
+    if (run != null && run.add(effect, records)) {
       openRuns.remove(tenant);
       compiling.add(ForkJoinPool.commonPool().submit(run));
     }

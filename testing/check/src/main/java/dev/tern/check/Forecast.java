@@ -88,11 +88,18 @@ public final class Forecast {
     }
     long[] end = BinIO.loadLongs(folder.resolve(END).toFile());
     var findings = new Findings();
+    var shared = SharedRules.of(switchLogs.values(), findings);
     CheckReport.Totals totals =
         switchLogs.entrySet().parallelStream()
             .map(
                 log -> {
-                  var audit = new SwitchAudit(log.getKey(), log.getValue(), options, findings);
+                  var audit =
+                      new SwitchAudit(
+                          log.getKey(),
+                          log.getValue(),
+                          shared.apply(log.getValue()),
+                          options,
+                          findings);
                   read(folder.resolve(log.getKey() + SUFFIX), audit);
                   audit.readThrough(end[0]);
                   return audit.finish(end[0]);

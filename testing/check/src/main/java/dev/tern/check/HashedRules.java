@@ -30,6 +30,13 @@ final class HashedRules {
     span.computeIfAbsent(switchKey, _ -> new Exceptions());
   }
 
+  /** The same span, with no rules. */
+  HashedRules spanAlone() {
+    var empty = new HashedRules();
+    span.keySet().forEach(empty::addToSpan);
+    return empty;
+  }
+
   void addCommon(long rule) {
     commonDigest += common.add(rule) ? rule : 0;
   }

@@ -3,6 +3,7 @@ package dev.tern.check;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.tern.node.Digests;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -29,9 +30,24 @@ final class LogEntry {
   /** For each added rule, that hash and then the hash of its whole text. */
   final LongArrayList added = new LongArrayList();
 
+  /** The {@link SharedRules} whose keys it deletes, and those that it adds. */
+  final IntArrayList deletedNumbers = new IntArrayList();
+
+  final IntArrayList addedNumbers = new IntArrayList();
+
+  private final SharedRules shared;
   private byte[] line = new byte[0];
   private int at;
   private int end;
+
+  LogEntry(SharedRules shared) {
+    this.shared = shared;
+  }
+
+  /** How many rules it deletes and adds. */
+  int size() {
+    return deleted.size() + deletedNumbers.size() + added.size() / 2 + addedNumbers.size();
+  }
 
   /** The hash by which expected and logged rules are compared. */
   static long hash(String rule) {
@@ -49,6 +65,8 @@ final class LogEntry {
     boot = false;
     deleted.clear();
     added.clear();
+    deletedNumbers.clear();
+    addedNumbers.clear();
     expect('{');
     do {
       int name = string();
@@ -58,8 +76,8 @@ final class LogEntry {
         case "time_us" -> timeUs = number();
         case "from" -> from = number();
         case "to" -> to = number();
-        case "del" -> rules(this::deletion);
-        case "add" -> rules(this::addition);
+        case "del" -> rules(this::deletion, deletedNumbers);
+        case "add" -> rules(this::addition, addedNumbers);
         case "boot" -> boot = take('t') && take('r') && take('u') && take('e');
         default -> throw new IllegalArgumentException("unknown field " + field);
       }
@@ -70,15 +88,31 @@ final class LogEntry {
     }
   }
 
-  private void rules(RuleHandler handler) {
+  private void rules(RuleHandler handler, IntArrayList numbers) {
     expect('[');
     if (take(']')) {
       return;
     }
     do {
-      int start = string();
-      handler.accept(start, at - 1);
+      if (take('[')) {
+        run(numbers);
+      } else {
+        int start = string();
+        handler.accept(start, at - 1);
+      }
     } while (take(','));
+    expect(']');
+  }
+
+  private void run(IntArrayList numbers) {
+    long next = number();
+    expect(',');
+    for (long left = number(); left != 0; left--, next++) {
+      if (!shared.has(next)) {
+        throw new IllegalArgumentException("no shared rule has the number " + next);
+      }
+      numbers.add((int) next);
+    }
     expect(']');
   }
 

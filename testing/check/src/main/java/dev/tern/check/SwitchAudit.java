@@ -1,6 +1,5 @@
 package dev.tern.check;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -28,23 +27,24 @@ final class SwitchAudit implements Expecting {
   private long expectedDigest;
   private int expectedSize;
 
-  /** From the hash of table, priority and match to the hash of the whole rule. */
-  private final Long2LongOpenHashMap table = new Long2LongOpenHashMap();
+  private final SharedRules shared;
+  private final LoggedTable table;
 
   /** Whether the table may be another release's, as it has not yet been one of this release. */
   private boolean olderRules;
 
-  private long digest;
   private long version;
   private long highestVersion;
   private long bundles;
   private long rulesWritten;
   private long boots;
 
-  SwitchAudit(String name, Path log, CheckOptions options, Findings findings) {
+  SwitchAudit(String name, Path log, SharedRules shared, CheckOptions options, Findings findings) {
     this.olderRules = options.upgraded;
     this.absence = options.absence;
     this.name = name;
+    this.shared = shared;
+    this.table = new LoggedTable(shared);
     this.cursor = new LogCursor(log);
     this.findings = findings;
   }
@@ -60,7 +60,7 @@ final class SwitchAudit implements Expecting {
     unsorted.sort(Comparator.comparingLong(step -> step.effect().group));
     due.addAll(unsorted);
     unsorted.clear();
-    var entry = new LogEntry();
+    var entry = new LogEntry(shared);
     try {
       cursor.read((bytes, start, stop) -> line(entry, bytes, start, stop, group));
     } catch (IOException e) {
@@ -101,7 +101,6 @@ final class SwitchAudit implements Expecting {
     if (entry.boot) {
       boots++;
       table.clear();
-      digest = 0;
       version = 0;
     } else if (entry.to > throughGroup) {
       return false;
@@ -113,7 +112,10 @@ final class SwitchAudit implements Expecting {
 
   private void bundle(LogEntry entry) {
     int sizeBefore = table.size();
-    apply(entry);
+    table.apply(entry);
+    bundles++;
+    rulesWritten += entry.size();
+    long digest = table.digest();
     while (!due.isEmpty() && due.element().effect().group <= entry.to) {
       Step step = due.remove();
       expectedDigest += step.digestChange();
@@ -139,18 +141,6 @@ final class SwitchAudit implements Expecting {
     }
     version = entry.to;
     highestVersion = Math.max(highestVersion, version);
-  }
-
-  private void apply(LogEntry entry) {
-    for (int i = 0; i < entry.deleted.size(); i++) {
-      digest -= table.remove(entry.deleted.getLong(i));
-    }
-    for (int i = 0; i < entry.added.size(); i += 2) {
-      long rule = entry.added.getLong(i + 1);
-      digest += rule - table.put(entry.added.getLong(i), rule);
-    }
-    bundles++;
-    rulesWritten += entry.deleted.size() + entry.added.size() / 2;
   }
 
   private String sizes() {

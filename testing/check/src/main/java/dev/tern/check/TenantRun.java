@@ -7,11 +7,15 @@ import dev.tern.model.Switch;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
+import dev.tern.pipeline.Recipe.Source;
 import dev.tern.universal.UniversalRule;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,29 +23,41 @@ import java.util.Objects;
 /**
  * A run of groups that changed one tenant. It compiles the tenant from scratch after each, and
  * tells the switches what to expect. Runs share nothing, so even one tenant's go in parallel.
+ *
+ * <p>Of a large tenant, a group that only changes ports is compiled by {@link Excerpts}. Their sum
+ * must equal the whole tenant's difference, before any other group and at the run's end.
  */
 final class TenantRun implements Runnable {
+  private static final int GROUPS = 64;
+  private static final int GROUPS_IF_LARGE = 2048;
+
   private record Version(Effect effect, List<ConfigRecord> records) {}
 
   private final int tenant;
   private final Long2ObjectMap<Resource> resources;
   private final Map<Integer, Expecting> audits;
   private final List<Version> versions = new ArrayList<>();
+  private final boolean large;
+  private HashedRules whole = new HashedRules();
+
+  /** How excerpts have changed each switch's digest since {@link #whole}. */
+  private final Int2LongOpenHashMap sinceWhole = new Int2LongOpenHashMap();
 
   /** Spelling a rule costs more than compiling it, and most rules recur in every version. */
   private final Object2LongOpenHashMap<EncodedRule> hashes = new Object2LongOpenHashMap<>();
 
   /** Copies {@code before}, the tenant's resources as {@link #apply} keeps them. */
-  TenantRun(int tenant, Long2ObjectMap<Resource> before, Map<Integer, Expecting> audits) {
+  TenantRun(
+      int tenant, Long2ObjectMap<Resource> before, Map<Integer, Expecting> audits, boolean large) {
+    this.large = large;
     this.tenant = tenant;
     this.resources = new Long2ObjectOpenHashMap<>(before);
     this.audits = audits;
   }
 
-  @SuppressWarnings("EnumOrdinal") // The number never leaves this map.
   static void apply(List<ConfigRecord> records, Long2ObjectMap<Resource> resources) {
     for (ConfigRecord record : records) {
-      long id = (long) record.kind().ordinal() << 32 | record.key();
+      long id = Source.id(record.kind(), record.key());
       switch (record) {
         case ConfigRecord.Put(Resource resource) -> resources.put(id, resource);
         case ConfigRecord.Delete _ -> resources.remove(id);
@@ -49,31 +65,79 @@ final class TenantRun implements Runnable {
     }
   }
 
-  /** Returns how many groups the run now has. */
-  int add(Effect effect, List<ConfigRecord> records) {
+  /** Returns whether the run is now full. */
+  boolean add(Effect effect, List<ConfigRecord> records) {
     versions.add(new Version(effect, records));
-    return versions.size();
+    return versions.size() == (large ? GROUPS_IF_LARGE : GROUPS);
   }
 
   @Override
   public void run() {
-    HashedRules before = compile();
+    whole = compileWhole();
+    if (large) {
+      runByExcerpts();
+      return;
+    }
     for (Version version : versions) {
       apply(version.records(), resources);
-      HashedRules after = compile();
-      after.compareWith(
-          before,
-          (switchKey, digestChange, added, deleted) -> {
-            version.effect().touches(Math.max(added, deleted));
-            Objects.requireNonNull(audits.get(switchKey))
-                .expect(version.effect(), digestChange, added - deleted);
-          });
-      before = after;
+      tellWhole(version.effect());
     }
   }
 
+  private void runByExcerpts() {
+    var excerpts = new Excerpts(resources);
+    for (Version version : versions) {
+      LongSet ids = excerpts.around(version.records());
+      if (ids == null) {
+        reconcile();
+        excerpts.apply(version.records());
+        tellWhole(version.effect());
+      } else {
+        HashedRules before = compileExcerpt(ids);
+        excerpts.apply(version.records());
+        HashedRules after = compileExcerpt(ids);
+        tell(version.effect(), before, after);
+        after.compareWith(before, (key, change, _, _) -> sinceWhole.addTo(key, change));
+      }
+    }
+    reconcile();
+  }
+
+  /** Throws unless the excerpts' differences add up to that of the whole tenant. */
+  private void reconcile() {
+    HashedRules now = compileWhole();
+    now.compareWith(whole, (key, change, _, _) -> sinceWhole.addTo(key, -change));
+    if (sinceWhole.values().longStream().anyMatch(rest -> rest != 0)) {
+      throw new IllegalStateException(
+          "cannot judge: tenant " + tenant + " has rules that depend on more than Excerpts knows");
+    }
+    whole = now;
+  }
+
+  private void tellWhole(Effect effect) {
+    HashedRules before = whole;
+    whole = compileWhole();
+    tell(effect, before, whole);
+  }
+
+  private void tell(Effect effect, HashedRules before, HashedRules after) {
+    after.compareWith(
+        before,
+        (switchKey, digestChange, added, deleted) -> {
+          effect.touches(Math.max(added, deleted));
+          Objects.requireNonNull(audits.get(switchKey))
+              .expect(effect, digestChange, added - deleted);
+        });
+  }
+
+  private HashedRules compileExcerpt(LongSet ids) {
+    List<Resource> some =
+        ids.longStream().mapToObj(resources::get).filter(Objects::nonNull).toList();
+    return compile(some, whole.spanAlone());
+  }
+
   /** The rules on the switches being checked. The span is worked out here, not by the compiler. */
-  private HashedRules compile() {
+  private HashedRules compileWhole() {
     var rules = new HashedRules();
     for (Resource resource : resources.values()) {
       if (resource instanceof Switch live && !live.deleted() && audits.containsKey(live.key())) {
@@ -85,10 +149,14 @@ final class TenantRun implements Runnable {
         }
       }
     }
+    return compile(resources.values(), rules);
+  }
+
+  private HashedRules compile(Collection<Resource> some, HashedRules rules) {
     if (tenant == Resource.SYSTEM_TENANT) {
       Pipeline.BASE.forEach(rule -> add(rule, rules));
     } else if (rules.hasSpan()) {
-      PlainCompiler.compile(resources.values(), (rule, _) -> add(rule, rules));
+      PlainCompiler.compile(some, (rule, _) -> add(rule, rules));
     }
     return rules;
   }

@@ -34,7 +34,7 @@ class CheckTest {
   private static final String PORT = "{'op':'put','kind':'port','tenant':'t','subnet':'s',";
   private static final int LAST = 6;
 
-  private final IdealRun run = new IdealRun();
+  final IdealRun run = new IdealRun();
   private final List<Object> log = run.logs.getFirst();
   private String portBeforeMigration;
   @TempDir Path dir;
@@ -424,7 +424,7 @@ class CheckTest {
     return run.check(dir, Set.of(0, 1, 2), true);
   }
 
-  private Set<Promise> broken() throws IOException {
+  Set<Promise> broken() throws IOException {
     requireTheSameByForecast(Files.createTempDirectory(dir, "spread"));
     return check().violations().keySet();
   }

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -47,6 +48,9 @@ final class IdealRun {
 
   /** For each switch, its table after each group from 0. */
   final List<List<Set<String>>> tables = new ArrayList<>();
+
+  /** What is written for a line of a log. */
+  UnaryOperator<Object> spelling = line -> line;
 
   private final ConfigMachine machine = new ConfigMachine();
 
@@ -140,7 +144,8 @@ final class IdealRun {
     }
     var files = new HashMap<String, Path>();
     for (int i : switches) {
-      List<String> lines = logs.get(i).stream().map(Json.MAPPER::writeValueAsString).toList();
+      List<String> lines =
+          logs.get(i).stream().map(spelling).map(Json.MAPPER::writeValueAsString).toList();
       files.put("hv-" + i, Files.write(dir.resolve("hv-" + i + ".jsonl"), lines));
     }
     return Check.run(dir, files, options, _ -> {});

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param ovs how many instances of Open vSwitch, numbered after the simulated switches
  * @param zones how many the nodes and switches are dealt to, or 0 for none
  * @param switchLogs the folder for the switches' logs, or null for one in the cluster's folder
+ * @param sharedRules whether simulated switches hold each rule once for all, and log it by number
  * @param small gives controllers the JVM profile that starts quickest, in place of the fastest
  * @param jvmOptions options added to the profile's, by role
  * @param tuning the cluster file's tuning
@@ -29,6 +30,7 @@ public record ClusterSpec(
     boolean tls,
     boolean partitionable,
     @Nullable String switchLogs,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sharedRules,
     boolean small,
     Map<Role, List<String>> jvmOptions,
     Tuning tuning) {
@@ -59,6 +61,7 @@ public record ClusterSpec(
         + (zones > 0 ? " --zones " + zones : "")
         + (tls ? " --tls" : "")
         + (partitionable ? " --partitionable" : "")
+        + (sharedRules ? " --shared-rules" : "")
         + (switchLogs == null ? "" : " --switch-logs " + switchLogs);
   }
 
@@ -88,6 +91,7 @@ public record ClusterSpec(
         tls,
         partitionable,
         switchLogs,
+        sharedRules,
         small,
         jvmOptions,
         tuning);
@@ -105,6 +109,7 @@ public record ClusterSpec(
         tls,
         partitionable,
         folder.toString(),
+        sharedRules,
         small,
         jvmOptions,
         tuning);
@@ -122,6 +127,7 @@ public record ClusterSpec(
         tls,
         partitionable,
         switchLogs,
+        sharedRules,
         small,
         jvmOptions,
         tuning);

@@ -39,7 +39,8 @@ record Layout(Path dir, ClusterSpec spec) {
         spec.switches(),
         sites(),
         spec.basePort() + CONTROLLER_PORTS,
-        logs == null ? dir.resolve("switches") : Path.of(logs));
+        logs == null ? dir.resolve("switches") : Path.of(logs),
+        spec.sharedRules());
   }
 
   /** Each zone's switches have an address of their own, if they may have to be cut off. */

@@ -2,6 +2,7 @@ package dev.tern.launcher;
 
 import dev.tern.client.TernClient;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,8 @@ import java.util.stream.IntStream;
  * The simulated switches {@code hv-first} onwards, on one machine, at consecutive ports. A switch's
  * datapath id and tunnel address follow from its number, so ranges on other machines never clash.
  */
-public record SwitchRange(int first, int count, Sites sites, int firstPort, Path logs) {
+public record SwitchRange(
+    int first, int count, Sites sites, int firstPort, Path logs, boolean sharedRules) {
   private static final int MOST_SWITCHES = 4_000_000;
   private static final int REGISTERED_AT_ONCE = 1000;
 
@@ -35,14 +37,18 @@ public record SwitchRange(int first, int count, Sites sites, int firstPort, Path
     int port = firstPort + number - first;
     String log = logs.resolve(name + ".jsonl").toString();
     var command =
-        List.of(
-            Installation.switchProgram(),
-            "--listen",
-            site.host() + ":" + port,
-            "--datapath-id",
-            datapathId(number),
-            "--log",
-            log);
+        new ArrayList<>(
+            List.of(
+                Installation.switchProgram(),
+                "--listen",
+                site.host() + ":" + port,
+                "--datapath-id",
+                datapathId(number),
+                "--log",
+                log));
+    if (sharedRules) {
+      command.addAll(List.of("--shared-rules", logs.toString()));
+    }
     String output = logs.resolve("switches.out").toString();
     return new Node(
         name,

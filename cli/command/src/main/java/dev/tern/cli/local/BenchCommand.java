@@ -155,6 +155,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (scenario == Scenario.GIANT) {
       sizeGiant();
     }
+    shape.sharedRules |= giant.ports != 0;
     if (scenario == Scenario.PAIR && hold == null && fault == Fault.KILL) {
       hold = Duration.ZERO;
     }

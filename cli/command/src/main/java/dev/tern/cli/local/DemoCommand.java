@@ -40,7 +40,20 @@ public final class DemoCommand implements Callable<Integer> {
     load.duration = Duration.ofSeconds(14);
     var spec =
         new ClusterSpec(
-            load.switches(), 0, 3, 2, 2, 0, 0, false, false, null, true, Map.of(), Tuning.DEFAULTS);
+            load.switches(),
+            0,
+            3,
+            2,
+            2,
+            0,
+            0,
+            false,
+            false,
+            null,
+            false,
+            true,
+            Map.of(),
+            Tuning.DEFAULTS);
     var kill =
         new Disturbance(
             Scenario.KILL, List.of(), Fault.KILL, Duration.ofSeconds(3), load.seed, Severity.USUAL);

@@ -16,6 +16,9 @@ import picocli.CommandLine.Option;
 
 /** The options that shape a local cluster. One that is left out keeps the value it had. */
 final class ShapeOptions {
+  static final String SHARED_RULES =
+      "Simulated switches hold each rule once for all, and log it by number. For giant tenants.";
+
   @Option(names = "--switches", paramLabel = "N", description = "Simulated switches (up: 8).")
   @Nullable Integer switches;
 
@@ -61,6 +64,9 @@ final class ShapeOptions {
       description = "Where switches log. Under load, keep this off the input controllers' disk.")
   @Nullable Path switchLogs;
 
+  @Option(names = "--shared-rules", description = SHARED_RULES)
+  boolean sharedRules;
+
   @Option(names = "--small", description = "JVM settings for few cores and a light load.")
   boolean small;
 
@@ -86,6 +92,7 @@ final class ShapeOptions {
         partitionable,
         null,
         false,
+        false,
         Map.of(),
         Tuning.DEFAULTS);
   }
@@ -104,6 +111,7 @@ final class ShapeOptions {
         tls || base.tls(),
         partitionable || base.partitionable(),
         switchLogs == null ? base.switchLogs() : switchLogs.toAbsolutePath().normalize().toString(),
+        sharedRules || base.sharedRules(),
         small || base.small(),
         jvm.isEmpty() ? base.jvmOptions() : jvmOptions(),
         new Tuning(allTuning));

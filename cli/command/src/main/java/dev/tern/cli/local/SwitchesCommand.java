@@ -47,6 +47,9 @@ public final class SwitchesCommand implements Callable<Integer> {
       description = "For NAME.jsonl (default: D/switches).")
   @Nullable Path logs;
 
+  @Option(names = "--shared-rules", description = ShapeOptions.SHARED_RULES)
+  boolean sharedRules;
+
   @Option(names = "--zone", paramLabel = "NAME", description = "Their zone, for --register.")
   @Nullable String zone;
 
@@ -69,7 +72,8 @@ public final class SwitchesCommand implements Callable<Integer> {
     }
     Path folder = logs == null ? client.dir.path().resolve("switches") : logs.toAbsolutePath();
     var range =
-        new SwitchRange(first, count, Sites.one(Hosts.address(host), zone), basePort, folder);
+        new SwitchRange(
+            first, count, Sites.one(Hosts.address(host), zone), basePort, folder, sharedRules);
     var nodes = new ArrayList<Node>();
     try (var stop = new Cleanup(() -> Processes.stop(nodes))) {
       stop.holdOff(() -> nodes.addAll(range.start()));

@@ -7,6 +7,8 @@ import dev.tern.launcher.Node;
 import dev.tern.launcher.Ports;
 import dev.tern.launcher.Processes;
 import dev.tern.launcher.Role;
+import dev.tern.launcher.Sites;
+import dev.tern.launcher.SwitchRange;
 import dev.tern.node.Tuning;
 import dev.tern.system.Cli;
 import java.io.IOException;
@@ -17,20 +19,42 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** One simulated switch and one Open vSwitch, with no controllers and no agent. */
+/** Two simulated switches and one Open vSwitch, with no controllers and no agent. */
 final class BareSwitches implements AutoCloseable {
-  private final Ports ports = Ports.reserve(402);
+  private final Ports ports = Ports.reserve(403);
   private final LocalCluster cluster;
   private final Cleanup down;
+  private final List<Node> sharing = new ArrayList<>();
 
   BareSwitches(Path dir) {
     Cli.run("--help").ok(); // Tells the launcher where the programs are.
     var spec =
         new ClusterSpec(
-            1, 1, 1, 1, 1, 0, ports.base(), false, false, null, true, Map.of(), Tuning.DEFAULTS);
+            1,
+            1,
+            1,
+            1,
+            1,
+            0,
+            ports.base(),
+            false,
+            false,
+            null,
+            false,
+            true,
+            Map.of(),
+            Tuning.DEFAULTS);
     cluster = LocalCluster.create(dir, spec);
-    down = new Cleanup(cluster::down);
+    down =
+        new Cleanup(
+            () -> {
+              Processes.kill(sharing);
+              cluster.down();
+            });
     cluster.start(cluster.nodes(Role.SWITCH));
+    Sites here = Sites.one(simulated().host(), null);
+    sharing.addAll(
+        new SwitchRange(2, 1, here, ports.base() + 402, dir.resolve("sharing"), true).start());
     endAgent(real());
   }
 
@@ -48,6 +72,16 @@ final class BareSwitches implements AutoCloseable {
 
   Node simulated() {
     return cluster.node("hv-0");
+  }
+
+  /** The simulated switch that keeps its rules in a pool. */
+  Node sharing() {
+    return sharing.getFirst();
+  }
+
+  /** The real one first. */
+  List<Node> all() {
+    return List.of(real(), simulated(), sharing());
   }
 
   Node real() {

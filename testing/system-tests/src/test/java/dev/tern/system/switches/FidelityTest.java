@@ -27,6 +27,7 @@ import dev.tern.openflow.Rule;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -72,9 +73,11 @@ class FidelityTest {
 
   private static Outcome onBoth(Script script) throws IOException {
     Outcome real = on(switches.real(), script);
-    Outcome simulated = on(switches.simulated(), script);
-    assertThat(simulated.answers).containsExactlyElementsOf(real.answers);
-    assertThat(simulated.table).isEqualTo(real.table);
+    for (Node node : List.of(switches.simulated(), switches.sharing())) {
+      Outcome simulated = on(node, script);
+      assertThat(simulated.answers).containsExactlyElementsOf(real.answers);
+      assertThat(simulated.table).isEqualTo(real.table);
+    }
     return real;
   }
 
@@ -229,7 +232,7 @@ class FidelityTest {
   @Test
   void aMonitorTellsOwnBundlesAndOtherReplicasFromEditsByHand() throws Exception {
     var heard = new ArrayList<List<List<FlowEvent>>>();
-    for (Node node : List.of(switches.real(), switches.simulated())) {
+    for (Node node : switches.all()) {
       on(node, c -> c.sync());
       String address = BareSwitches.address(node);
       try (var watcher = new RawController(node);
@@ -254,7 +257,7 @@ class FidelityTest {
                 .toList());
       }
     }
-    assertThat(heard.getLast()).isEqualTo(heard.getFirst());
+    assertThat(heard).allMatch(heard.getFirst()::equals);
     assertThat(heard.getFirst())
         .extracting(events -> events.getLast().kind())
         .containsExactly(Kind.OWN, Kind.ADDED, Kind.ADDED, Kind.MODIFIED, Kind.REMOVED);
@@ -265,7 +268,7 @@ class FidelityTest {
 
   @Test
   void aMonitorThatIsNotReadPausesAndResumes() throws IOException {
-    for (Node node : List.of(switches.real(), switches.simulated())) {
+    for (Node node : switches.all()) {
       on(node, c -> c.sync());
       try (var watcher = new RawController(node);
           var rival = new RawController(node)) {
@@ -318,7 +321,7 @@ class FidelityTest {
 
   @Test
   void ofTwoWritersFromOneBaseOnlyTheFirstToCommitWins() throws IOException {
-    for (Node node : List.of(switches.real(), switches.simulated())) {
+    for (Node node : switches.all()) {
       Outcome loser =
           on(
               node,
@@ -331,6 +334,38 @@ class FidelityTest {
               });
       assertThat(loser.errors()).isEqualTo(SWAP_REFUSED);
       assertThat(loser.table).containsExactlyInAnyOrder(version(3), SECOND);
+    }
+  }
+
+  @Test
+  void aDeletionByMaskTakesJustItsRulesAndIsUndoneWithItsBundle() throws IOException {
+    var sizes = new HashSet<Integer>();
+    for (int seed = 0; seed < 40; seed++) {
+      long chosen = seed;
+      sizes.add(onBoth(c -> deleteByMasks(c, new Random(chosen))).table.size());
+    }
+    assertThat(sizes).hasSizeGreaterThan(5);
+  }
+
+  /** They come first, since Open vSwitch may overlook a rule that the same bundle has added. */
+  private static void deleteByMasks(RawController c, Random random) {
+    List<Long> masks = List.of(0L, 1L, -1L, -1L << 32, 1L << 33);
+    fill(c, 1).bundle(COMMIT);
+    for (int step = 1; step <= 80; step++) {
+      long cookie = random.nextLong(4) << 32 | random.nextInt(2);
+      int bits = random.nextInt(8);
+      Match match =
+          bits == 0 ? Match.ANY : Match.ANY.with(MatchField.REG0, random.nextInt(8) & bits, bits);
+      EncodedRule rule =
+          Rule.of(random.nextInt(2), random.nextInt(2), match).withCookie(cookie).encode();
+      if ((step - 1) % 20 < 5) {
+        c.deleteByMask(rule, cookie, masks.get(random.nextInt(masks.size())));
+      } else {
+        c.bundled(ADD, rule);
+      }
+      if (step % 20 == 0) {
+        c.bundled(FlowCommand.ASSERT_ABSENT, version(random.nextInt(1, 5))).bundle(COMMIT);
+      }
     }
   }
 

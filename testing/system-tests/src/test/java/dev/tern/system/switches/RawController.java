@@ -7,8 +7,10 @@ import dev.tern.launcher.Waiting;
 import dev.tern.openflow.BundleControl;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.FlowCommand;
+import dev.tern.openflow.Match;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
+import dev.tern.openflow.Rule;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.DataInputStream;
@@ -67,6 +69,18 @@ final class RawController implements AutoCloseable {
     return this;
   }
 
+  /** Adds to the bundle a deletion of the table's rules whose cookies match. */
+  RawController deleteByMask(int table, long cookie, long mask) {
+    return deleteByMask(Rule.of(table, 0, Match.ANY).encode(), cookie, mask);
+  }
+
+  RawController deleteByMask(EncodedRule within, long cookie, long mask) {
+    int cookieAt = queued.writerIndex() + 24;
+    bundled(FlowCommand.DELETE, within);
+    queued.setLong(cookieAt, cookie).setLong(cookieAt + Long.BYTES, mask);
+    return this;
+  }
+
   RawController alone(FlowCommand command, EncodedRule rule) {
     Messages.flowMod(queued, ++xid, command, rule);
     return this;
@@ -82,10 +96,14 @@ final class RawController implements AutoCloseable {
     return this;
   }
 
+  void flush() throws IOException {
+    queued.readBytes(socket.getOutputStream(), queued.readableBytes()).clear();
+  }
+
   /** Sends what is queued and a barrier, and returns what came before the barrier's answer. */
   List<Reply> sync() throws IOException {
     Messages.barrier(queued, BARRIER_XID);
-    queued.readBytes(socket.getOutputStream(), queued.readableBytes()).clear();
+    flush();
     var replies = new ArrayList<Reply>();
     for (Reply reply = next(); !reply.equals(new Reply.Barrier(BARRIER_XID)); reply = next()) {
       replies.add(reply);
