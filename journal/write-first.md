@@ -3,11 +3,14 @@
 **Problem.** A replica that started with no twin read each table before it wrote to it, sixteen at a time. So a small tenant's change stood behind every table of a large one.
 
 **Choice.** The first version that such a replica finds is taken at its word, as at [a takeover](by-progress.md). The input controllers must first have cleared its history, and the swap still fences each write.
-The table is listed as "being checked" from then until it has been read, at the pace of inherited tables. So a rule that was edited by hand during the outage can now outlast an `installed`, but is never unreported.
+The table is listed as "being checked" from then until it has been read, and confirms nothing meanwhile. So the rules land at once, and only the word `installed` waits.
+Tables that have been written to are read first, and the rest right behind them.
+
+The first design let the version confirm groups too, which [broke a promise](bugs/unread-table-confirms.md). No cheaper proof than a read was found: a switch can count its rules, but an edit need not change their number.
 
 It still reads first after a reconnection, if it has heard an edit, or if the switch was ahead of it.
 
-Both runs had a tenant of 15,000 ports on 500 switches, and 22 small tenants whose changes were timed from the restart of all chassis controllers. Each ran once, on four cores of a busy machine.
+Both runs are of the first design, and had a tenant of 15,000 ports on 500 switches, and 22 small tenants whose changes were timed from the restart of all chassis controllers. Each ran once, on four cores of a busy machine.
 
 | During the outage | Median | Worst |
 | --- | --- | --- |

@@ -61,6 +61,9 @@ final class Bed {
   int ruleWrites;
   boolean leaderAnswers = true;
 
+  /** Whether a bundle may land on a table that is no prefix. */
+  boolean editedByHand;
+
   private final Map<String, Long> tuning = new HashMap<>(Map.of("chassis_drivers", 2L));
   private final Map<String, ClusterFile> files = new HashMap<>();
   private final Map<String, ChassisController> controllers = new HashMap<>();
@@ -213,9 +216,11 @@ final class Bed {
           .isGreaterThanOrEqualTo(commit.from().rules());
     }
     Plan plan = plans.get((int) to);
-    assertThat(machine.rules())
-        .as("Prefix")
-        .isEqualTo(plan.rulesOn(plan.owner(machine.datapathId()).key()));
+    if (!editedByHand) {
+      assertThat(machine.rules())
+          .as("Prefix")
+          .isEqualTo(plan.rulesOn(plan.owner(machine.datapathId()).key()));
+    }
   }
 
   long group() {
@@ -335,6 +340,12 @@ final class Bed {
         && status().lagging().isEmpty()
         && cloud.liveSwitches().stream()
             .allMatch(key -> machine(key).rules().equals(plan().rulesOn(key)));
+  }
+
+  /** Whether the switch holds just the rules that its version names. */
+  boolean holdsPrefix(int switchKey) {
+    Plan plan = plans.get((int) versionOf(switchKey));
+    return machine(switchKey).rules().equals(plan.rulesOn(switchKey));
   }
 
   long versionOf(int switchKey) {

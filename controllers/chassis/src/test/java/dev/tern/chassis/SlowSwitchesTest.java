@@ -89,7 +89,7 @@ class SlowSwitchesTest {
   }
 
   @Test
-  void afterARestartOfBothReplicasNoChangeWaitsForTablesToBeRead() {
+  void afterARestartOfBothReplicasRulesAreWrittenFirstAndAwaitedTablesReadFirst() {
     var bed = new Bed(1, 20, LITTLE_MEMORY);
     for (int key = 1; key <= 20; key++) {
       bed.cloud.ports.put(new Cloud.Slot(key, 1), 1);
@@ -105,7 +105,12 @@ class SlowSwitchesTest {
     bed.start("chassis-0");
     bed.start("chassis-1");
     bed.until(() -> bed.ready("chassis-0") && bed.ready("chassis-1"));
-    assertThat(bed.install(bed.plug(1, 1, 2), 1)).isLessThan(Duration.ofMillis(1500));
+    long began = bed.world.nanoTime();
+    long group = bed.plug(2, 20, 2);
+    bed.until(() -> bed.versionOf(20) == group);
+    assertThat(unread).accepts(20);
+    bed.install(group, 2);
+    assertThat(Duration.ofNanos(bed.world.nanoTime() - began)).isLessThan(Duration.ofMillis(1500));
     assertThat(bed.cloud.liveSwitches()).anyMatch(unread);
     for (int step = 0; step < 100; step++) {
       var listed = bed.status().laggingByKey();

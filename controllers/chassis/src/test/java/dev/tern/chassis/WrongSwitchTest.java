@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
+import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
@@ -15,6 +16,7 @@ import dev.tern.openflow.Rule;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -161,6 +163,36 @@ class WrongSwitchTest {
     bed.start("chassis-1");
     bed.install(group, 1);
     assertThat(right()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ADD", "DELETE", "MODIFY"})
+  void norIsAChangeThatComesAfterTheRestartCalledInstalledBeforeTheRepair(Edit edit) {
+    for (boolean twinsMeet : List.of(true, false)) {
+      bed = new Bed(3, 20, Map.of("chassis_audit_rules_per_second", 0L, "chassis_resyncs", 1L));
+      machine = bed.machine(20);
+      bed.plug(1, 20, 1);
+      bed.converge();
+      bed.editedByHand = true;
+      bed.machines.forEach(each -> each.dumpsTake(ofMillis(200)));
+      machine.host().delay(ofMillis(5)); // So its table is the last in line.
+      bed.hosts.get("chassis-0").kill();
+      bed.hosts.get("chassis-1").kill();
+      edit.make.accept(this);
+      bed.world.cut("chassis-0", twinsMeet ? "nobody" : "chassis-1");
+      bed.start("chassis-0");
+      bed.start("chassis-1");
+      bed.until(() -> bed.ready("chassis-0") && bed.ready("chassis-1"));
+      var rightWhenInstalled = new ArrayList<Boolean>();
+      for (int port = 3; port < 43; port++) {
+        var _ =
+            bed.await(new AwaitedChange(bed.plug(2, 20, port), 2), ofSeconds(10))
+                .thenAccept(it -> rightWhenInstalled.add(it.installed() && bed.holdsPrefix(20)));
+        bed.world.run(ofMillis(20));
+      }
+      bed.converge();
+      assertThat(rightWhenInstalled).hasSize(40).containsOnly(true);
+    }
   }
 
   @Test

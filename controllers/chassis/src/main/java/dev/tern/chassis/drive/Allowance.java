@@ -37,6 +37,10 @@ final class Allowance {
   enum Need {
     /** Updates wait for it. */
     RESYNC,
+    /** It has never been read, and updates that were written to it count only once it has. */
+    PROOF,
+    /** It has never been read, so no change to a tenant that it carries is installed. */
+    FIRST_READ,
     /** Nobody watched it for a moment. */
     CHECK,
     /** An older release holds the switch, and goes on serving it meanwhile. */
@@ -179,7 +183,8 @@ final class Allowance {
 
   /** Whether a switch that is not known to be slow waits for memory. */
   boolean anyLacksMemory() {
-    return Stream.of(Need.RESYNC, Need.CHECK, Need.TAKEOVER)
+    return Stream.of(Need.values())
+        .filter(need -> need != Need.SLOW)
         .anyMatch(need -> !line(need).isEmpty() && !fits(need, line(need).getFirst()));
   }
 
@@ -200,7 +205,8 @@ final class Allowance {
       return reading < room || resyncs == 0;
     }
     return line(Need.RESYNC).isEmpty()
+        && (need == Need.PROOF || line(Need.PROOF).isEmpty())
         && reading < Math.max(1, room * 3 / 4)
-        && (need == Need.TAKEOVER || checkRules > 0);
+        && (need != Need.CHECK || checkRules > 0);
   }
 }

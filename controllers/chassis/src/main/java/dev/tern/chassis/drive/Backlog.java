@@ -42,8 +42,21 @@ final class Backlog {
 
   private long lastConfirmed;
 
+  /** The last group that was only {@link #written}, and is still among the lacks; or 0. */
+  private long unprovenThrough;
+
   boolean isEmpty() {
     return !hasUpdates() && unlistedThrough == 0;
+  }
+
+  /** Whether it is empty, and all that was written has been confirmed too. */
+  boolean allConfirmed() {
+    return isEmpty() && unprovenThrough == 0;
+  }
+
+  /** Whether an update from after the cold start is written, but not confirmed. */
+  boolean wroteUnproven() {
+    return unprovenThrough > unlistedFrom;
   }
 
   boolean hasUpdates() {
@@ -159,8 +172,27 @@ final class Backlog {
     }
   }
 
+  /** The version has reached the group, but the table may not be what the version says. */
+  void written(long group) {
+    lag();
+    unprovenThrough = removeThrough(group) ? lastConfirmed : unprovenThrough;
+  }
+
   /** The switch has every update through the group, which the replica has computed. */
   void confirm(long group) {
+    boolean proven = unprovenThrough != 0 && unprovenThrough <= group;
+    unprovenThrough = proven ? 0 : unprovenThrough;
+    if ((removeThrough(group) || proven || allConfirmed()) && lacks != null) {
+      lacks.confirm(group);
+      lacksChanged = true;
+      if (allConfirmed()) {
+        lacks = null;
+      }
+    }
+  }
+
+  /** Returns whether there was anything to remove. */
+  private boolean removeThrough(long group) {
     long before = lastConfirmed;
     if (unlistedThrough != 0 && unlistedThrough <= group) {
       lastConfirmed = unlistedThrough;
@@ -176,13 +208,7 @@ final class Backlog {
         delivery.release();
       }
     }
-    if (lacks != null && (lastConfirmed != before || isEmpty())) {
-      lacks.confirm(group);
-      lacksChanged = true;
-      if (isEmpty()) {
-        lacks = null;
-      }
-    }
+    return lastConfirmed != before;
   }
 
   /** Whether {@link #takeLacks} would give something new. */

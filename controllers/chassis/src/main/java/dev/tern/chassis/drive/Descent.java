@@ -24,7 +24,7 @@ final class Descent {
   boolean clears(Version held, SwitchControl control) {
     cleared =
         cleared
-            || (control.trust.vouches() && control.fits())
+            || (control.trust.writable() && control.fits())
             || (held.mark() != Chains.NO_MARK
                 && held.mark() == control.driver.writer.chains().mark(held.group()));
     if (cleared || held.mark() == Chains.NO_MARK) {

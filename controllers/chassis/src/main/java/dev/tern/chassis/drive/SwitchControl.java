@@ -110,7 +110,7 @@ final class SwitchControl implements Session.Listener {
 
   /** Whether the switch is gone, and nothing more is owed to it. */
   boolean settled() {
-    return mode == Mode.DROPPED || (record.deleted() && backlog.isEmpty());
+    return mode == Mode.DROPPED || (record.deleted() && backlog.allConfirmed());
   }
 
   /** Whether this replica drives the switch, and can move it forward. */
@@ -154,7 +154,7 @@ final class SwitchControl implements Session.Listener {
     LaggingSwitch twins = duty.twinsEntry();
     boolean well =
         duty.driving()
-            ? duty.cover().drives() && trust.vouches() && !silence.stalled() && ticksInLine > 1
+            ? duty.cover().drives() && trust.writable() && !silence.stalled() && ticksInLine > 1
             : duty.standsBy(sector.twin)
                 && duty.twinsCover(sector.twin).vouches()
                 && (twins == null || twins.condition() == LaggingSwitch.Condition.SOUND);
@@ -319,11 +319,9 @@ final class SwitchControl implements Session.Listener {
   public void done(Job.Outcome outcome) {
     dialer.worked();
     monitor.answered();
-    Version before = ours();
     boolean previewed = jobs.done(outcome);
     floor.read(outcome.versionTable());
     holds(outcome.held());
-    Version after = ours();
     if (previewed) {
       return;
     } else if (outcome.checked()) {
@@ -333,8 +331,6 @@ final class SwitchControl implements Session.Listener {
       }
     } else if (outcome.difference() != null) {
       trust.foundWrong();
-    } else if (before != null && after != null && after.group() > before.group()) {
-      trust.overtaken();
     }
   }
 
@@ -398,7 +394,7 @@ final class SwitchControl implements Session.Listener {
       awaiting = session.awaiting();
     }
     ticksInLine = mode == Mode.STANDING_BY || awaiting || backlog.isEmpty() ? 0 : ticksInLine + 1;
-    if (mode != Mode.WRITING && !backlog.isEmpty()) {
+    if (mode != Mode.WRITING && !backlog.allConfirmed()) {
       backlog.confirm(Math.min(duty.confirmedByTwin(sector.twin), head()));
     }
     if (mode == Mode.UNSETTLED
@@ -482,8 +478,10 @@ final class SwitchControl implements Session.Listener {
     reviewTrust();
     reviewDoubt();
     Version held = ours();
-    if (held != null && trust.vouches() && !backlog.isEmpty()) {
+    if (held != null && trust.vouches() && !backlog.allConfirmed()) {
       backlog.confirm(Math.min(held.group(), head()));
+    } else if (held != null && trust.writable() && !backlog.isEmpty()) {
+      backlog.written(Math.min(held.group(), head()));
     }
     if (!settled()) {
       dialer.dial();

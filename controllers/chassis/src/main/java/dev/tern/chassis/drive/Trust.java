@@ -7,8 +7,8 @@ package dev.tern.chassis.drive;
  * <pre>
  * any               -> WRONG      an edit, a difference, or no version of ours
  * all but WRONG     -> BLIND      the connection closed, or nobody watched for a second
- * BLIND, or standby -> INHERITED  another replica vouches for it, or keeps writing
- * BLIND             -> INHERITED  this replica has just started, and knows nothing against it
+ * BLIND             -> UNREAD     this replica has just started, and knows nothing against it
+ * those, or standby -> INHERITED  another replica vouches for it
  * CHECKED           -> INHERITED  the monitor may have left something out
  * INHERITED         -> CHECKED    the twin watched it until this replica did
  * any               -> CHECKED    it was read and made right, with no news meanwhile
@@ -20,7 +20,9 @@ final class Trust {
     WRONG,
     /** Perhaps no replica was watching, for any length of time. It is read before it is written. */
     BLIND,
-    /** It comes from another replica, or an earlier one. It is written first, and read soon. */
+    /** As that, but it is written first. It confirms nothing until it has been read. */
+    UNREAD,
+    /** It comes from another replica. It is written first, and read soon. */
     INHERITED,
     CHECKED
   }
@@ -28,7 +30,6 @@ final class Trust {
   private Level level = Level.BLIND;
   private boolean checking;
   private boolean edited;
-  private boolean overtakenOnce;
   private boolean doubted;
   private boolean firstSight = true;
 
@@ -36,7 +37,12 @@ final class Trust {
     return level == Level.WRONG;
   }
 
-  /** Whether the version may confirm groups, and be the base of a bundle of differences. */
+  /** Whether the version may be the base of a bundle of differences. */
+  boolean writable() {
+    return vouches() || level == Level.UNREAD;
+  }
+
+  /** Whether the version may also confirm groups. */
   boolean vouches() {
     return level == Level.INHERITED || level == Level.CHECKED;
   }
@@ -91,28 +97,17 @@ final class Trust {
   private void set(Level next) {
     level = next;
     checking = false;
-    overtakenOnce = false;
-  }
-
-  /**
-   * Another replica has written. One bundle may have been on its way for any length of time, but
-   * whoever goes on writing trusts the table, and watches it.
-   */
-  void overtaken() {
-    level = overtakenOnce && !vouches() ? Level.INHERITED : level;
-    overtakenOnce = true;
   }
 
   /**
    * Takes the first version that this replica can follow at its word, and returns whether it did.
    * Reading every table first would hold all changes up after a restart.
    */
-  boolean inheritAtFirstSight() {
+  boolean takeAtFirstSight() {
     boolean taken = firstSight && level == Level.BLIND;
     firstSight = false;
     if (taken) {
-      set(Level.INHERITED);
-      doubted = true;
+      set(Level.UNREAD);
     }
     return taken;
   }
