@@ -1,7 +1,7 @@
 package dev.tern.chassis;
 
 import dev.tern.chassis.ChassisController.ShardStatus;
-import dev.tern.chassis.table.Delta;
+import dev.tern.chassis.table.Deltas;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.RuleEdit;
 import dev.tern.confirm.log.AwaitedChange;
@@ -238,7 +238,7 @@ final class ChassisReplica implements InputLinks.Reporter {
     node.background.execute(
         () -> {
           List<String> rules =
-              Delta.of(fill, switchKey).adds().stream()
+              Deltas.of(fill, switchKey).adds().stream()
                   .sorted(
                       Comparator.comparingInt(EncodedRule::table)
                           .thenComparingInt(rule -> -rule.priority()))

@@ -6,8 +6,11 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.ChassisRecord.SwitchPut;
+import dev.tern.universal.NameNotes;
+import dev.tern.universal.Question;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,6 +31,11 @@ final class Cloud {
 
   /** How many span-wide rules each tenant has. */
   final Map<Integer, Integer> policies = new TreeMap<>(Map.of(0, 2));
+
+  /** Each tenant's entries in the directory, by number. The value is also an odd one's home. */
+  final Map<Integer, Map<Integer, Integer>> entries = new TreeMap<>();
+
+  private final Map<List<Integer>, UniversalRule> compiledEntries = new HashMap<>();
 
   final Map<Integer, SwitchPut> switches = new TreeMap<>();
   private int lastKey;
@@ -102,7 +110,36 @@ final class Cloud {
             tenant(tenants, key).rules().add(UniversalRule.shared(key, rule));
           }
         });
+    entries.forEach(
+        (key, values) ->
+            values.forEach(
+                (number, value) ->
+                    tenant(tenants, key)
+                        .rules()
+                        .add(
+                            compiledEntries.computeIfAbsent(
+                                List.of(key, value, number), _ -> entry(key, number, value)))));
     return new Plan(new TreeMap<>(switches), tenants);
+  }
+
+  /** Gives a run of the tenant's entries a value, or with 0 takes them away. */
+  void setEntries(int tenant, int first, int count, int value) {
+    Map<Integer, Integer> values = entries.computeIfAbsent(tenant, _ -> new TreeMap<>());
+    for (int number = first; number < first + count; number++) {
+      values.compute(number, (_, _) -> value == 0 ? null : value);
+    }
+  }
+
+  private static UniversalRule entry(int tenant, int number, int value) {
+    Match match = of(tenant).with(MatchField.REG0, number);
+    Action away = Action.set(MatchField.TUN_DST, value);
+    return number % 2 == 0
+        ? UniversalRule.shared(tenant, Rule.of(NameNotes.HOSTS, 5, match, away))
+        : UniversalRule.located(
+            tenant,
+            value,
+            Rule.of(Question.LOCATE, 5, match, Action.output(1)),
+            Rule.of(Question.LOCATE, 5, match, away));
   }
 
   private static Match of(int tenant) {

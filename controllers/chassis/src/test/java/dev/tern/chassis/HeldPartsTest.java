@@ -2,7 +2,7 @@ package dev.tern.chassis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.chassis.table.Delta;
+import dev.tern.chassis.table.Deltas;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.RuleEdit;
 import dev.tern.chassis.table.RuleStore;
@@ -136,9 +136,9 @@ class HeldPartsTest {
           (key, table) -> {
             var expected =
                 plans.get((int) Math.min(plans.size() - 1, table.frontier())).rulesOn(key);
-            assertThat(Delta.of(table.fill(), key).adds())
+            assertThat(Deltas.of(table.fill(), key).adds())
                 .containsExactlyInAnyOrderElementsOf(expected);
-            assertThat(Delta.of(written.get(key), key).adds())
+            assertThat(Deltas.of(written.get(key), key).adds())
                 .containsExactlyInAnyOrderElementsOf(expected);
             assertThat(table.digest())
                 .isEqualTo(expected.stream().mapToLong(rule -> Digests.of(rule.bytes())).sum());

@@ -4,6 +4,7 @@ import dev.tern.node.Shard;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.ChassisRecord.SwitchPut;
+import dev.tern.universal.PortDirectory;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -94,12 +95,20 @@ record Plan(Map<Integer, SwitchPut> switches, Map<Integer, Tenant> tenants) {
         minus(is.span, was.span).forEach(on -> emit.accept(new ChassisRecord.SpanJoin(key, on)));
         minus(is.rules, was.rules).forEach(rule -> emit.accept(new ChassisRecord.RuleAdd(rule)));
         for (UniversalRule rule : minus(was.rules, is.rules)) {
-          records.add(ChassisRecord.removalOf(new ChassisRecord.RuleAdd(rule).encode()));
+          if (!is.span.isEmpty() || !isEntry(rule)) {
+            records.add(ChassisRecord.removalOf(new ChassisRecord.RuleAdd(rule).encode()));
+          }
         }
         minus(was.span, is.span).forEach(on -> emit.accept(new ChassisRecord.SpanLeave(key, on)));
       }
     }
     return records;
+  }
+
+  /** Those go with the tenant's last leave, and have no record of their own. */
+  private static boolean isEntry(UniversalRule rule) {
+    EncodedRule spanWide = rule.on(ChassisRecord.WHOLE_SPAN);
+    return spanWide != null && PortDirectory.owner(spanWide) != PortDirectory.NOBODY;
   }
 
   private static <T> List<T> minus(Collection<T> all, Collection<T> without) {

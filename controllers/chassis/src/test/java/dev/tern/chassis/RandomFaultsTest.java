@@ -50,8 +50,15 @@ class RandomFaultsTest {
     Seeds.play(40, seed -> new Story(seed, 5, Twist.FLUSHES).run());
   }
 
+  /** Tenants grow past the size for pages and masks, shrink, leave switches and come back. */
+  @Test
+  void theSameHoldsForLargeTenants() {
+    Seeds.play(4, seed -> new Story(seed, 5, Twist.LARGE_TENANTS).run());
+  }
+
   private enum Twist {
     NONE,
+    LARGE_TENANTS,
     UPGRADE,
     EDITS,
     FLUSHES;
@@ -132,6 +139,13 @@ class RandomFaultsTest {
           case 1 -> cloud.policies.put(1 + random.nextInt(TENANTS), random.nextInt(mostPolicies));
           default -> cloud.ports.put(slot, 1 + random.nextInt(TENANTS));
         }
+      }
+      if (twist == Twist.LARGE_TENANTS && random.nextBoolean()) {
+        cloud.setEntries(
+            1 + random.nextInt(2),
+            random.nextInt(400),
+            pick(List.of(2, 2, 300, 2100)),
+            random.nextInt(6));
       }
       long group = bed.commit();
       int[] tenant = {1 + random.nextInt(TENANTS)};

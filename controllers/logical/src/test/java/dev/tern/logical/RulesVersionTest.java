@@ -36,7 +36,7 @@ class RulesVersionTest {
     METADATA_AND_NAMES("9e5079fe54f8e57b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "e72fa6d9ffce5362",
+        "c8f0a3167a1fe34",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -48,7 +48,7 @@ class RulesVersionTest {
 
     ROUTING("f42e65449b955600", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("daa910904745b6d7", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("b7d5662454efc8cc", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
     SHARED_ADDRESSES("85bc3c6e4e16862d", EnumSet.range(Table.SHARER, Table.HOLDER)),
 

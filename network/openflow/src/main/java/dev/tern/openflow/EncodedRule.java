@@ -113,13 +113,18 @@ public final class EncodedRule {
     ByteBuffer view = ByteBuffer.wrap(bytes);
     long cookie =
         switch (command) {
-          case ADD, ADD_CHECKING_OVERLAP, ASSERT_ABSENT -> view.getLong(0);
+          case ADD, ADD_CHECKING_OVERLAP, ASSERT_ABSENT, DELETE_BY_COOKIE -> view.getLong(0);
           case ADD_KEEPING_COOKIE -> FlowCommand.NO_COOKIE;
           case DELETE, DELETE_STRICT, DELETE_IF_COOKIE_EVEN -> 0;
         };
     long timeouts = command.adds() ? Integer.toUnsignedLong(view.getInt(8)) : 0;
-    long cookieMask = command.adds() || cookie == 0 ? 0 : -1;
-    out.writeLong(cookie).writeLong(command == FlowCommand.DELETE_IF_COOKIE_EVEN ? 1 : cookieMask);
+    long cookieMask =
+        switch (command) {
+          case DELETE_IF_COOKIE_EVEN -> 1;
+          case DELETE_BY_COOKIE -> -1L << Integer.SIZE;
+          default -> command.adds() || cookie == 0 ? 0 : -1;
+        };
+    out.writeLong(cookie).writeLong(cookieMask);
     out.writeLong((long) table() << 56 | (long) command.code << 48 | timeouts << 16 | priority());
     out.writeLong(-1); // No buffer, any port.
     out.writeLong(-1L << 32 | (long) command.flags << 16); // Any group, no importance.

@@ -11,6 +11,8 @@ public enum FlowCommand {
   ADD_CHECKING_OVERLAP(0, 2),
   /** Deletes every rule of the table that is within this one's match. */
   DELETE(3, 0),
+  /** The same, but only rules whose cookie has the same high half as this one's. */
+  DELETE_BY_COOKIE(3, 0),
   /** Deletes the rule with this key, if there is one. */
   DELETE_STRICT(4, 0),
   /** The same, but it spares a rule whose cookie is odd, as {@link #NO_COOKIE} is. */

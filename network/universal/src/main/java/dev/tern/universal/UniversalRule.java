@@ -17,7 +17,7 @@ public sealed interface UniversalRule {
   @Nullable EncodedRule on(int switchKey);
 
   static Shared shared(int tenant, Rule rule) {
-    return new Shared(tenant, rule.encode());
+    return new Shared(tenant, PortDirectory.file(tenant, rule).encode());
   }
 
   static Local local(int tenant, int switchKey, Rule rule) {
@@ -25,7 +25,11 @@ public sealed interface UniversalRule {
   }
 
   static Located located(int tenant, int homeSwitch, Rule atHome, Rule elsewhere) {
-    return new Located(tenant, homeSwitch, atHome.encode(), elsewhere.encode());
+    return new Located(
+        tenant,
+        homeSwitch,
+        PortDirectory.file(tenant, atHome).encode(),
+        PortDirectory.file(tenant, elsewhere).encode());
   }
 
   /** The same on every switch of the span. */

@@ -3,7 +3,6 @@ package dev.tern.chassis.session;
 import dev.tern.chassis.table.Delta;
 import dev.tern.openflow.EncodedRule;
 import java.util.BitSet;
-import java.util.List;
 
 /**
  * What a switch has taken into a bundle on one connection, and so cannot reject on it: rules of the
@@ -16,14 +15,14 @@ final class Accepted {
 
   /** Whether the switch will accept every message of a sealed bundle with this delta. */
   boolean covers(Delta delta) {
-    return seal && has(adds, delta.adds()) && has(deletes, delta.deletes());
+    return seal && !delta.hasMasks() && has(adds, delta, true) && has(deletes, delta, false);
   }
 
   /** A barrier after this bundle was answered, with no error before it. */
   void learn(Delta delta, boolean sealed) {
     seal |= sealed;
-    put(adds, delta.adds());
-    put(deletes, delta.deletes());
+    put(adds, delta, true);
+    put(deletes, delta, false);
     deletes.or(adds);
   }
 
@@ -33,21 +32,18 @@ final class Accepted {
     deletes.clear();
   }
 
-  private static boolean has(BitSet shapes, List<EncodedRule> rules) {
-    for (int i = 0; i < rules.size(); i++) {
-      int shape = rules.get(i).shape();
-      if (shape == EncodedRule.NO_SHAPE || !shapes.get(shape)) {
-        return false;
-      }
-    }
-    return true;
+  private static boolean has(BitSet shapes, Delta delta, boolean added) {
+    return delta.allShapes(added, shape -> shape != EncodedRule.NO_SHAPE && shapes.get(shape));
   }
 
-  private static void put(BitSet shapes, List<EncodedRule> rules) {
-    for (EncodedRule rule : rules) {
-      if (rule.shape() != EncodedRule.NO_SHAPE) {
-        shapes.set(rule.shape());
-      }
-    }
+  private static void put(BitSet shapes, Delta delta, boolean added) {
+    delta.allShapes(
+        added,
+        shape -> {
+          if (shape != EncodedRule.NO_SHAPE) {
+            shapes.set(shape);
+          }
+          return true;
+        });
   }
 }

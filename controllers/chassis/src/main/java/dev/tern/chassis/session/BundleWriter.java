@@ -1,8 +1,9 @@
 package dev.tern.chassis.session;
 
+import static dev.tern.chassis.table.Delta.BUNDLE;
+import static dev.tern.chassis.table.Delta.XID;
 import static dev.tern.openflow.FlowCommand.ADD;
 import static dev.tern.openflow.FlowCommand.DELETE;
-import static dev.tern.openflow.FlowCommand.DELETE_STRICT;
 
 import dev.tern.chassis.table.Delta;
 import dev.tern.node.Link;
@@ -27,12 +28,6 @@ import java.util.function.Consumer;
  * would only cost the switch a reply.
  */
 final class BundleWriter {
-  /** A connection has one bundle at a time, so all have the same id. */
-  static final int BUNDLE = 1;
-
-  /** Of all messages of all jobs, but those that discard. A job ends with nothing unanswered. */
-  static final int XID = 4;
-
   private static final int CHUNK_BYTES = 60 << 10;
   private static final int FIXED_BYTES = 1000;
   private static final int USUAL_RULE_BYTES = 224;
@@ -72,7 +67,7 @@ final class BundleWriter {
                 cookies.add(matches.getInt(matches.size() - 1) - COOKIE_BEFORE_MATCH);
               }
             }
-            add(out, command, rule);
+            Delta.write(out, command, rule);
           });
       return new Template(ByteBufUtil.getBytes(out), matches.toIntArray(), cookies.toIntArray());
     }
@@ -91,16 +86,15 @@ final class BundleWriter {
 
   private final End head;
   private final End tail;
-  private final Delta delta;
+  private final Delta.Cursor rules;
   private final boolean commits;
-  private int written;
   private boolean opened;
   private boolean finished;
 
   private BundleWriter(End head, Delta delta, End tail, boolean commits) {
     this.head = head;
     this.tail = tail;
-    this.delta = delta;
+    this.rules = delta.new Cursor();
     this.commits = commits;
   }
 
@@ -114,7 +108,7 @@ final class BundleWriter {
     End head =
         out -> {
           Swap.begin(from, into(out));
-          tables.forEach(table -> add(out, DELETE, Rule.of(table, 0, Match.ANY).encode()));
+          tables.forEach(table -> Delta.write(out, DELETE, Rule.of(table, 0, Match.ANY).encode()));
         };
     return new BundleWriter(head, delta, out -> Swap.end(to.rule(), into(out)), false);
   }
@@ -132,21 +126,14 @@ final class BundleWriter {
 
   /** The next chunk. */
   ByteBuf next(Link link) {
-    long expected = FIXED_BYTES + (long) USUAL_RULE_BYTES * (delta.size() - written);
+    long expected = FIXED_BYTES + (long) USUAL_RULE_BYTES * rules.left();
     ByteBuf out = link.buffer((int) Math.min(expected, CHUNK_BYTES + (4 << 10)));
     if (!opened) {
       opened = true;
       head.write(out);
     }
-    int deletes = delta.deletes().size();
-    for (; written < delta.size() && out.writerIndex() < CHUNK_BYTES; written++) {
-      if (written < deletes) {
-        add(out, DELETE_STRICT, delta.deletes().get(written));
-      } else {
-        add(out, ADD, delta.adds().get(written - deletes));
-      }
-    }
-    if (written < delta.size()) {
+    rules.writeUpTo(out, CHUNK_BYTES);
+    if (rules.left() > 0) {
       return out;
     }
     finished = true;
@@ -157,16 +144,12 @@ final class BundleWriter {
   }
 
   private static BiConsumer<FlowCommand, EncodedRule> into(ByteBuf out) {
-    return (command, rule) -> add(out, command, rule);
-  }
-
-  private static void add(ByteBuf out, FlowCommand command, EncodedRule rule) {
-    Messages.bundleAdd(out, XID, BUNDLE, command, rule);
+    return (command, rule) -> Delta.write(out, command, rule);
   }
 
   /** The flow-mods that have been sent. */
   int written() {
-    return written;
+    return rules.written();
   }
 
   /** Whether the barrier or commit has been sent. */

@@ -1,10 +1,11 @@
 package dev.tern.chassis.session;
 
 import dev.tern.chassis.table.Delta;
+import dev.tern.chassis.table.Deltas;
+import dev.tern.chassis.table.Portion;
 import dev.tern.chassis.table.RuleEdit;
 import dev.tern.chassis.table.Update;
 import dev.tern.openflow.EncodedRule;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ public sealed interface Job {
   /** The memory for each rule of a fill. The rule itself is shared with other switches. */
   int WANTED_BYTES = 16;
 
-  /** The memory for each rule that a switch lists, besides its bytes, until it is compared. */
+  /** The memory for each unwanted rule that a switch lists, besides its bytes. */
   int LISTED_BYTES = 96;
 
   int USUAL_LISTED_BYTES = LISTED_BYTES + 128;
@@ -35,12 +36,22 @@ public sealed interface Job {
     public static final int BULKY_RULES = 256;
 
     Delta delta(int switchKey) {
-      if (updates.size() == 1) {
-        return updates.getFirst().delta(switchKey);
-      }
-      var edits = new ArrayList<RuleEdit>(2 * updates.size());
-      updates.forEach(update -> edits.addAll(update.edits()));
-      return Delta.of(edits, switchKey);
+      return updates.size() == 1
+          ? updates.getFirst().delta(switchKey)
+          : Deltas.ofUpdates(updates, switchKey);
+    }
+  }
+
+  /**
+   * Reads one portion of a table that is too large to read between two bundles, and writes nothing.
+   * The outcome of the last portion says that the table is checked.
+   *
+   * @param fill the table that {@code held} stands for
+   */
+  record Check(Version held, List<RuleEdit> fill, Portion portion) implements Job {
+    /** Whether the switch still held the version, and the portion was right. */
+    public boolean passed(Outcome outcome) {
+      return held.equals(outcome.held()) && outcome.difference() == null;
     }
   }
 

@@ -1,141 +1,197 @@
 package dev.tern.chassis.table;
 
 import dev.tern.openflow.EncodedRule;
-import dev.tern.universal.UniversalRule;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import dev.tern.openflow.FlowCommand;
+import dev.tern.openflow.Messages;
+import dev.tern.universal.PortDirectory;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
 
-/** The flow-mods that take one switch from one table to another. No key is in both lists. */
-public record Delta(List<EncodedRule> deletes, List<EncodedRule> adds) {
+/**
+ * The flow-mods that take one switch from one table to another: deletions by {@linkplain
+ * PortDirectory#masks mask}, then deletions of single rules, then additions. Most of a large one is
+ * shared with other switches, as bytes. Any thread may use one.
+ */
+public final class Delta {
+  /** A connection has one bundle at a time, so all have the same id. */
+  public static final int BUNDLE = 1;
+
+  /** Of all messages of all jobs, but those that discard. A job ends with nothing unanswered. */
+  public static final int XID = 4;
+
   public static final Delta NOTHING = new Delta(List.of(), List.of());
 
-  /**
-   * Translates edits for one switch and merges them. Their order does not matter, so tenants may
-   * trade a key (a reused port number) within a group.
-   */
-  public static Delta of(List<RuleEdit> edits, int switchKey) {
-    var removed = new ArrayList<EncodedRule>();
-    var added = new ArrayList<EncodedRule>();
-    List<RuleEdit> large = null;
-    for (RuleEdit edit : edits) {
-      if (Merge.suits(edit) && goBothWays(edits)) {
-        large = large == null ? new ArrayList<>() : large;
-        large.add(edit);
-      } else {
-        translate(edit.removed(), switchKey, removed);
-        translate(edit.added(), switchKey, added);
-      }
-    }
-    return large == null
-        ? between(removed, added)
-        : Merge.of(large).with(removed, added, switchKey);
+  private final List<EncodedRule> masks;
+  private final int masked;
+  private final int size;
+  final List<EncodedRule> ownDeletes;
+
+  /** Those that delete come first. */
+  final List<Excerpt> shared;
+
+  final List<EncodedRule> ownAdds;
+
+  public Delta(List<EncodedRule> deletes, List<EncodedRule> adds) {
+    this(deletes, List.of(), adds);
   }
 
-  private static boolean goBothWays(List<RuleEdit> edits) {
-    return edits.stream().anyMatch(edit -> !edit.removed().isEmpty())
-        && edits.stream().anyMatch(edit -> !edit.added().isEmpty());
+  Delta(List<EncodedRule> ownDeletes, List<Excerpt> shared, List<EncodedRule> ownAdds) {
+    this(List.of(), 0, ownDeletes, shared, ownAdds);
   }
 
-  private static void translate(List<UniversalRule> rules, int switchKey, List<EncodedRule> into) {
-    for (int i = 0; i < rules.size(); i++) {
-      into.add(Objects.requireNonNull(rules.get(i).on(switchKey)));
+  private Delta(
+      List<EncodedRule> masks,
+      int masked,
+      List<EncodedRule> ownDeletes,
+      List<Excerpt> shared,
+      List<EncodedRule> ownAdds) {
+    this.masks = masks;
+    this.masked = masked;
+    this.ownDeletes = ownDeletes;
+    this.shared = shared;
+    this.ownAdds = ownAdds;
+    int all = masks.size() + ownDeletes.size() + ownAdds.size();
+    for (int i = 0; i < shared.size(); i++) {
+      all += shared.get(i).size();
     }
+    size = all;
   }
 
-  /** Cancels what stands on both sides, and leaves out the deletion of a key that is replaced. */
-  public static Delta between(List<EncodedRule> before, List<EncodedRule> after) {
-    if (before.isEmpty() || after.isEmpty()) {
-      return new Delta(before, after);
-    }
-    var unmatched = new Unmatched(before);
-    var adds = new ArrayList<EncodedRule>();
-    for (EncodedRule rule : after) {
-      if (!unmatched.take(rule)) {
-        adds.add(rule);
-      }
-    }
-    return replacing(unmatched.rest(), adds);
+  /** This, after the masks of these tenants, each of which has about so many entries. */
+  Delta masking(Int2IntMap tenants) {
+    var first = new ArrayList<EncodedRule>();
+    tenants.keySet().forEach(tenant -> first.addAll(PortDirectory.masks(tenant)));
+    return new Delta(first, tenants.values().intStream().sum(), ownDeletes, shared, ownAdds);
   }
 
-  /** The same from a dump in a switch's own spelling, which is decoded only where it differs. */
-  public static Delta fromDump(List<EncodedRule> asListed, List<EncodedRule> after) {
-    var missing = new Unmatched(after);
-    var deletes = new ArrayList<EncodedRule>();
-    for (EncodedRule listed : asListed) {
-      if (!missing.take(listed)) {
-        EncodedRule rule = listed.respelled();
-        if (!missing.take(rule)) {
-          deletes.add(rule);
-        }
-      }
-    }
-    return replacing(deletes, missing.rest());
+  public Delta adding(List<EncodedRule> more) {
+    var adds = new ArrayList<>(ownAdds);
+    adds.addAll(more);
+    return new Delta(masks, masked, ownDeletes, shared, adds);
   }
 
-  private static Delta replacing(List<EncodedRule> deletes, List<EncodedRule> adds) {
-    if (!deletes.isEmpty() && !adds.isEmpty()) {
-      Set<EncodedRule.Key> replaced = HashSet.newHashSet(adds.size());
-      adds.forEach(rule -> replaced.add(rule.key()));
-      deletes.removeIf(rule -> replaced.contains(rule.key()));
-    }
-    return new Delta(deletes, adds);
+  /** Encodes what is shared, so that the thread that sends it only copies. */
+  Delta encoded() {
+    shared.forEach(excerpt -> excerpt.sheet.encoded());
+    return this;
   }
 
-  /**
-   * Rules, any of which may stand twice, by their digests. A set of the rules themselves would
-   * fetch one from memory at every probe, which is most of the time for a large table.
-   */
-  private static final class Unmatched {
-    private final @Nullable EncodedRule[] rules;
-    private final Long2IntOpenHashMap lastWithDigest;
-    private final int[] previous;
+  /** The flow-mods. */
+  public int size() {
+    return size;
+  }
 
-    Unmatched(List<EncodedRule> all) {
-      rules = all.toArray(new EncodedRule[0]);
-      previous = new int[rules.length];
-      lastWithDigest = new Long2IntOpenHashMap(rules.length);
-      lastWithDigest.defaultReturnValue(-1);
-      for (int i = 0; i < rules.length; i++) {
-        previous[i] = lastWithDigest.put(DesiredTable.digestOf(all.get(i)), i);
+  /** Those of them that take memory for this switch alone. */
+  public int ownSize() {
+    return ownDeletes.size() + ownAdds.size();
+  }
+
+  /** About how many rules the switch adds or deletes, which is what takes its time. */
+  public int work() {
+    return size + masked;
+  }
+
+  public boolean hasMasks() {
+    return !masks.isEmpty();
+  }
+
+  /** The rules that are deleted one by one. */
+  public List<EncodedRule> deletes() {
+    return rules(false);
+  }
+
+  public List<EncodedRule> adds() {
+    return rules(true);
+  }
+
+  private List<EncodedRule> rules(boolean added) {
+    var all = new ArrayList<>(added ? ownAdds : ownDeletes);
+    for (Excerpt excerpt : shared) {
+      if (excerpt.sheet.adds == added) {
+        all.addAll(excerpt.rules());
       }
     }
+    return all;
+  }
 
-    boolean take(EncodedRule rule) {
-      for (int i = lastWithDigest.get(DesiredTable.digestOf(rule)); i >= 0; i = previous[i]) {
-        if (rule.equals(rules[i])) {
-          rules[i] = null;
-          return true;
-        }
+  /** Whether the shape of each rule that is added, or else deleted, passes the test. */
+  public boolean allShapes(boolean added, IntPredicate test) {
+    List<EncodedRule> own = added ? ownAdds : ownDeletes;
+    for (int i = 0; i < own.size(); i++) {
+      if (!test.test(own.get(i).shape())) {
+        return false;
       }
-      return false;
     }
-
-    List<EncodedRule> rest() {
-      var rest = new ArrayList<EncodedRule>();
-      for (EncodedRule rule : rules) {
-        if (rule != null) {
-          rest.add(rule);
-        }
+    for (int i = 0; i < shared.size(); i++) {
+      if (shared.get(i).sheet.adds == added && !shared.get(i).allShapes(test)) {
+        return false;
       }
-      return rest;
     }
+    return true;
   }
 
   /** The counts and one of the rules, for a log. */
   public String summary() {
-    return size() == 0
+    List<EncodedRule> deletes = deletes();
+    int deleted = deletes.size() + masked;
+    deletes.addAll(masks);
+    List<EncodedRule> adds = adds();
+    return size == 0
         ? "no rule that a dump can show"
         : "%d deleted and %d written, such as %s"
-            .formatted(
-                deletes.size(), adds.size(), (deletes.isEmpty() ? adds : deletes).getFirst());
+            .formatted(deleted, adds.size(), (deletes.isEmpty() ? adds : deletes).getFirst());
   }
 
-  public int size() {
-    return deletes.size() + adds.size();
+  /** Appends one flow-mod of a bundle. */
+  public static void write(ByteBuf out, FlowCommand command, EncodedRule rule) {
+    Messages.bundleAdd(out, XID, BUNDLE, command, rule);
+  }
+
+  /** One bundle's way through the flow-mods. */
+  public final class Cursor {
+    private int written;
+    private int excerpt;
+    private int place;
+
+    /** Appends more of them, until the buffer has just passed this length. */
+    public void writeUpTo(ByteBuf out, int bytes) {
+      int deletesEnd = masks.size() + ownDeletes.size();
+      int addsStart = size - ownAdds.size();
+      while (written < size && out.writerIndex() < bytes) {
+        if (written >= addsStart) {
+          write(out, FlowCommand.ADD, ownAdds.get(written++ - addsStart));
+        } else if (written < masks.size()) {
+          write(out, FlowCommand.DELETE_BY_COOKIE, masks.get(written++));
+        } else if (written < deletesEnd) {
+          write(out, FlowCommand.DELETE_STRICT, ownDeletes.get(written++ - masks.size()));
+        } else {
+          copy(out, bytes - out.writerIndex());
+        }
+      }
+    }
+
+    private void copy(ByteBuf out, int bytes) {
+      Excerpt from = shared.get(excerpt);
+      place = from.next(place);
+      if (place == from.sheet.rules.size()) {
+        excerpt++;
+        place = 0;
+      } else {
+        int copied = from.write(out, place, bytes);
+        place += copied;
+        written += copied;
+      }
+    }
+
+    public int written() {
+      return written;
+    }
+
+    public int left() {
+      return size - written;
+    }
   }
 }

@@ -54,7 +54,7 @@ final class GroupRules {
     }
     for (Share host : lifting) {
       require(hosts.remove(host) && host.groups.remove(this), "did not enforce");
-      host.edit(rules.removing(), -digest);
+      host.edit(rules.adding().reversed(), -digest);
     }
     for (Share host : enforcing) {
       require(hosts.add(host) && host.groups.add(this), "already enforced");

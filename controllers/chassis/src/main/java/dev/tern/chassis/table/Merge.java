@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Large edits that many switches share, merged once for all of them. Each switch then looks only at
- * the keys that are particular to it, and copies the rest. Any thread may use one.
+ * the keys that are particular to it, and shares the rest as bytes. Any thread may use one.
  */
 final class Merge {
   /** An edit's merges. They last until memory is next collected, and are made again if need be. */
@@ -61,22 +60,15 @@ final class Merge {
     }
   }
 
-  private static final int LARGE = 128;
-
   private final Map<EncodedRule.Key, Slot> slots;
   private final List<EncodedRule> deletes = new ArrayList<>();
   private final List<EncodedRule> adds = new ArrayList<>();
+  private final Sheet deleting = new Sheet(false, deletes, false);
+  private final Sheet adding = new Sheet(true, adds, false);
   private final Int2ObjectMap<Extra> atHome = new Int2ObjectOpenHashMap<>();
 
   /** Where a key goes or comes twice, because an edit that is not here lies in between. */
   private final Extra everywhere = new Extra();
-
-  /** Whether an edit is worth merging for all its switches at once. */
-  static boolean suits(RuleEdit edit) {
-    return edit.size() >= LARGE
-        && !((edit.added().isEmpty() ? edit.removed() : edit.added()).getFirst()
-            instanceof UniversalRule.Local);
-  }
 
   static Merge of(List<RuleEdit> edits) {
     List<RuleEdit> sorted =
@@ -135,41 +127,26 @@ final class Merge {
       removed.addAll(extra.removed);
       added.addAll(extra.added);
     }
-    var ownDeletes = new BitSet();
-    var ownAdds = new BitSet();
+    var sharedDeletes = new Excerpt(deleting);
+    var sharedAdds = new Excerpt(adding);
     var own = new ArrayList<>(removed);
     own.addAll(added);
     for (EncodedRule rule : own) {
       Slot slot = slots.get(rule.key());
       if (slot != null && (slot.added != null || slot.removed != null)) {
-        BitSet taken = slot.added != null ? ownAdds : ownDeletes;
-        if (!taken.get(slot.place)) {
-          taken.set(slot.place);
+        if ((slot.added != null ? sharedAdds : sharedDeletes).leaveOut(slot.place)) {
           addIfAny(slot.removed, removed);
           addIfAny(slot.added, added);
         }
       }
     }
-    Delta rest = Delta.between(removed, added);
-    return new Delta(
-        replace(deletes, ownDeletes, rest.deletes()), replace(adds, ownAdds, rest.adds()));
+    Delta rest = Deltas.between(removed, added);
+    return new Delta(rest.ownDeletes, List.of(sharedDeletes, sharedAdds), rest.ownAdds);
   }
 
   private static void addIfAny(@Nullable EncodedRule rule, List<EncodedRule> into) {
     if (rule != null) {
       into.add(rule);
     }
-  }
-
-  private static List<EncodedRule> replace(
-      List<EncodedRule> common, BitSet leftOut, List<EncodedRule> others) {
-    var all = new ArrayList<EncodedRule>(common.size() + others.size());
-    for (int i = 0; i < common.size(); i++) {
-      if (!leftOut.get(i)) {
-        all.add(common.get(i));
-      }
-    }
-    all.addAll(others);
-    return all;
   }
 }

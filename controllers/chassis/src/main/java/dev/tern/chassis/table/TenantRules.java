@@ -3,7 +3,9 @@ package dev.tern.chassis.table;
 import static dev.tern.chassis.table.DesiredTable.digestOf;
 
 import dev.tern.chassis.table.Update.Span;
+import dev.tern.openflow.EncodedRule;
 import dev.tern.universal.ChassisRecord;
+import dev.tern.universal.PortDirectory;
 import dev.tern.universal.UniversalRule;
 import dev.tern.universal.UniversalRule.Local;
 import dev.tern.universal.UniversalRule.Located;
@@ -14,8 +16,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 
 /**
  * One tenant's rules on one chassis node, and its span there. Changes gather until {@link #flush},
@@ -53,6 +55,7 @@ final class TenantRules {
 
   void add(long id, UniversalRule rule) {
     (rule instanceof Local local ? changing(local.switchKey()).local : shared).add(id, rule);
+    shared.pageIfLarge();
     count(rule, 1);
   }
 
@@ -62,7 +65,7 @@ final class TenantRules {
   }
 
   void add(long id, ChassisRecord.GroupRuleAdd add) {
-    changingGroup(add.group()).add(id, new Shared(key, add.rule()));
+    changingGroup(add.group()).add(id, new Shared(key, own(add.rule())));
   }
 
   void remove(ChassisRecord.GroupRuleRemove remove) {
@@ -79,17 +82,27 @@ final class TenantRules {
 
   private void count(UniversalRule rule, int sign) {
     switch (rule) {
-      case Shared everywhere -> sharedDigest += sign * digestOf(everywhere.rule());
-      case Local local -> changing(local.switchKey()).localDigest += sign * digestOf(local.rule());
+      case Shared everywhere -> sharedDigest += sign * digestOf(own(everywhere.rule()));
+      case Local local ->
+          changing(local.switchKey()).localDigest += sign * digestOf(own(local.rule()));
       case Located located -> {
-        long elsewhere = digestOf(located.elsewhere());
+        long elsewhere = digestOf(own(located.elsewhere()));
         sharedDigest += sign * elsewhere;
         if (holds.test(located.homeSwitch())) {
           changing(located.homeSwitch()).homeDigest +=
-              sign * (digestOf(located.atHome()) - elsewhere);
+              sign * (digestOf(own(located.atHome())) - elsewhere);
         }
       }
     }
+  }
+
+  /** Another tenant's masks must never take a rule of this one. */
+  private EncodedRule own(EncodedRule rule) {
+    int owner = PortDirectory.owner(rule);
+    if (owner != key && owner != PortDirectory.NOBODY) {
+      throw new IllegalStateException("tenant " + key + " has another's cookie on " + rule);
+    }
+    return rule;
   }
 
   private Share changing(int switchKey) {
@@ -130,7 +143,7 @@ final class TenantRules {
     }
     flush(output);
     Share share = shares.remove(table.key);
-    List<RuleEdit> edits = whole(share, RuleSet::removing, output);
+    List<RuleEdit> edits = whole(share, RuleEdit::reversed, output);
     output.change(
         table,
         new Update(
@@ -179,7 +192,7 @@ final class TenantRules {
     }
     long own = share.homeDigest + share.localDigest;
     if (share.joining) {
-      List<RuleEdit> all = whole(share, RuleSet::adding, output);
+      List<RuleEdit> all = whole(share, UnaryOperator.identity(), output);
       output.change(
           table, new Update(output.number(), key, sharedDigest + own, all, width, Span.JOINS));
     } else {
@@ -192,8 +205,14 @@ final class TenantRules {
     share.joining = false;
   }
 
-  private List<RuleEdit> whole(Share share, Function<RuleSet, RuleEdit> as, Output output) {
-    return output.wanted() ? share.sets(shared).stream().map(as).toList() : List.of();
+  private List<RuleEdit> whole(Share share, UnaryOperator<RuleEdit> as, Output output) {
+    var edits = new ArrayList<RuleEdit>(2);
+    if (output.wanted()) {
+      share.sets(shared).forEach(set -> edits.add(set.adding()));
+      edits.addAll(shared.pages());
+      edits.replaceAll(as);
+    }
+    return edits;
   }
 
   private void forgetIfUnused(GroupRules group) {

@@ -23,6 +23,7 @@ public final class Update implements TableChange {
   private final Span span;
   private final int added;
   private final int removed;
+  private final int maskable;
 
   /** Threads that race work out the same. */
   private @Nullable Delta delta;
@@ -36,12 +37,15 @@ public final class Update implements TableChange {
     this.span = span;
     int adds = 0;
     int removals = 0;
+    int inPages = 0;
     for (int i = 0; i < edits.size(); i++) {
       adds += edits.get(i).added().size();
       removals += edits.get(i).removed().size();
+      inPages += edits.get(i).page ? edits.get(i).removed().size() : 0;
     }
     this.added = adds;
     this.removed = removals;
+    this.maskable = inPages;
   }
 
   public long group() {
@@ -60,7 +64,7 @@ public final class Update implements TableChange {
 
   /**
    * The edit of the span-wide rules, then that of the switch's local rules, then those of security
-   * groups. Any may be left out from the end.
+   * groups, then {@link Pages}. Any may be left out from the end.
    */
   public List<RuleEdit> edits() {
     return edits;
@@ -74,6 +78,11 @@ public final class Update implements TableChange {
   /** The rules in all edits. */
   public int size() {
     return added + removed;
+  }
+
+  /** If a large tenant leaves, how many of its rules can go by mask. Otherwise 0. */
+  int maskable() {
+    return maskable;
   }
 
   /** By how many rules the table grows. */
@@ -94,7 +103,7 @@ public final class Update implements TableChange {
   public Delta delta(int switchKey) {
     Delta known = delta;
     if (known == null) {
-      known = Delta.of(edits, switchKey);
+      known = Deltas.ofUpdates(List.of(this), switchKey);
       delta = known;
     }
     return known;

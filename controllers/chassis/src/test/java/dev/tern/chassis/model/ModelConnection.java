@@ -79,10 +79,12 @@ final class ModelConnection implements LinkHandler {
         if (in.getUnsignedShort(8) != FLOW_MONITOR) {
           int table = in.getUnsignedByte(16);
           model.fullDumps += table == Messages.ALL_TABLES ? 1 : 0;
+          long cookie = in.getLong(32);
+          long mask = in.getLong(40);
           if (table == Messages.ALL_TABLES && model.freezeForDump()) {
-            loop.schedule(1, () -> dump(xid, model.dump(table)));
+            loop.schedule(1, () -> dump(xid, model.dump(table, cookie, mask)));
           } else {
-            dump(xid, model.dump(table));
+            dump(xid, model.dump(table, cookie, mask));
           }
         } else if (!(in.getByte(31) == 0
             ? model.monitors.add(this)
@@ -153,7 +155,7 @@ final class ModelConnection implements LinkHandler {
           case 0 ->
               cookie == FlowCommand.NO_COOKIE ? FlowCommand.ADD_KEEPING_COOKIE : FlowCommand.ADD;
           case 1 -> FlowCommand.ASSERT_ABSENT;
-          case 3 -> FlowCommand.DELETE;
+          case 3 -> cookieMask == -1L << 32 ? FlowCommand.DELETE_BY_COOKIE : FlowCommand.DELETE;
           default ->
               cookieMask == 1 ? FlowCommand.DELETE_IF_COOKIE_EVEN : FlowCommand.DELETE_STRICT;
         };

@@ -64,6 +64,7 @@ public final class ModelSwitch {
   int barriers;
   int echoes;
   int fullDumps;
+  private int longestDump;
   int failedCommits;
 
   /** Starts an empty switch on the machine that the address names. */
@@ -172,6 +173,11 @@ public final class ModelSwitch {
     return fullDumps;
   }
 
+  /** The most rules that it has listed at once. */
+  public int longestDump() {
+    return longestDump;
+  }
+
   /** All rules outside the version's table. */
   public Set<EncodedRule> rules() {
     return new HashSet<>(rules.values());
@@ -215,7 +221,7 @@ public final class ModelSwitch {
 
   /** Every rule, the version too. */
   public List<EncodedRule> saveByHand() {
-    return dump(Messages.ALL_TABLES);
+    return dump(Messages.ALL_TABLES, 0, 0);
   }
 
   public void replaceByHand(List<EncodedRule> table) {
@@ -229,11 +235,13 @@ public final class ModelSwitch {
     }
   }
 
-  List<EncodedRule> dump(int table) {
+  List<EncodedRule> dump(int table, long cookie, long mask) {
     var all = new ArrayList<>(versionTable.values());
     if (table != Version.TABLE) {
       all.addAll(rules.values());
     }
+    all.removeIf(rule -> ((cookie(rule) ^ cookie) & mask) != 0);
+    longestDump = Math.max(longestDump, all.size());
     return all;
   }
 
@@ -293,6 +301,13 @@ public final class ModelSwitch {
   private void apply(FlowMod mod, Map<EncodedRule.Key, EncodedRule> table) {
     if (mod.command == FlowCommand.DELETE) {
       table.values().removeIf(held -> held.table() == mod.rule.table() && within(held, mod.rule));
+    } else if (mod.command == FlowCommand.DELETE_BY_COOKIE) {
+      table
+          .values()
+          .removeIf(
+              held ->
+                  held.table() == mod.rule.table()
+                      && (cookie(held) ^ cookie(mod.rule)) >>> 32 == 0);
     } else if (mod.command == FlowCommand.DELETE_STRICT) {
       table.computeIfPresent(mod.rule.key(), (_, held) -> misspelled.contains(held) ? held : null);
     } else if (mod.command == FlowCommand.DELETE_IF_COOKIE_EVEN) {

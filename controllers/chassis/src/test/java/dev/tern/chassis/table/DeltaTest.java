@@ -23,7 +23,7 @@ class DeltaTest {
 
   @Test
   void anyMixOfLargeAndSmallEditsGivesTheNetDifferenceOnEachSwitch() {
-    Seeds.play(40, seed -> play(new Random(seed)));
+    Seeds.play(80, seed -> play(new Random(seed)));
   }
 
   private static void play(Random random) {
@@ -31,15 +31,27 @@ class DeltaTest {
     edit(rules, KEYS, random);
     var first = Map.copyOf(rules);
     var edits = new ArrayList<RuleEdit>();
+    boolean oneWay = random.nextBoolean();
+    boolean removes = random.nextBoolean();
     for (int left = 1 + random.nextInt(6); left > 0; left--) {
-      edits.add(edit(rules, random.nextBoolean() ? KEYS : 20, random));
+      RuleEdit edit = edit(rules, random.nextBoolean() ? KEYS : 20, random);
+      if (oneWay) {
+        // Only one side is large, and the other comes rule by rule.
+        RuleEdit turned = removes ? edit.reversed() : edit;
+        var parts = new ArrayList<>(List.of(new RuleEdit(List.of(), turned.added())));
+        turned.removed().forEach(rule -> parts.add(new RuleEdit(List.of(rule), List.of())));
+        parts.forEach(part -> edits.add(removes ? part.reversed() : part));
+      } else {
+        edits.add(edit);
+      }
     }
     for (int switchKey = 1; switchKey <= SWITCHES; switchKey++) {
       Collections.shuffle(edits, random);
-      Delta delta = Delta.of(edits, switchKey);
-      Delta expected = Delta.between(on(switchKey, first), on(switchKey, rules));
+      Delta delta = Deltas.of(edits, switchKey);
+      Delta expected = Deltas.between(on(switchKey, first), on(switchKey, rules));
       assertThat(delta.adds()).containsExactlyInAnyOrderElementsOf(expected.adds());
-      assertThat(delta.deletes()).containsExactlyInAnyOrderElementsOf(expected.deletes());
+      assertThat(oneWay ? Deltas.unreplaced(delta.deletes(), delta.adds()) : delta.deletes())
+          .containsExactlyInAnyOrderElementsOf(expected.deletes());
     }
   }
 

@@ -147,6 +147,41 @@ class RealSwitchFaultTest {
   }
 
   @Test
+  void aLargeTenantLeavesByMaskAndTakesOnlyItsOwnRules() throws IOException {
+    List<String> before = rules(server);
+    long repairs = chassisMetric(REPAIRS);
+    var tenant =
+        new StringBuilder(
+            """
+            tenant: large
+            resources:
+              - {kind: tenant, name: large}
+              - {kind: network, name: lan}
+              - {kind: subnet, name: lan, network: lan, cidr: 10.0.0.0/16, dns_domain: large.example}
+              - {kind: port, name: visitor, subnet: lan, switch: hv-2, hostname: visitor}
+              - {kind: port, name: named, subnet: lan, switch: hv-0, hostname: named}
+            """);
+    for (int i = 0; i < 1100; i++) {
+      tenant.append("  - {kind: port, name: p%d, subnet: lan, switch: hv-0}\n".formatted(i));
+    }
+    cluster
+        .cli("apply", "-f", Files.writeString(dir.resolve("large.yaml"), tenant).toString())
+        .ok();
+    assertThat(moveRover("hv-1", "60s").path("installed").asBoolean()).isTrue();
+    assertThat(moveRover("hv-0", "60s").path("installed").asBoolean()).isTrue();
+    assertThat(rules(server)).hasSizeGreaterThan(before.size() + 2200);
+
+    String wait = "?wait=installed&timeout=60s";
+    cluster
+        .client()
+        .call("PATCH", "/v1/tenants/large/ports/visitor" + wait, Map.of("switch", "hv-0"));
+    assertThat(rules(server)).isEqualTo(before);
+    assertThat(chassisMetric(REPAIRS)).isEqualTo(repairs);
+    exchange();
+    cluster.client().call("DELETE", "/v1/tenants/large" + wait + "&cascade=true", null);
+  }
+
+  @Test
   void aSwitchThatHangsUpTakesTheNextHandshake() throws IOException {
     server.appctl("bridge/reconnect");
     assertThat(moveRover("hv-2", "60s").path("installed").asBoolean()).isTrue();

@@ -24,6 +24,9 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
+import dev.tern.universal.NameNotes;
+import dev.tern.universal.PortDirectory;
+import dev.tern.universal.UniversalRule;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +34,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -153,6 +157,47 @@ class FidelityTest {
     Outcome anothers = onBoth(c -> open(reserve(c, 1), reservation(2), 2).bundle(COMMIT));
     assertThat(anothers.errors()).isEqualTo(SWAP_REFUSED);
     assertThat(anothers.table).containsExactly(reservation(1));
+  }
+
+  @Test
+  void masksTakeOneTenantsEntriesAndOnlyOnTheRightBase() throws IOException {
+    EncodedRule local = Rule.of(NameNotes.HOSTS, 1, Match.ANY).encode();
+    EncodedRule elsewhere = Rule.of(1, 1, Match.ANY).withCookie(NameNotes.cookie(7)).encode();
+    List<EncodedRule> kept = List.of(local, elsewhere, entry(8, 1), entry(7, 1));
+    for (int base : new int[] {1, 2}) {
+      Outcome outcome =
+          onBoth(
+              c -> {
+                fill(c, 2).bundled(ADD, entry(7, 2));
+                kept.forEach(rule -> c.bundled(ADD, rule));
+                swap(c.bundle(COMMIT), base, 3);
+                PortDirectory.masks(7)
+                    .forEach(mask -> c.bundled(FlowCommand.DELETE_BY_COOKIE, mask));
+                c.bundled(ADD, entry(7, 1)).bundle(COMMIT);
+              });
+      assertThat(outcome.table).containsAll(kept).contains(version(base + 1));
+      assertThat(outcome.table.contains(entry(7, 2))).isEqualTo(base == 1);
+    }
+  }
+
+  @Test
+  void dumpsByTheEndOfTheCookieListEachRuleOnce() throws IOException {
+    List<EncodedRule> all = IntStream.range(0, 40).mapToObj(i -> entry(i % 2, i)).toList();
+    onBoth(
+        c -> {
+          all.forEach(rule -> c.alone(ADD, rule));
+          for (int portion : new int[] {0, 1, 2, 3}) {
+            assertThat(c.table(portion, 3))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(
+                    all.stream().filter(rule -> PortDirectory.page(rule) % 4 == portion).toList());
+          }
+        });
+  }
+
+  private static EncodedRule entry(int tenant, int number) {
+    Match match = Match.ANY.with(MatchField.REG0, tenant).with(MatchField.REG2, number);
+    return UniversalRule.shared(tenant, Rule.of(NameNotes.HOSTS, 1, match)).rule();
   }
 
   @Test

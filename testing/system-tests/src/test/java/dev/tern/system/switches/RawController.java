@@ -132,7 +132,12 @@ final class RawController implements AutoCloseable {
   }
 
   Set<EncodedRule> table() throws IOException {
-    Messages.dumpFlows(queued, ++xid, Messages.ALL_TABLES);
+    return table(0, 0);
+  }
+
+  /** The rules with these bits of a cookie. */
+  Set<EncodedRule> table(long cookie, long mask) throws IOException {
+    Messages.dumpFlows(queued, ++xid, Messages.ALL_TABLES, cookie, mask, Match.ANY);
     var rules = new HashSet<EncodedRule>();
     for (Reply reply : sync()) {
       if (reply instanceof Reply.Flows flows) {
