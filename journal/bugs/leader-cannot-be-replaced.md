@@ -11,7 +11,6 @@ Status: fixed
 **Fix.** A leader that is to be removed, and does not hear a newcomer, first hands over to a member that stays.
 
 A leader of an earlier release cannot, as `testing/manual/run` showed in the middle of an upgrade. At first the manual had such a member stopped.
-Now an upgraded member stands for election, once it hears a newcomer that knows it and not that leader. It needs no request, which may go to an older member.
+In 0.5.0 an upgraded member stands for election, once it hears a newcomer that knows it and not that leader. Later releases never meet such a leader, and lack that code.
 
-**Test.** `ReplacementTest.theLeaderIsReplacedByAMachineThatDoesNotKnowIt`, which fails without it (`tools/mutants 1 leaving-the-lead`), and
-`aLeaderOfAnOlderReleaseIsRelievedForAMachineThatDoesNotKnowIt` (`relieving-an-older-leader`). With a real 0.4.0: `testing/manual/run --leader input-2 --from OLD NEW begin_upgrade replace`.
+**Test.** `ReplacementTest.theLeaderIsReplacedByAMachineThatDoesNotKnowIt`, which fails without it (`tools/mutants 1 leaving-the-lead`).

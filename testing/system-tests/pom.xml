@@ -71,6 +71,10 @@
         <configuration>
           <!-- So that the tests of failing controllers, by far the longest, never start last. -->
           <runOrder>alphabetical</runOrder>
+          <systemPropertyVariables>
+            <!-- Past the buffer of System.err, in which the reason for a halt would be lost. -->
+            <org.slf4j.simpleLogger.logFile>/dev/stderr</org.slf4j.simpleLogger.logFile>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

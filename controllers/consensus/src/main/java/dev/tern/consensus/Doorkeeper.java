@@ -201,7 +201,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
 
   void asked(PeerLink from, ByteBuf in) {
     long round = in.readLong();
-    if (in.isReadable() && in.readBoolean() && peers.vouchedFor(from.name())) {
+    if (in.readBoolean() && peers.vouchedFor(from.name())) {
       rejoin();
     }
     Report report = report();
@@ -235,7 +235,6 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     return new Voters(members(), PeerNames.names(Internals.formerMembers(node)));
   }
 
-  /** Release 0.3.0 ends its report after the members. */
   private static Report read(ByteBuf in) {
     long cluster = in.readLong();
     long term = in.readLong();
@@ -243,15 +242,15 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     Standing standing = Standing.valueOf(Wire.readString(in));
     var voters = new Voters(names(in), names(in));
     List<String> listed = names(in);
-    boolean forgetful = in.isReadable() ? in.readBoolean() : log.equals(LogEnd.EMPTY);
+    boolean forgetful = in.readBoolean();
     List<String> newcomers = names(in);
-    long growthTerm = in.isReadable() ? in.readLong() : 0;
+    long growthTerm = in.readLong();
     return new Report(
         cluster, term, log, standing, voters, listed, newcomers, growthTerm, forgetful);
   }
 
   private static List<String> names(ByteBuf in) {
-    return in.isReadable() ? Wire.readList(in, Wire::readString) : List.of();
+    return Wire.readList(in, Wire::readString);
   }
 
   void answered(PeerLink from, ByteBuf in) {

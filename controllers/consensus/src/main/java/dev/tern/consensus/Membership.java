@@ -67,7 +67,6 @@ final class Membership {
   private boolean changing;
   private long nextHandOverNanos;
   private int handOvers;
-  private int reliefs;
   private long awakeNanos;
   private int pauses;
 
@@ -159,8 +158,7 @@ final class Membership {
     Change(Set<String> wanted, Runnable beforeEachStep, CompletableFuture<Void> done) {
       this.beforeEachStep = beforeEachStep;
       this.done = done;
-      // The leader's id is of no use here, and carries where the log stood. Up to 0.4.0 it is
-      // empty.
+      // The leader's id is of no use here, and carries where the log stood.
       request =
           ChangePeersRequest.newBuilder()
               .setGroupId(node.getGroupId())
@@ -239,8 +237,7 @@ final class Membership {
     }
     Set<String> next = new TreeSet<>(PeerNames.names(node.getCurrentConf()));
     noteVoters(next);
-    if (!request.getLeaderId().isEmpty()
-        && moves.undoneBy(wanted, Long.parseLong(request.getLeaderId()))) {
+    if (moves.undoneBy(wanted, Long.parseLong(request.getLeaderId()))) {
       done.run(new Status(RaftError.ESTALE, "the members have been set otherwise meanwhile"));
       return;
     }
@@ -316,15 +313,6 @@ final class Membership {
             done.run(status);
           }
         });
-  }
-
-  /** Whether to depose this leader now. Each try makes the rest before the next one longer. */
-  boolean mayRelieve(String current) {
-    if (loop.nanoTime() - nextHandOverNanos < 0 || !peers.newcomerMisses(current)) {
-      return false;
-    }
-    nextHandOverNanos = loop.nanoTime() + ++reliefs * HAND_OVER_REST_NANOS;
-    return true;
   }
 
   private void handOverToOneOf(List<String> heirs) {

@@ -295,14 +295,6 @@ final class RaftCalls {
     send(peer, request, node.getOptions().getElectionTimeoutMs(), (_, _) -> {});
   }
 
-  /** Stands for the next term at once, as if the leader of this one had asked. */
-  void stand(String self, long term) {
-    TimeoutNowRequest request = Forgeries.callToStand(node, self, term);
-    if (admits(request)) {
-      node.handleTimeoutNowRequest(request, Replies.closure(_ -> {}));
-    }
-  }
-
   /** As leader of this term, tells the followers that its entry is committed. */
   void announceCommit(long term, long index) {
     long mark = matching.markAt(index);

@@ -277,7 +277,6 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     barriers.tick(loop.nanoTime());
     handOverIfSlow();
     handOverIfStalled(members);
-    relieveOlderLeader(members);
     if (sequencer != null) {
       DroppedOffers.renew(node);
     }
@@ -333,18 +332,6 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     if (heir != null) {
       LOG.warn("{} has stopped applying the log, and asks {} to lead", self, heir);
       calls.askToStand(heir, term);
-    }
-  }
-
-  /** Only the leader can catch a newcomer up, and up to 0.4.0 it never makes way for that. */
-  private void relieveOlderLeader(List<String> members) {
-    Leader current = leader;
-    if (current != null
-        && availability.joined()
-        && members.contains(self)
-        && membership.mayRelieve(current.name())) {
-      LOG.info("{} cannot reach a newcomer, so {} stands for election", current.name(), self);
-      calls.stand(self, current.term());
     }
   }
 
@@ -588,10 +575,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       }
       switch (type) {
         case COMMANDS ->
-            accept(
-                body.readLong(),
-                Wire.readList(body, ProposedCommand::read),
-                body.isReadable() && body.readBoolean());
+            accept(body.readLong(), Wire.readList(body, ProposedCommand::read), body.readBoolean());
         case COMMITTED -> catchUp.announced(calls.commitAnnounced(from, body));
         case QUESTION -> doorkeeper.asked(from, body);
         case REPORT -> doorkeeper.answered(from, body);

@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.tern.consensus.disk.NoteFile;
-import dev.tern.consensus.net.Peers;
 import dev.tern.node.ClusterFile;
-import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.NettyHost;
 import dev.tern.node.Tuning;
@@ -16,7 +14,6 @@ import dev.tern.node.receipt.ReceiptKeeper;
 import dev.tern.node.receipt.WitnessLinks;
 import java.io.IOException;
 import java.lang.reflect.Field;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,7 +33,6 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
-import org.jspecify.annotations.Nullable;
 
 /** Real members in this process, on real sockets and files. */
 final class Members implements AutoCloseable {
@@ -288,35 +284,6 @@ final class Members implements AutoCloseable {
       return type.cast(found.get(log(name)));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("RaftMember has no " + field, e);
-    }
-  }
-
-  /** Has a running member's roster end before its growth, as that of release 0.4.0 does. */
-  void hideGrowth(String name) {
-    Loop loop = part(name, "loop", Loop.class);
-    var idle =
-        (Peers.Listener)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Peers.Listener.class},
-                (_, _, _) -> null);
-    var unheard = new Peers(loop, addresses.get(name), 0, () -> 0, idle);
-    CompletableFuture.runAsync(
-            () -> {
-              set(part(name, "newcomers", Newcomers.class), "peers", unheard);
-              set(part(name, "peers", Peers.class), "growth", null);
-            },
-            loop)
-        .join();
-  }
-
-  private static void set(Object owner, String field, @Nullable Object value) {
-    try {
-      Field found = owner.getClass().getDeclaredField(field);
-      found.setAccessible(true);
-      found.set(owner, value);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError(owner + " has no " + field, e);
     }
   }
 

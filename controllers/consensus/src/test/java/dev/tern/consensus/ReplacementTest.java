@@ -200,19 +200,6 @@ class ReplacementTest {
     assertThat(members.read("d")).containsExactly("before");
   }
 
-  /** Such a leader never hands over, so nothing here asks it to. */
-  @Test
-  void aLeaderOfAnOlderReleaseIsRelievedForAMachineThatDoesNotKnowIt() {
-    String leader = members.leader();
-    List<String> rest = members.followers();
-    members.hideGrowth(leader);
-    members.describe(rest.getFirst(), rest.getLast(), "d");
-    members.start("d");
-    members.await("another leader", () -> rest.contains(members.leader()));
-    members.log(leader).changeMembers(Set.of(rest.getFirst(), rest.getLast(), "d")).join();
-    assertThat(members.read("d")).containsExactly("before");
-  }
-
   /** The two that stay are no majority of four, and the other two do not list each other. */
   @Test
   void aLossOfPowerInTheMiddleOfAReplacementIsOutlasted() throws IOException {

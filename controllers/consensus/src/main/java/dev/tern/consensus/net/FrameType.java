@@ -11,11 +11,11 @@ public enum FrameType {
   /** One of JRaft's requests, with a number that the reply repeats. */
   CALL(3),
   REPLY(4),
-  /** Commands for the leader of one term, and from 0.3.0 on whether any is urgent. */
+  /** Commands for the leader of one term, and whether any is urgent. */
   COMMANDS(5),
   /** The leader's commit point, sent as soon as it moves. */
   COMMITTED(6),
-  /** A restarted member asks for a report, and from 0.4.0 on may recall a former member. */
+  /** A restarted member asks for a report, and may recall a former member. */
   QUESTION(7),
   REPORT(8),
   /** Answers a ping at once: whether the sender leads the receiver, and its delay as a leader. */

@@ -55,7 +55,6 @@ public final class PeerLink implements LinkHandler {
 
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final LongArrayFIFOQueue pingedAtNanos = new LongArrayFIFOQueue();
-  private boolean pongs;
   private boolean closing;
   private @Nullable Link link;
   private long lastCall;
@@ -76,7 +75,7 @@ public final class PeerLink implements LinkHandler {
 
   long process;
 
-  /** The peer's. Releases up to 0.4.0 have none, and are never turned away for it. */
+  /** The peer's, once it has said hello. */
   private long life = Long.MAX_VALUE;
 
   /** This member's own, as its hello gave it. */
@@ -135,9 +134,7 @@ public final class PeerLink implements LinkHandler {
     sent = own;
     toldLives = own.lives();
     toldDoubt = own.doubt();
-    if (pongs) {
-      pingedAtNanos.enqueue(peers.loop.nanoTime());
-    }
+    pingedAtNanos.enqueue(peers.loop.nanoTime());
   }
 
   /**
@@ -231,7 +228,6 @@ public final class PeerLink implements LinkHandler {
             peers.self.name(),
             peers.process,
             peers.clusterId.getAsLong(),
-            true,
             toldLives,
             peers.lives().succeeds(),
             peers.logAsVoter);
@@ -266,15 +262,13 @@ public final class PeerLink implements LinkHandler {
             peers.learn(heard);
           }
           peers.listener.pinged(name);
-          if (pongs) {
-            Pong pong = peers.listener.pong(name);
-            send(
-                FrameType.PONG,
-                out ->
-                    out.writeBoolean(pong.leads())
-                        .writeLong(pong.delayNanos())
-                        .writeBoolean(pong.heldUp()));
-          }
+          Pong pong = peers.listener.pong(name);
+          send(
+              FrameType.PONG,
+              out ->
+                  out.writeBoolean(pong.leads())
+                      .writeLong(pong.delayNanos())
+                      .writeBoolean(pong.heldUp()));
         }
       }
       case PONG -> {
@@ -349,12 +343,11 @@ public final class PeerLink implements LinkHandler {
     }
     name = hello.name();
     process = hello.process();
-    pongs = hello.pongs();
     if (!peers.sameCluster(this, hello.cluster())) {
       return;
     }
     Map<String, Long> theirs = hello.lives();
-    if (theirs != null && !name.equals(peers.self.name())) {
+    if (!name.equals(peers.self.name())) {
       life = theirs.getOrDefault(name, 0L);
       long succeeds = hello.succeeds();
       long known = peers.lives().of(name);

@@ -52,7 +52,7 @@ public final class Peers {
 
     Pong pong(String peer);
 
-    /** A peer of release 0.3.0 or later has answered a ping. */
+    /** A peer has answered a ping. */
     void answered(PeerLink from, long roundTripNanos, Pong pong);
 
     /** {@link #link} now gives another answer for this peer. */
@@ -311,22 +311,6 @@ public final class Peers {
         .max(Comparator.comparingLong(link -> link.pingedAtTick))
         .map(PeerLink::claimed)
         .orElse(null);
-  }
-
-  /**
-   * Whether the leader is of a release that cannot hand over to be replaced, and a newcomer waits
-   * that knows this member and not that one. An empty log has its cluster file's for voters.
-   */
-  public boolean newcomerMisses(String leader) {
-    return saidBy(leader).anyMatch(roster -> roster.growth() == null)
-        && links().stream()
-            .map(PeerLink::name)
-            .filter(name -> !own.voters().contains(name) && !departed.contains(name) && hears(name))
-            .flatMap(name -> Stream.ofNullable(claimedBy(name)))
-            .anyMatch(
-                said ->
-                    said.voters().containsAll(List.of(self.name(), said.speaker().name()))
-                        && !said.voters().contains(leader));
   }
 
   /** Whether the name is a voter's in a log that this member has. */

@@ -6,14 +6,12 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What one input controller says of itself and of the log. It ends a ping whenever it has changed,
- * where release 0.2.0 does not look. Releases up to 0.4.0 end it after the voters.
+ * What one input controller says of itself and of the log. It ends a ping whenever it has changed.
  *
  * @param listed the input controllers in its cluster file
- * @param growth what its disk has of one; null from a release that saves none
+ * @param growth what its disk has of one
  * @param heard the peers with a say that it has a link to
  * @param lack why it may not lead, if it has no leader and a receipt refutes it; else empty
  */
@@ -23,7 +21,7 @@ public record Roster(
     List<String> listed,
     Map<String, Long> lives,
     Doubt doubt,
-    @Nullable Enlargement growth,
+    Enlargement growth,
     boolean lacksProof,
     List<Member> heard,
     String lack) {
@@ -33,33 +31,28 @@ public record Roster(
     Wire.writeList(out, listed, Wire::writeString);
     writeLives(out, lives);
     Wire.writeString(out.writeLong(doubt.era()), doubt.evidence());
-    if (growth != null) {
-      growth.write(out);
-      Wire.writeList(out.writeBoolean(lacksProof), heard, (to, peer) -> peer.write(to));
-      Wire.writeString(out, lack);
-    }
+    growth.write(out);
+    Wire.writeList(out.writeBoolean(lacksProof), heard, (to, peer) -> peer.write(to));
+    Wire.writeString(out, lack);
   }
 
   /** Whether the speaker has it for a voter, or for one that may have become a voter. */
   boolean names(String name) {
-    return voters.contains(name) || (growth != null && growth.newcomers().contains(name));
+    return voters.contains(name) || growth.newcomers().contains(name);
   }
 
+  /** Release 0.5.0 writes no lack. */
   static Roster read(ByteBuf in) {
-    Member speaker = Member.read(in);
-    List<String> voters = Wire.readList(in, Wire::readString);
-    return in.isReadable()
-        ? new Roster(
-            speaker,
-            voters,
-            Wire.readList(in, Wire::readString),
-            readLives(in),
-            new Doubt(in.readLong(), Wire.readString(in)),
-            in.isReadable() ? Enlargement.read(in) : null,
-            in.isReadable() && in.readBoolean(),
-            in.isReadable() ? Wire.readList(in, Member::read) : List.of(),
-            in.isReadable() ? Wire.readString(in) : "")
-        : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE, null, false, List.of(), "");
+    return new Roster(
+        Member.read(in),
+        Wire.readList(in, Wire::readString),
+        Wire.readList(in, Wire::readString),
+        readLives(in),
+        new Doubt(in.readLong(), Wire.readString(in)),
+        Enlargement.read(in),
+        in.readBoolean(),
+        Wire.readList(in, Member::read),
+        in.isReadable() ? Wire.readString(in) : "");
   }
 
   public static void writeLives(ByteBuf out, Map<String, Long> lives) {

@@ -136,10 +136,10 @@ public final class GroupPublisher implements SnapshotSource {
     return machine.levels().current();
   }
 
-  /** A logical controller names its release's top feature level, or 0 up to release 0.2.0. */
+  /** A logical controller names its release's top feature level. */
   @Override
   public boolean readableAt(int consumedVersion) {
-    return Math.max(consumedVersion, FeatureLevel.FIRST) >= producedVersion();
+    return consumedVersion >= producedVersion();
   }
 
   @Override

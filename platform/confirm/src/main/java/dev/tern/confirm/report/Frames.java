@@ -4,21 +4,14 @@ package dev.tern.confirm.report;
 public final class Frames {
   public static final int FORMAT = 3;
 
-  /** Before 0.3.0: a link for each replica, and {@link #PROGRESS} in place of its changes. */
-  public static final int ONE_SHARD_FORMAT = 2;
-
   /**
-   * Chassis: format, shard index, shard count, node name; after 0.2.0, the last type it reads and
-   * its rules version; in format 3, the indexes of its further shards; after 0.4.0, a hash of the
-   * names of its tier's nodes.
+   * Chassis: format, shard index, shard count, node name, the last type that 0.5.0 may send it, its
+   * rules version, the indexes of its further shards, and a hash of the names of its tier's nodes.
    */
   public static final int HELLO = 1;
 
   /** Chassis: one {@link LaggingSwitch}, which replaces the last word on that switch. */
   public static final int LAGGING = 2;
-
-  /** Chassis: one {@link Progress}, with the keys of the switches that no longer lag. */
-  static final int PROGRESS = 3;
 
   /** Chassis: a question's number. */
   public static final int ASK_COMMIT_POINT = 4;
@@ -51,7 +44,7 @@ public final class Frames {
   public static final int ECHO = 13;
 
   /**
-   * Chassis: a {@link #PROGRESS} that lists only the tenants whose first group in flight has
+   * Chassis: a {@link Progress} that lists only the tenants whose first group in flight has
    * changed; then those that have none left, and the {@link Progress#frontier}.
    */
   static final int PROGRESS_CHANGE = 14;

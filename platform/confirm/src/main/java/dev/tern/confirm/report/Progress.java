@@ -97,20 +97,18 @@ public record Progress(
     out.writeBoolean(cutOff);
   }
 
-  /** Reads the end of such a frame, which releases up to 0.4.0 neither write nor read. */
+  /** Reads the end of such a frame. */
   Progress withEnd(ByteBuf in) {
-    return in.isReadable()
-        ? new Progress(
-            cluster,
-            head,
-            written,
-            inFlight,
-            forgotAt,
-            in.readLong(),
-            Wire.readVarLong(in),
-            head - Wire.readVarLong(in),
-            in.isReadable() && in.readBoolean())
-        : this;
+    return new Progress(
+        cluster,
+        head,
+        written,
+        inFlight,
+        forgotAt,
+        in.readLong(),
+        Wire.readVarLong(in),
+        head - Wire.readVarLong(in),
+        in.readBoolean());
   }
 
   /** The tenants that were in flight, and no longer are. */
@@ -125,7 +123,7 @@ public record Progress(
     return done;
   }
 
-  /** Reads a {@link Frames#PROGRESS} frame's body, with which a change of progress also starts. */
+  /** Reads the start of a {@link Frames#PROGRESS_CHANGE} frame. */
   static Progress read(ByteBuf in, List<Integer> recovered) {
     long cluster = in.readLong();
     long head = Wire.readVarLong(in);

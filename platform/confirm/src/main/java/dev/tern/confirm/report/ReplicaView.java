@@ -80,20 +80,14 @@ public final class ReplicaView {
       replace(entry.key(), entry);
       return;
     }
-    List<Integer> recovered = new ArrayList<>(0);
-    switch (type) {
-      case Frames.PROGRESS -> {
-        Progress whole = Progress.read(body, recovered);
-        take(whole, whole.doneSince(inFlight), whole.frontier());
-      }
-      case Frames.PROGRESS_CHANGE -> {
-        Progress news = Progress.read(body, recovered);
-        List<Integer> done = Wire.readList(body, Wire::readVarInt);
-        long frontier = news.head() - Wire.readVarLong(body);
-        take(news.withEnd(body), done, frontier);
-      }
-      default -> throw new ProtocolException("unknown frame type " + type);
+    if (type != Frames.PROGRESS_CHANGE) {
+      throw new ProtocolException("unknown frame type " + type);
     }
+    List<Integer> recovered = new ArrayList<>(0);
+    Progress news = Progress.read(body, recovered);
+    List<Integer> done = Wire.readList(body, Wire::readVarInt);
+    long frontier = news.head() - Wire.readVarLong(body);
+    take(news.withEnd(body), done, frontier);
     recovered.forEach(switchKey -> replace(switchKey, null));
   }
 

@@ -59,7 +59,6 @@ public final class ChassisLink implements LinkHandler {
   private String node = "";
   private int rulesVersion;
   private int peers;
-  private int lastTypeRead;
   private List<Endpoint> votersSent = List.of();
 
   public ChassisLink(
@@ -108,7 +107,7 @@ public final class ChassisLink implements LinkHandler {
 
   /** Passes on the questions that are about this node's switches. */
   void askAbout(Collection<Adoption> questions) {
-    if (link != null && link.writable() && lastTypeRead >= Frames.ASK_ADOPTION) {
+    if (link != null && link.writable()) {
       for (Adoption question : questions) {
         if (replicas.containsKey(Shard.of(question.switchKey(), shardCount))) {
           send(Frames.ASK_ADOPTION, question::write);
@@ -160,9 +159,6 @@ public final class ChassisLink implements LinkHandler {
         Heard replica = replica(reportingShard);
         tiers.read(replica.voice, type, frame);
         afterReport.run();
-        if (lastTypeRead < Frames.ECHO) {
-          echoed(); // An older release's next report has to do.
-        }
         tellVoters();
       }
     }
@@ -178,7 +174,7 @@ public final class ChassisLink implements LinkHandler {
 
   private void hello(ByteBuf frame) {
     int format = Wire.readVarInt(frame);
-    if (format != Frames.FORMAT && format != Frames.ONE_SHARD_FORMAT) {
+    if (format != Frames.FORMAT) {
       throw new ProtocolException("reports in format " + format + ", not " + Frames.FORMAT);
     }
     var reported = new Shard(Wire.readVarInt(frame), Wire.readVarInt(frame));
@@ -186,24 +182,19 @@ public final class ChassisLink implements LinkHandler {
       throw new ProtocolException("more than " + MAX_SHARDS + " chassis shards");
     }
     node = Wire.readString(frame);
-    lastTypeRead = frame.isReadable() ? Wire.readVarInt(frame) : Frames.END_OF_RULES;
-    rulesVersion = frame.isReadable() ? Wire.readVarInt(frame) : 1;
+    if (Wire.readVarInt(frame) < Frames.STAMP) {
+      throw new ProtocolException(node + " is of a release before 0.5.0");
+    }
+    rulesVersion = Wire.readVarInt(frame);
     shardCount = reported.count();
     reportingShard = reported.index();
-    List<Shard> further =
-        format == Frames.FORMAT
-            ? Wire.readList(frame, in -> new Shard(Wire.readVarInt(in), shardCount))
-            : List.of();
-    peers = frame.isReadable() ? frame.readInt() : 0;
-    if (lastTypeRead >= Frames.STAMP) {
-      send(Frames.JUDGES_STAMPS, _ -> {});
-    }
+    List<Shard> further = Wire.readList(frame, in -> new Shard(Wire.readVarInt(in), shardCount));
+    peers = frame.readInt();
+    send(Frames.JUDGES_STAMPS, _ -> {});
     add(reported);
     further.forEach(this::add);
     adoptions.links.add(this);
-    if (lastTypeRead >= Frames.AWAITED) {
-      demand.add(this);
-    }
+    demand.add(this);
   }
 
   private void shardsAre(int tier, List<Integer> indexes) {
@@ -258,9 +249,7 @@ public final class ChassisLink implements LinkHandler {
 
   private void askForEcho(Shard shard) {
     awaitEcho.add(replica(shard.index()));
-    if (lastTypeRead >= Frames.ECHO) {
-      send(Frames.ECHO, _ -> {});
-    }
+    send(Frames.ECHO, _ -> {});
   }
 
   /** Echoes come back in the order of the questions. */
@@ -272,7 +261,7 @@ public final class ChassisLink implements LinkHandler {
 
   private void tellVoters() {
     List<Endpoint> now = voters.get();
-    if (lastTypeRead >= Frames.VOTERS && !now.equals(votersSent)) {
+    if (!now.equals(votersSent)) {
       votersSent = now;
       send(Frames.VOTERS, out -> Wire.writeList(out, now, (to, voter) -> voter.write(to)));
     }

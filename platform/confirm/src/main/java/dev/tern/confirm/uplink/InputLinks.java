@@ -297,14 +297,13 @@ public final class InputLinks {
     private final Map<Integer, ReportWriter> writers = new HashMap<>();
     private final SequencedSet<Integer> seatsOwed = new LinkedHashSet<>();
 
-    /** An input controller of release 0.3.0 does not say what it waits for. */
+    /** Everything, until the input controller has said what it waits for. */
     private long awaited = Long.MAX_VALUE;
 
     private long reportedAt;
     private boolean putOff;
     private boolean answeringRules;
     private boolean asksAboutAdoptions;
-    private boolean heard;
     private boolean judgesStamps;
     private List<Endpoint> voters = List.of();
 
@@ -415,19 +414,15 @@ public final class InputLinks {
       List.copyOf(uncleared.keySet()).forEach(this::show);
     }
 
-    /** Releases up to 0.4.0 know of nothing against any stamp. */
     void show(Stamp stamp) {
       if (judgesStamps && link.writable()) {
         Wire.send(link, Frames.STAMP, stamp::write);
-      } else if (heard && !judgesStamps) {
-        judged(this, Verdict.UNKNOWN, stamp);
       }
     }
 
     @Override
     public void frame(ByteBuf frame) {
       everHeard = true;
-      heard = true;
       int type = frame.readByte();
       switch (type) {
         case Frames.JUDGES_STAMPS -> {

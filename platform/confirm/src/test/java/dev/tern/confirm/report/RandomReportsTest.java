@@ -10,14 +10,9 @@ import dev.tern.confirm.log.Departures;
 import dev.tern.confirm.tier.Pending;
 import dev.tern.confirm.uplink.InputLinks;
 import dev.tern.node.Endpoint;
-import dev.tern.node.Link;
-import dev.tern.node.LinkHandler;
-import dev.tern.node.Links;
 import dev.tern.node.Loop;
-import dev.tern.node.Wire;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
-import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -36,9 +31,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Nodes of this release and of older ones say things at random. An input controller's answers must
- * equal a plain reading of everybody's last word, also of those that have since died or gone cold,
- * and no wait may outlast the word of the living that ends it.
+ * Nodes say things at random. An input controller's answers must equal a plain reading of
+ * everybody's last word, also of those that have since died or gone cold, and no wait may outlast
+ * the word of the living that ends it.
  */
 class RandomReportsTest {
   private static final long CLUSTER = 5;
@@ -122,77 +117,23 @@ class RandomReportsTest {
     public void consider(Adoption question) {}
   }
 
-  private abstract class Node {
+  private final class Node {
     final SimHost host = world.host("chassis-" + random.nextLong());
     final Loop loop = host.newLoop("shards");
-    final List<Replica> replicas = new ArrayList<>();
-
-    abstract void speak();
-  }
-
-  private final class NewNode extends Node {
+    final List<Replica> replicas;
     private final InputLinks links = new InputLinks(loop, "new", SHARDS, 1);
 
-    NewNode(int first) {
-      replicas.add(new Replica(first));
-      replicas.add(new Replica((first + 1) % SHARDS));
+    Node(int first, int count) {
+      replicas =
+          IntStream.range(first, first + count).mapToObj(i -> new Replica(i % SHARDS)).toList();
       replicas.forEach(replica -> links.add(replica.shard, replica));
       loop.execute(() -> links.start(List.of(INPUT)));
     }
 
-    @Override
     void speak() {
       replicas.forEach(replica -> links.changed(replica.change()));
       links.report(true);
     }
-  }
-
-  /** Writes what release 0.2.0 wrote. */
-  private final class OldNode extends Node implements LinkHandler {
-    private Link link;
-
-    OldNode(int shard) {
-      replicas.add(new Replica(shard));
-      loop.execute(() -> Links.dial(loop, INPUT, () -> this));
-    }
-
-    @Override
-    public void opened(Link opened) {
-      link = opened;
-      byte[] hello = {2, (byte) replicas.getFirst().shard, SHARDS, 1, 'o'};
-      Wire.send(link, 1, out -> out.writeBytes(hello));
-    }
-
-    @Override
-    void speak() {
-      Replica replica = replicas.getFirst();
-      int key = replica.change();
-      LaggingSwitch entry = replica.lagging.get(key);
-      ByteBuf out = link.buffer(64);
-      if (entry != null) {
-        Wire.frame(out, 2, entry::write);
-      }
-      Progress now = replica.progress;
-      var fields = LongStream.builder().add(now.head()).add(0).add(now.inFlight().size());
-      now.inFlight().forEach((tenant, first) -> fields.add(tenant).add(now.head() - first));
-      (entry == null ? fields.add(1).add(key) : fields.add(0)).accept(now.forgotAt());
-      link.send(
-          Wire.frame(
-              out,
-              3,
-              body -> {
-                body.writeLong(now.cluster());
-                fields.build().forEach(field -> Wire.writeVarLong(body, field));
-              }));
-    }
-
-    @Override
-    public void frame(ByteBuf frame) {
-      throw new AssertionError("an old release was sent a frame that it cannot read");
-    }
-
-    @Override
-    public void closed(String reason) {}
   }
 
   private boolean installed(AwaitedChange change, List<Replica> alsoBy) {
@@ -224,7 +165,7 @@ class RandomReportsTest {
     for (int step = 0; step < 600; step++) {
       if (nodes.size() < 5) {
         int shard = step % SHARDS;
-        nodes.add(random.nextInt(3) == 0 ? new OldNode(shard) : new NewNode(shard));
+        nodes.add(new Node(shard, random.nextInt(3) == 0 ? 1 : 2));
         world.run(ofMillis(20));
       } else if (random.nextInt(30) == 0) {
         Node dead = nodes.remove(random.nextInt(nodes.size()));
