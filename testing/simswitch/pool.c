@@ -56,17 +56,23 @@ static _Atomic uint32_t *bucket_by_bytes(unsigned table, unsigned priority, uint
     return &pool->buckets[BY_BYTES][hash % BUCKETS];
 }
 
-struct rule *pool_find(unsigned table, unsigned priority, uint64_t cookie, const uint8_t *bytes,
-                       size_t length)
+static struct rule *find(unsigned table, unsigned priority, uint64_t cookie, const uint8_t *bytes,
+                         size_t length)
 {
-    struct rule *rule =
-        pool ? rule_at(*bucket_by_bytes(table, priority, cookie, bytes, length)) : NULL;
+    struct rule *rule = rule_at(*bucket_by_bytes(table, priority, cookie, bytes, length));
     while (rule
            && (rule->cookie != cookie || rule->table != table || rule->priority != priority
                || rule->length != length || memcmp(rule->bytes, bytes, length))) {
         rule = rule_at(rule->links[BY_BYTES]);
     }
     return rule;
+}
+
+struct rule *pool_find(unsigned table, unsigned priority, uint64_t cookie, const uint8_t *bytes,
+                       size_t length)
+{
+    struct rule *rule = pool ? find(table, priority, cookie, bytes, length) : NULL;
+    return rule && rule->spelt ? rule : NULL;
 }
 
 void pool_expect(unsigned table, unsigned priority, uint64_t cookie, const uint8_t *bytes,
@@ -134,11 +140,8 @@ static void publish(struct rule *rule, uint32_t place)
     }
 }
 
-struct rule *pool_add(const struct rule *own, const uint8_t *text, size_t length)
+static struct rule *copy(const struct rule *own)
 {
-    if (!pool) {
-        return NULL;
-    }
     size_t words = padded(sizeof *own + own->length) / 8;
     uint64_t number = 1 + pool->rules_taken++;
     uint64_t place = 1 + atomic_fetch_add(&pool->words_taken, words);
@@ -149,7 +152,22 @@ struct rule *pool_add(const struct rule *own, const uint8_t *text, size_t length
     rule->number = (uint32_t) number;
     rule->logged = true;
     pool->entries[number] = (struct pool_entry) {rule->cookie, (uint32_t) place, rule->table};
-    write_text(rule->number, text, length); /* Before any switch can log the number. */
     publish(rule, (uint32_t) place);
+    return rule;
+}
+
+/* The text is written last, and maybe by several switches. If it came first, all that get a bundle
+ * at once would queue for the file, and each would make a copy. */
+struct rule *pool_add(const struct rule *own, const uint8_t *text, size_t length)
+{
+    if (!pool) {
+        return NULL;
+    }
+    struct rule *rule = find(own->table, own->priority, own->cookie, own->bytes, own->length);
+    rule = rule ? rule : copy(own);
+    if (rule && !rule->spelt) {
+        write_text(rule->number, text, length);
+        rule->spelt = true;
+    }
     return rule;
 }

@@ -28,6 +28,7 @@ struct rule {
     uint8_t table;
     bool installed;  /* Own only. */
     bool logged;     /* A reader of the log may believe that the switch has a rule with this key. */
+    _Atomic bool spelt; /* Shared: its text is in the file, so logs may use its number. */
     uint8_t bytes[]; /* The match as match_write() gives it, then the instructions. */
 };
 

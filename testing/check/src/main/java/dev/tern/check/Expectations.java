@@ -61,7 +61,7 @@ final class Expectations {
     if (resources.isEmpty()) {
       tenants.remove(tenant);
     }
-    if (run != null && run.add(effect, records)) {
+    if (run != null && (run.add(effect, records) || run.large != (resources.size() > LARGE))) {
       openRuns.remove(tenant);
       compiling.add(ForkJoinPool.commonPool().submit(run));
     }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
 
 /**
  * One tenant's rules at one group, as hashes of their text. A switch in the span holds the common
@@ -65,8 +66,8 @@ final class HashedRules {
   }
 
   void compareWith(HashedRules before, Difference difference) {
-    LongArrayList newCommon = commonButNotIn(before);
-    LongArrayList oldCommon = before.commonButNotIn(this);
+    int newCommon = commonButNotIn(before);
+    int oldCommon = before.commonButNotIn(this);
     var switches = new IntOpenHashSet(span.keySet());
     switches.addAll(before.span.keySet());
     switches.forEach(
@@ -87,19 +88,12 @@ final class HashedRules {
     return exceptions == null ? 0 : commonDigest + exceptions.digest;
   }
 
-  private LongArrayList commonButNotIn(HashedRules other) {
-    var only = new LongArrayList();
-    common.forEach(
-        (long rule) -> {
-          if (!other.common.contains(rule)) {
-            only.add(rule);
-          }
-        });
-    return only;
+  private int commonButNotIn(HashedRules other) {
+    return (int) common.longStream().filter(rule -> !other.common.contains(rule)).count();
   }
 
   /** How many of this version's rules on a switch the other version lacks there. */
-  private int countNotIn(HashedRules other, int switchKey, LongArrayList commonOnlyHere) {
+  private int countNotIn(HashedRules other, int switchKey, int commonOnlyHere) {
     Exceptions here = span.get(switchKey);
     Exceptions there = other.span.get(switchKey);
     if (here == null) {
@@ -109,13 +103,17 @@ final class HashedRules {
       return common.size() - here.replaced.size() + here.own.size();
     }
     if (here.digest == there.digest) {
-      return commonOnlyHere.size();
+      return commonOnlyHere;
     }
-    var lacking = new LongOpenHashSet(commonOnlyHere);
+    // Only the rules that the switch has an exception for need be looked at.
+    var lacking = new LongOpenHashSet();
+    List.of(here.own, here.replaced, there.own, there.replaced).forEach(lacking::addAll);
+    lacking.removeIf((long rule) -> !common.contains(rule) || other.common.contains(rule));
+    int unexcepted = commonOnlyHere - lacking.size();
     there.replaced.longStream().filter(common::contains).forEach(lacking::add);
     here.replaced.forEach((long rule) -> lacking.remove(rule));
     lacking.addAll(here.own);
     there.own.forEach((long rule) -> lacking.remove(rule));
-    return lacking.size();
+    return unexcepted + lacking.size();
   }
 }

@@ -42,7 +42,7 @@ final class SharedRules {
     return log -> Objects.requireNonNull(byFile.get(log.resolveSibling(FILE)));
   }
 
-  /** Returns false if the line is no rule, or its number is taken. */
+  /** Returns false if the line is no rule, or another has its number. */
   private boolean take(String line) {
     int quote = line.indexOf('"');
     if (quote == line.lastIndexOf('"')) {
@@ -57,8 +57,9 @@ final class SharedRules {
       return false;
     }
     int number = Integer.parseInt(digits);
+    long rule = LogEntry.hash(line.substring(quote + 1, line.length() - 1));
     if (number == NONE || has(number)) {
-      return false;
+      return has(number) && rule(number) == rule;
     }
     while (firsts.size() <= number) {
       keys.add(0);
@@ -68,7 +69,7 @@ final class SharedRules {
     long key = LogEntry.hash(line.substring(quote + 1, actions));
     firstByKey.putIfAbsent(key, number);
     keys.set(number, key);
-    rules.set(number, LogEntry.hash(line.substring(quote + 1, line.length() - 1)));
+    rules.set(number, rule);
     firsts.set(number, firstByKey.get(key));
     return true;
   }

@@ -29,7 +29,7 @@ import java.util.Objects;
  */
 final class TenantRun implements Runnable {
   private static final int GROUPS = 64;
-  private static final int GROUPS_IF_LARGE = 2048;
+  private static final int RECORDS_IF_LARGE = 20_000;
 
   private record Version(Effect effect, List<ConfigRecord> records) {}
 
@@ -37,7 +37,8 @@ final class TenantRun implements Runnable {
   private final Long2ObjectMap<Resource> resources;
   private final Map<Integer, Expecting> audits;
   private final List<Version> versions = new ArrayList<>();
-  private final boolean large;
+  final boolean large;
+  private int recordCount;
   private HashedRules whole = new HashedRules();
 
   /** How excerpts have changed each switch's digest since {@link #whole}. */
@@ -68,7 +69,8 @@ final class TenantRun implements Runnable {
   /** Returns whether the run is now full. */
   boolean add(Effect effect, List<ConfigRecord> records) {
     versions.add(new Version(effect, records));
-    return versions.size() == (large ? GROUPS_IF_LARGE : GROUPS);
+    recordCount += records.size();
+    return large ? recordCount >= RECORDS_IF_LARGE : versions.size() == GROUPS;
   }
 
   @Override

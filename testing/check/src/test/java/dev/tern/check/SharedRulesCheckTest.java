@@ -80,8 +80,8 @@ class SharedRulesCheckTest extends CheckTest {
   }
 
   @Test
-  void anUnusedRuleThatWasCutShortDoesNoHarm() throws IOException {
-    editTexts(all -> "\n9999 \"table=9,prio" + all + "\n99");
+  void repeatedLinesAndUnusedOnesThatWereCutShortDoNoHarm() throws IOException {
+    editTexts(all -> "\n9999 \"table=9,prio" + all + all + "\n99");
     assertThat(broken()).isEmpty();
   }
 

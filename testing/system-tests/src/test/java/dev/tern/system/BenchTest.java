@@ -116,6 +116,26 @@ class BenchTest {
   }
 
   @Test
+  void theGiantTakesItsStepsOnSwitchesThatShareRules() {
+    JsonNode report =
+        bench(
+            "--scenario=giant",
+            "--giant-steps=refill,change,join,move,grow,delete",
+            "--giant-rate=20",
+            "--giant-batch=20",
+            "--duration=3s",
+            "--logical=1",
+            "--chassis=1");
+
+    assertThat(report.at("/giant/steps").findValuesAsString("step"))
+        .containsExactly("change", "join", "move", "grow", "delete");
+    long giantsRules = 2 * 1200 * 11;
+    assertThat(report.at("/giant/refill/rules_written").asLong()).isGreaterThan(giantsRules);
+    assertThat(report.at("/check/switches/rules_written").asLong()).isGreaterThan(3 * giantsRules);
+    assertThat(report.at("/check/switches/rules_installed").asLong()).isLessThan(giantsRules);
+  }
+
+  @Test
   void aStutterLastsTheWholeRun() {
     JsonNode report = bench("--scenario=stutter", "--duration=3s", "--logical=1", "--chassis=1");
 

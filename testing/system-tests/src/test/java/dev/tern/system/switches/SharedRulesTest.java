@@ -113,7 +113,7 @@ class SharedRulesTest {
     for (String line : Files.readAllLines(dir.resolve("shared-rules.txt"))) {
       String[] parts = line.split(" ?\"", -1);
       if (parts.length == 3) {
-        assertThat(texts.put(Integer.valueOf(parts[0]), parts[1])).isNull();
+        assertThat(texts.put(Integer.valueOf(parts[0]), parts[1])).isIn(null, parts[1]);
       }
     }
     Function<JsonNode, Stream<String>> spell =
