@@ -5,6 +5,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.chassis.session.Version;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Rule;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +68,61 @@ class LargeTenantTest {
     machine.host().resume();
     bed.install(group, 1);
     bed.converge();
+  }
+
+  @Test
+  void aSwitchThatWasAwayLosesItByMaskToo() {
+    start(3000, NO_AUDITS);
+    holdUpBundles();
+    bed.world.run(ofSeconds(10));
+    int writes = bed.ruleWrites;
+    bed.unplug(2, 1);
+    bed.world.run(ofSeconds(20));
+    machine.host().resume();
+    bed.converge();
+    assertThat(bed.ruleWrites - writes).isLessThan(10);
+  }
+
+  @Test
+  void afterATakeoverItsTableIsReadInPortionsWithBundlesBetween() {
+    start(33_000, NO_AUDITS);
+    machine.afterCommit(_ -> {}); // Too slow at this size. The end is judged.
+    machine.dumpsTake(ofMillis(200));
+    int dumps = machine.fullDumps();
+    bed.hosts.get("chassis-0").kill();
+    for (int read = 1; read <= 4; read++) {
+      int asked = dumps + read;
+      bed.until(() -> machine.fullDumps() == asked);
+      assertThat(read < 4 || !bed.status().lagging().isEmpty()).as("listed to the last").isTrue();
+      long group = bed.plug(2, 2, 2 + read);
+      bed.until(() -> bed.versionOf(2) == group);
+      assertThat(machine.fullDumps()).isEqualTo(asked);
+    }
+    bed.until(() -> bed.status().lagging().isEmpty());
+    assertThat(machine.fullDumps() - dumps).isEqualTo(4);
+    assertThat(machine.longestDump()).isLessThan(9000);
+    bed.converge();
+  }
+
+  @Test
+  void anEditThatNobodyHeardIsFoundInAnyPortion() {
+    start(17_000, NO_AUDITS);
+    EncodedRule entry = bed.plan().tenant(1).rules().getLast().on(2);
+    List<Runnable> edits =
+        List.of(
+            () -> machine.deleteByHand(entry),
+            () -> machine.addByHand(Rule.of(9, 9, Match.ANY).withCookie(-2).encode()),
+            () -> machine.addByHand(Rule.of(9, 9, Match.ANY).withCookie(1).encode()),
+            () -> machine.addByHand(Rule.of(Version.TABLE, 9, Match.ANY).encode()));
+    for (Runnable edit : edits) {
+      int commits = bed.commits;
+      bed.hosts.get("chassis-0").kill();
+      edit.run();
+      bed.until(() -> bed.commits > commits); // The bed judges its table.
+      assertThat(machine.saveByHand()).hasSize(machine.rules().size() + 1);
+      bed.start("chassis-0");
+      bed.world.run(ofSeconds(3));
+    }
   }
 
   private void holdUpBundles() {

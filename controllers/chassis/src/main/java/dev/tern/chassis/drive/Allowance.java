@@ -136,7 +136,7 @@ final class Allowance {
       return false;
     }
     inLine -= line(need).remove(control) ? 1 : 0;
-    checkRules -= need == Need.CHECK ? Math.max(control.table.rules, RULES_PER_TABLE) : 0;
+    checkRules -= need == Need.CHECK ? Math.max(control.jobs.rulesToCheck(), RULES_PER_TABLE) : 0;
     resyncs += need == Need.RESYNC ? 1 : 0;
     reading += need == Need.SLOW ? 0 : 1;
     return true;

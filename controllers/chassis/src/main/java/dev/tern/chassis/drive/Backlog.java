@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Backlog {
   private static final int MAX_UPDATES = 2048;
 
+  /** A large table takes long to read, so it has room for more: one update for so many rules. */
+  private static final int RULES_PER_UPDATE = 16;
+
   /** A resync reads and compares the whole table, so it pays only for edits of several tables. */
   private static final int MAX_TABLES = 6;
 
@@ -28,6 +31,7 @@ final class Backlog {
   private @Nullable UnconfirmedChanges lacks;
   private boolean lacksChanged;
   private int rules;
+  private int growth;
   private long moved;
 
   // Of the first delivery, so that a look at an idle or waiting switch touches nothing else.
@@ -117,11 +121,15 @@ final class Backlog {
   }
 
   void add(Delivery delivery, int tableRules) {
-    if (deliveries.size() >= MAX_UPDATES || outweighsResync(delivery.takenAt, tableRules)) {
+    // A resync would read the table as it was before the updates, and write it as it is after.
+    int resyncRules = tableRules - Math.min(0, growth + delivery.update.growth());
+    if (deliveries.size() >= Math.max(MAX_UPDATES, resyncRules / RULES_PER_UPDATE)
+        || outweighsResync(delivery.takenAt, resyncRules)) {
       dropUpdates();
     }
     deliveries.add(delivery);
     rules += delivery.update.size();
+    growth += delivery.update.growth();
     moved += delivery.update.moved();
     if (!hasUpdates()) {
       noteFirst();
@@ -168,6 +176,7 @@ final class Backlog {
       deliveries.clear();
       noteFirst();
       rules = 0;
+      growth = 0;
       moved = 0;
     }
   }
@@ -203,6 +212,7 @@ final class Backlog {
       lastConfirmed = firstGroup;
       noteFirst();
       rules -= delivery.update.size();
+      growth -= delivery.update.growth();
       moved -= delivery.update.moved();
       if (lacks == null) {
         delivery.release();

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class TableRoom {
   private static final long PLACE_NANOS = MILLISECONDS.toNanos(500);
 
+  /** Only rules that differ are kept. Of a table that this release wrote, few do. */
+  private static final int MOST_GUESSED_STRAYS = 16_384;
+
   private final SwitchControl control;
   private final Allowance allowance;
 
@@ -34,8 +37,13 @@ final class TableRoom {
   /** A guess at what the job will hold. A switch with no version has few rules to list, if any. */
   long bytes() {
     long rules = Math.max(0, control.table.rules) + 1L;
-    long listed = control.author == Author.NOBODY ? 0 : Job.USUAL_LISTED_BYTES;
-    return Math.max(leastBytes, rules * (Job.WANTED_BYTES + listed));
+    long strays =
+        switch (control.author) {
+          case NOBODY -> 0;
+          case US -> Math.min(rules, MOST_GUESSED_STRAYS);
+          default -> rules;
+        };
+    return Math.max(leastBytes, rules * Job.WANTED_BYTES + strays * Job.USUAL_LISTED_BYTES);
   }
 
   /** Takes room, or puts the switch in line for it. */
@@ -52,7 +60,7 @@ final class TableRoom {
   boolean takeForAudit() {
     boolean fits = allowance.memory.fits(bytes(), false);
     if (fits) {
-      allowance.takeAudit(control.table.rules);
+      allowance.takeAudit(control.jobs.rulesToCheck());
       hold(Need.CHECK);
     }
     return fits;

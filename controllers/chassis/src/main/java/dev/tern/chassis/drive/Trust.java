@@ -1,5 +1,8 @@
 package dev.tern.chassis.drive;
 
+import dev.tern.chassis.table.Portion;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Whether a switch's table is what its version says. That is known from the moment when the whole
  * table is read, and for as long as one flow monitor or another has been on it, and quiet.
@@ -29,6 +32,10 @@ final class Trust {
 
   private Level level = Level.BLIND;
   private boolean checking;
+
+  /** The next portion of a check that has begun, with no news since. */
+  private @Nullable Portion unread;
+
   private boolean edited;
   private boolean doubted;
   private boolean firstSight = true;
@@ -97,6 +104,7 @@ final class Trust {
   private void set(Level next) {
     level = next;
     checking = false;
+    unread = null;
   }
 
   /**
@@ -120,6 +128,19 @@ final class Trust {
   void beginCheck() {
     firstSight = false;
     checking = true;
+    unread = null;
+  }
+
+  /**
+   * What to check next of a table of so many rules. Portions cost the switch more in all, but let
+   * bundles pass. That helps only if those count without the check.
+   */
+  Portion toCheck(int rules) {
+    return unread != null ? unread : vouches() ? Portion.first(rules) : Portion.WHOLE;
+  }
+
+  void foundRight(Portion portion) {
+    unread = checking && !portion.last() ? portion.next() : null;
   }
 
   /** The table has been made right, which counts unless there was news since the check began. */
