@@ -8,6 +8,7 @@ import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +124,16 @@ class LargeTenantTest {
       bed.start("chassis-0");
       bed.world.run(ofSeconds(3));
     }
+  }
+
+  @Test
+  void aFillIsNotReadBackJustBecauseItDeletesAnotherReservation() {
+    start(3000, NO_AUDITS);
+    machine.restart();
+    machine.addByHand(Rule.of(Version.TABLE, 1, Match.ANY.with(MatchField.XREG0, 7)).encode());
+    bed.converge();
+    assertThat(machine.longestDump()).isLessThan(10);
+    assertThat(machine.saveByHand()).hasSize(machine.rules().size() + 1);
   }
 
   private void holdUpBundles() {

@@ -1,6 +1,7 @@
 package dev.tern.chassis.table;
 
 import dev.tern.openflow.EncodedRule;
+import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.PortDirectory;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -82,8 +83,8 @@ public final class TableComparison {
   /** The flow-mods that make a whole table right. This too may take long. */
   public Delta repair() {
     Delta all = difference().encoded();
-    if (strays.isEmpty()) {
-      return all;
+    if (strays.stream().allMatch(rule -> rule.table() == InterfaceMap.VERSION)) {
+      return all; // As in a fill. No wanted rule has such a key.
     }
     Int2IntMap gone = largeTenantsGone();
     strays.removeIf(rule -> gone.containsKey(PortDirectory.owner(rule)));

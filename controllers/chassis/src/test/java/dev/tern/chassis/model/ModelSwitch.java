@@ -101,6 +101,7 @@ public final class ModelSwitch {
     rules.clear();
     versionTable.clear();
     monitors.clear();
+    longestDump = 0;
   }
 
   /** Starts again with an empty table. */
@@ -173,7 +174,7 @@ public final class ModelSwitch {
     return fullDumps;
   }
 
-  /** The most rules that it has listed at once. */
+  /** The most rules that it has listed at once, since it started. */
   public int longestDump() {
     return longestDump;
   }
