@@ -21,6 +21,10 @@ final class Claims {
     return in(scope).touch(value);
   }
 
+  int count(long scope) {
+    return in(scope).size();
+  }
+
   /** Passes on the scope's owners, in no order. */
   void forEachOwner(long scope, LongConsumer action) {
     in(scope).forEachNumber((_, owner) -> action.accept(owner));

@@ -14,6 +14,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,14 +32,15 @@ import org.pcollections.TreePMap;
  * have an edition of their own, which {@link #prepare} takes.
  */
 public final class Holdings extends Holder {
-  private static final int LONG_LIST = 200;
+  /** A larger index is split, so that a write copies or resizes only a part of it. */
+  private static final int MOST_IN_ONE = 4096;
+
+  private static final int PARTS = 256;
   private static final int ROW_BITS = 24;
   private static final int NAMES = 1;
   private static final int KEYS = 2;
   private static final int CLAIMS = 3;
   private static final int KINDS = Operation.KINDS.size();
-
-  private record Sorted(Kind kind, NavigableSet<String> names) {}
 
   public final Records records;
 
@@ -48,16 +50,19 @@ public final class Holdings extends Holder {
   /** Rows by name, by key and by claim. The row that a tag leads to must be checked. */
   private TaggedIndex index;
 
+  /** A large tenant has these in place of that, which is then empty. */
+  private TaggedIndex @Nullable [] parts;
+
   private RuleEstimate estimate;
 
-  /** Who refers to each of its resources. Most tenants never ask, so it is made on first use. */
+  /**
+   * Who refers to each of its resources. Most tenants never ask, so it is made on first use, or
+   * while that is still quick.
+   */
   private @Nullable Claims references;
 
   /** Subnets by the key of their network or router, and then by first address. Made likewise. */
   private @Nullable TreePMap<Long, Subnet> ranges;
-
-  /** The last long list, for its next page. Readers may race to set it. */
-  private @Nullable Sorted sorted;
 
   Holdings(int key, @Nullable Holdings other, long writer) {
     super(key, other == null ? null : other.owner, writer);
@@ -70,6 +75,7 @@ public final class Holdings extends Holder {
       records = other.records.copy();
       counts = other.counts.clone();
       index = other.index;
+      parts = other.parts;
       estimate = other.estimate;
       references = other.references;
       ranges = other.ranges;
@@ -80,6 +86,7 @@ public final class Holdings extends Holder {
   Holdings prepare(long edition) {
     if (index.edition != edition) {
       index = new TaggedIndex(index, edition);
+      parts = parts == null ? null : parts.clone();
       estimate = new RuleEstimate(estimate, edition);
       references = references == null ? null : references.copy();
     }
@@ -96,8 +103,9 @@ public final class Holdings extends Holder {
   public int row(Kind kind, String name) {
     byte[] bytes = name.getBytes(UTF_8);
     long tag = nameTag(kind, TaggedIndex.HASHER.hashBytesToLong(bytes));
-    for (int slot = index.first(tag); slot != TaggedIndex.END; slot = index.next(tag, slot)) {
-      int row = (int) index.value(slot);
+    TaggedIndex part = partWith(tag);
+    for (int slot = part.first(tag); slot != TaggedIndex.END; slot = part.next(tag, slot)) {
+      int row = (int) part.value(slot);
       if (records.isOf(row, kind) && records.isCalled(row, bytes)) {
         return row;
       }
@@ -107,9 +115,10 @@ public final class Holdings extends Holder {
 
   int row(Kind kind, int key) {
     long tag = tag(kind, key);
-    for (int slot = index.first(tag); slot != TaggedIndex.END; slot = index.next(tag, slot)) {
-      if (records.isOf((int) index.value(slot), kind)) {
-        return (int) index.value(slot);
+    TaggedIndex part = partWith(tag);
+    for (int slot = part.first(tag); slot != TaggedIndex.END; slot = part.next(tag, slot)) {
+      if (records.isOf((int) part.value(slot), kind)) {
+        return (int) part.value(slot);
       }
     }
     return Records.NONE;
@@ -117,8 +126,9 @@ public final class Holdings extends Holder {
 
   @Nullable Resource owner(Claim claim) {
     long tag = tag(claim);
-    for (int slot = index.first(tag); slot != TaggedIndex.END; slot = index.next(tag, slot)) {
-      Resource resource = records.resource((int) index.value(slot));
+    TaggedIndex part = partWith(tag);
+    for (int slot = part.first(tag); slot != TaggedIndex.END; slot = part.next(tag, slot)) {
+      Resource resource = records.resource((int) part.value(slot));
       if (requireNonNull(claim.unique().valueInTenant).applyAsLong(resource) == claim.value()) {
         return resource;
       }
@@ -130,22 +140,11 @@ public final class Holdings extends Holder {
     return counts[Store.index(kind)];
   }
 
-  /** Do not change the set. It reads only the records. */
-  NavigableSet<String> names(Kind kind) {
-    Sorted last = sorted;
-    if (last != null && last.kind == kind) {
-      return last.names;
-    }
+  /** So many names on each side of this one. It reads only the records. */
+  NavigableSet<String> namesAround(Kind kind, String name, int count) {
     var names = new TreeSet<String>();
-    records.forEach(
-        row -> {
-          if (records.isOf(row, kind)) {
-            names.add(records.name(row));
-          }
-        });
-    if (names.size() > LONG_LIST) {
-      sorted = new Sorted(kind, names);
-    }
+    NameOrder.before(records, kind, name).limit(count).forEach(row -> names.add(records.name(row)));
+    NameOrder.after(records, kind, name).limit(count).forEach(row -> names.add(records.name(row)));
     return names;
   }
 
@@ -164,6 +163,15 @@ public final class Holdings extends Holder {
 
   /** Passes on the {@link Store#id} of each referrer, in no order. It counts as a write. */
   void forEachReferrer(Resource to, LongConsumer action) {
+    references().forEachOwner(Store.id(to), action);
+  }
+
+  /** It counts as a write. */
+  int countReferrers(Resource to) {
+    return references().count(Store.id(to));
+  }
+
+  private Claims references() {
     if (references == null) {
       references = new Claims();
       records.forEach(
@@ -173,7 +181,7 @@ public final class Holdings extends Holder {
                 .findReferences(from, (kind, key) -> note(Store.id(from), kind, key, true));
           });
     }
-    references.forEachOwner(Store.id(to), action);
+    return references;
   }
 
   /** A subnet of the network or router that overlaps the range. It counts as a write. */
@@ -220,7 +228,38 @@ public final class Holdings extends Holder {
 
   /** Makes room in the index for the records that were loaded. */
   void reserve() {
-    index.resize(4 * records.size());
+    if (4 * records.size() > MOST_IN_ONE) {
+      split();
+      references = new Claims();
+    } else {
+      index.resize(4 * records.size());
+    }
+  }
+
+  /** Call between two writes, since it reads the records. */
+  void growIfLarge() {
+    if (index.size() > MOST_IN_ONE) {
+      split();
+      var _ = references();
+    }
+  }
+
+  private void split() {
+    TaggedIndex whole = index;
+    var empty = new TaggedIndex(ROW_BITS);
+    index = new TaggedIndex(empty, whole.edition);
+    parts = new TaggedIndex[PARTS];
+    Arrays.fill(parts, empty);
+    whole.forEach(entry -> set(entry, (int) entry & ~(-1 << ROW_BITS), true));
+  }
+
+  private TaggedIndex partWith(long tag) {
+    return parts == null ? index : parts[partOf(tag)];
+  }
+
+  /** It goes by the hash's last bits, since the first choose a slot. */
+  private static int partOf(long tag) {
+    return (int) (tag >>> Integer.SIZE) & (PARTS - 1);
   }
 
   /** Enters a row in the indexes or takes it out, but for its claims and references. */
@@ -232,9 +271,6 @@ public final class Holdings extends Holder {
     estimate.count(resource, present ? 1 : -1);
     if (resource instanceof Subnet subnet) {
       place(subnet, present);
-    }
-    if (sorted != null) {
-      sorted = null;
     }
   }
 
@@ -263,10 +299,15 @@ public final class Holdings extends Holder {
   }
 
   private void set(long tag, int row, boolean present) {
+    TaggedIndex part = partWith(tag);
+    if (parts != null && part.edition != index.edition) {
+      part = new TaggedIndex(part, index.edition);
+      parts[partOf(tag)] = part;
+    }
     if (present) {
-      index.add(tag, row);
+      part.add(tag, row);
     } else {
-      index.remove(tag, row);
+      part.remove(tag, row);
     }
   }
 

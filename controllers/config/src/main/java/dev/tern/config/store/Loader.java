@@ -65,9 +65,9 @@ public final class Loader implements Records.Sink {
       store.enter(owners.getLast());
       return;
     }
-    if (Records.tenantAt(bytes, start) != tenant) {
+    if (RecordPage.tenantAt(bytes, start) != tenant) {
       endRun();
-      tenant = Records.tenantAt(bytes, start);
+      tenant = RecordPage.tenantAt(bytes, start);
     }
     run.writeBytes(bytes, start, length);
     lengths.add(length);

@@ -1,243 +1,161 @@
 package dev.tern.config.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.tern.config.table.CacheLines;
-import dev.tern.config.table.TaggedIndex;
+import dev.tern.config.table.SharedTable;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
-import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
 /**
- * One tenant's resources as {@link ResourceCodec} writes them, in one array. Each has a row, which
- * stays the same until it is removed. A free row keeps its room, so a resource that is rewritten
- * mostly lands where it was.
+ * One tenant's resources as {@link ResourceCodec} writes them. Each has a row, which stays the same
+ * until it is removed. Most tenants fit in one page. Copies share the pages that neither has
+ * written to, so a write after a read costs a large tenant little more than a small one.
  */
 public final class Records {
   public static final int NONE = -1;
+
+  static final int PAGE_ROWS = 512;
+
+  private static final RecordPage[] NO_PAGES = {};
 
   /** Takes the bytes of one resource. */
   public interface Sink {
     void accept(byte[] bytes, int start, int length);
   }
 
-  private static final int ALIGNMENT = 4;
-  private static final int ALWAYS_ALLOWED = 8 << 10;
-  private static final int WIDTH = 3;
-  private static final int ROOM = 1;
-  private static final int LENGTH = 2;
-  private static final byte[] NO_BYTES = {};
-  private static final int[] NO_ROWS = {};
-
-  private byte[] bytes = NO_BYTES;
-  private int used;
-
-  /** The lengths of the records, summed. */
-  private int held;
-
-  /** For each row its start, room and length. A free row's length is {@code -2 - nextFreeRow}. */
-  private int[] rows = NO_ROWS;
-
-  private int rowCount;
-  private int free = NONE;
+  private long edition = SharedTable.newEdition();
+  private RecordPage first;
+  private RecordPage[] later;
   private int size;
 
+  /** The pages before this one are full. */
+  private int roomy;
+
+  Records() {
+    first = new RecordPage(edition);
+    later = NO_PAGES;
+  }
+
+  private Records(Records other) {
+    first = other.first;
+    later = other.later.length == 0 ? NO_PAGES : other.later.clone();
+    size = other.size;
+    roomy = other.roomy;
+  }
+
   Records copy() {
-    var copy = new Records();
-    copy.bytes = bytes.clone();
-    copy.rows = rows.clone();
-    copy.used = used;
-    copy.held = held;
-    copy.rowCount = rowCount;
-    copy.free = free;
-    copy.size = size;
-    return copy;
+    edition = SharedTable.newEdition();
+    return new Records(this);
   }
 
   int size() {
     return size;
   }
 
-  int add(byte[] record, int start, int length) {
-    int row = free;
-    if (row == NONE) {
-      if (WIDTH * rowCount == rows.length) {
-        rows = Arrays.copyOf(rows, WIDTH * (rowCount + rowCount / 4 + 6));
-      }
-      row = rowCount++;
-    } else {
-      free = -2 - rows[WIDTH * row + LENGTH];
-    }
-    size++;
-    set(row, record, start, length);
-    return row;
+  int pages() {
+    return 1 + later.length;
   }
 
-  void set(int row, byte[] record, int start, int length) {
-    int at = WIDTH * row;
-    held += length - Math.max(0, rows[at + LENGTH]);
-    if (length > rows[at + ROOM] || 2 * length < rows[at + ROOM]) {
-      rows[at + LENGTH] = 0;
-      int room = room(length);
-      if (used + room > bytes.length) {
-        repack(room, 6);
+  RecordPage page(int number) {
+    return number == 0 ? first : later[number - 1];
+  }
+
+  private RecordPage toWrite(int number) {
+    RecordPage page = page(number);
+    if (page.edition != edition) {
+      page = page.copy(edition);
+      if (number == 0) {
+        first = page;
+      } else {
+        later[number - 1] = page;
       }
-      rows[at] = used;
-      rows[at + ROOM] = room;
-      used += room;
     }
-    rows[at + LENGTH] = length;
-    System.arraycopy(record, start, bytes, rows[at], length);
+    return page;
+  }
+
+  private RecordPage pageOf(int row) {
+    return page(row / PAGE_ROWS);
+  }
+
+  int add(byte[] record, int start, int length) {
+    while (page(roomy).size() == PAGE_ROWS) {
+      if (++roomy == pages()) {
+        later = Arrays.copyOf(later, roomy);
+        later[roomy - 1] = new RecordPage(edition);
+      }
+    }
+    size++;
+    return roomy * PAGE_ROWS + toWrite(roomy).add(record, start, length);
+  }
+
+  /** The resource must keep its kind and name. */
+  void set(int row, byte[] record, int start, int length) {
+    toWrite(row / PAGE_ROWS).set(row % PAGE_ROWS, record, start, length);
   }
 
   void remove(int row) {
-    held -= rows[WIDTH * row + LENGTH];
-    rows[WIDTH * row + LENGTH] = -2 - free;
-    free = row;
+    toWrite(row / PAGE_ROWS).remove(row % PAGE_ROWS);
     size--;
-    if (bytes.length > 4L * held + ALWAYS_ALLOWED) {
-      shrink();
+    while (later.length > 0 && page(later.length).size() == 0) {
+      later = Arrays.copyOf(later, later.length - 1);
     }
-  }
-
-  /** Gives back the memory of a tenant that was much larger. Low rows are then used first. */
-  private void shrink() {
-    while (rowCount > 0 && rows[WIDTH * (rowCount - 1) + LENGTH] < 0) {
-      rowCount--;
-    }
-    rows = Arrays.copyOf(rows, WIDTH * rowCount);
-    free = NONE;
-    for (int row = rowCount - 1; row >= 0; row--) {
-      if (rows[WIDTH * row + LENGTH] < 0) {
-        rows[WIDTH * row + LENGTH] = -2 - free;
-        free = row;
-      }
-    }
-    repack(0, 2);
+    roomy = Math.min(Math.min(roomy, row / PAGE_ROWS), later.length);
   }
 
   /** The bytes that its arrays take. */
   int footprint() {
-    return bytes.length + Integer.BYTES * rows.length;
+    return first.footprint() + Arrays.stream(later).mapToInt(RecordPage::footprint).sum();
   }
 
   /** For a {@code LookAhead}. */
   long touch(boolean content) {
-    return content
-        ? CacheLines.touch(bytes, used) + CacheLines.touch(rows)
-        : bytes.length + rows.length;
+    return first.touch(content);
   }
 
-  /** Makes room for so many more records, of so many bytes in all. */
+  /** Makes room for so many more records, of so many bytes in all, if they fit in one page. */
   void reserve(int count, int length) {
-    int room = length + count * (2 * ALIGNMENT - 1);
-    if (used + room > bytes.length) {
-      repack(room, used == 0 ? Integer.MAX_VALUE : 2);
+    if (size + count <= PAGE_ROWS) {
+      toWrite(0).reserve(count, length);
     }
-    if (WIDTH * (rowCount + count) > rows.length) {
-      rows = Arrays.copyOf(rows, WIDTH * (rowCount + rowCount / 4 + count + 2));
-    }
-  }
-
-  /** Drops the holes, and leaves room for some bytes and for a part of the rest again. */
-  private void repack(int more, int part) {
-    int live = more;
-    for (int at = 0; at < WIDTH * rowCount; at += WIDTH) {
-      live += rows[at + LENGTH] > 0 ? room(rows[at + LENGTH]) : 0;
-    }
-    byte[] packed = new byte[live + Math.max(live / part, 192)];
-    used = 0;
-    for (int at = 0; at < WIDTH * rowCount; at += WIDTH) {
-      int length = rows[at + LENGTH];
-      rows[at + ROOM] = length > 0 ? room(length) : 0;
-      if (length > 0) {
-        System.arraycopy(bytes, rows[at], packed, used, length);
-        rows[at] = used;
-        used += rows[at + ROOM];
-      }
-    }
-    bytes = packed;
-  }
-
-  /** With a little to spare, since the names and numbers of ports differ in length. */
-  private static int room(int length) {
-    return (length + 2 * ALIGNMENT - 1) & -ALIGNMENT;
   }
 
   public void forEach(IntConsumer action) {
-    for (int row = 0; row < rowCount; row++) {
-      if (rows[WIDTH * row + LENGTH] > 0) {
-        action.accept(row);
-      }
+    for (int number = 0; number < pages(); number++) {
+      int start = number * PAGE_ROWS;
+      page(number).forEach(row -> action.accept(start + row));
     }
   }
 
   void pass(int row, Sink sink) {
-    sink.accept(bytes, rows[WIDTH * row], rows[WIDTH * row + LENGTH]);
+    pageOf(row).pass(row % PAGE_ROWS, sink);
   }
 
   public Resource resource(int row) {
-    int start = rows[WIDTH * row];
-    return ResourceCodec.read(
-        Unpooled.wrappedBuffer(bytes).setIndex(start, start + rows[WIDTH * row + LENGTH]));
+    return pageOf(row).resource(row % PAGE_ROWS);
   }
 
   boolean isOf(int row, Kind kind) {
-    return bytes[rows[WIDTH * row]] == kind.id();
+    return pageOf(row).isOf(row % PAGE_ROWS, kind);
   }
 
   Kind kind(int row) {
-    return Kind.withId(bytes[rows[WIDTH * row]]);
+    return pageOf(row).kind(row % PAGE_ROWS);
   }
 
   public int key(int row) {
-    return numberAt(bytes, after(rows[WIDTH * row] + 1));
+    return pageOf(row).key(row % PAGE_ROWS);
   }
 
   String name(int row) {
-    int at = nameAt(row);
-    return new String(bytes, after(at), numberAt(bytes, at), UTF_8);
+    return pageOf(row).name(row % PAGE_ROWS);
   }
 
   long hashOfName(int row) {
-    int at = nameAt(row);
-    return TaggedIndex.HASHER.hashBytesToLong(bytes, after(at), numberAt(bytes, at));
+    return pageOf(row).hashOfName(row % PAGE_ROWS);
   }
 
   boolean isCalled(int row, byte[] name) {
-    int at = nameAt(row);
-    int from = after(at);
-    return Arrays.equals(bytes, from, from + numberAt(bytes, at), name, 0, name.length);
-  }
-
-  private int nameAt(int row) {
-    return after(after(rows[WIDTH * row] + 1));
-  }
-
-  /** The place after the number that begins here. */
-  private int after(int number) {
-    int at = number;
-    while (bytes[at] < 0) {
-      at++;
-    }
-    return at + 1;
-  }
-
-  /** The tenant of the record that begins here. */
-  static int tenantAt(byte[] bytes, int start) {
-    return numberAt(bytes, start + 1);
-  }
-
-  private static int numberAt(byte[] bytes, int start) {
-    int value = 0;
-    for (int at = start, shift = 0; ; at++, shift += 7) {
-      value |= (bytes[at] & 0x7f) << shift;
-      if (bytes[at] >= 0) {
-        return value;
-      }
-    }
+    return pageOf(row).isCalled(row % PAGE_ROWS, name);
   }
 }

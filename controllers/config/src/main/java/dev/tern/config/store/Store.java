@@ -315,14 +315,17 @@ public final class Store implements Resources {
     return directory != null ? directory.size() : around(name).count(name.kind());
   }
 
-  /** Their names as they are now. The store may be written to before they are asked for. */
+  /**
+   * Their names as they are now, or at least the nearest. The store may be written to before they
+   * are asked for.
+   */
   public Supplier<NavigableSet<String>> namesAround(ResourceName name) {
     Directory<?> directory = directory(name.kind());
     if (directory != null) {
       return directory.inOrder()::navigableKeySet;
     }
     Holdings holdings = around(name).frozen();
-    return () -> holdings.names(name.kind());
+    return () -> holdings.namesAround(name.kind(), name.name(), Catalog.NEIGHBOURS);
   }
 
   /** A tenant's resources of one kind, or the system tenant's, by name from after this one. */
@@ -334,8 +337,7 @@ public final class Store implements Resources {
     Holdings holdings = holdings(tenant);
     return holdings.count(kind) == 0
         ? Stream.empty()
-        : holdings.names(kind).tailSet(name, false).stream()
-            .map(each -> holdings.records.resource(holdings.row(kind, each)));
+        : NameOrder.after(holdings.records, kind, name).mapToObj(holdings.records::resource);
   }
 
   public long placedFilters(int tenant) {
@@ -381,6 +383,11 @@ public final class Store implements Resources {
 
   /** How many {@link #referrers} there are, without fetching them. */
   public int countReferrers(Resource resource) {
+    if (resource.kind().inTenant()) {
+      return holdings(resource.tenant()).refersTo(resource.kind())
+          ? toWrite(resource.tenant()).countReferrers(resource)
+          : 0;
+    }
     return resource instanceof Tenant
         ? Operation.KINDS.stream().mapToInt(holdings(resource.key())::count).sum()
         : new LongOpenHashSet(referrerIds(resource)).size();
@@ -472,6 +479,7 @@ public final class Store implements Resources {
     holdings.index(row, resource, true);
     key(id, holdings.key, true);
     link(holdings, row, id, resource, claimed, true);
+    holdings.growIfLarge();
     var _ = keep(id, resource);
     return ConfigRecord.Put.encode(scratch.array(), 0, scratch.writerIndex());
   }
