@@ -33,11 +33,12 @@ import dev.tern.node.Suggestions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +69,8 @@ public final class Drafts {
 
   private final int level;
 
-  /** Null while there are so few that a scan is quicker. */
-  private @Nullable Map<ResourceName, Draft> byName;
+  /** For the kinds that have too many to scan. Each is brought up to date when it is asked. */
+  private @Nullable Map<Kind, Map<ResourceName, Draft>> byName;
 
   private final List<Draft> all = new ArrayList<>(2);
 
@@ -183,8 +184,13 @@ public final class Drafts {
 
   public @Nullable Draft find(ResourceName name) {
     List<Draft> some = of(name.kind());
-    if (byName != null && !some.isEmpty()) {
-      return byName.get(name);
+    if (some.size() > MOST_SCANNED) {
+      byName = byName == null ? new EnumMap<>(Kind.class) : byName;
+      Map<ResourceName, Draft> known = byName.computeIfAbsent(name.kind(), _ -> new HashMap<>());
+      for (int i = known.size(); i < some.size(); i++) {
+        known.put(some.get(i).name, some.get(i));
+      }
+      return known.get(name);
     }
     for (int i = 0; i < some.size(); i++) {
       if (some.get(i).name.equals(name)) {
@@ -419,7 +425,7 @@ public final class Drafts {
   }
 
   /** Everything that refers, or did refer during the change, to the parent. */
-  Set<Draft> dependants(Draft parent) {
+  Collection<Draft> dependants(Draft parent) {
     beforeReaching(parent);
     List<Draft> saved = savedDependants(parent);
     List<Draft> drafted = mentions.getOrDefault(parent.name, List.of());
@@ -432,6 +438,9 @@ public final class Drafts {
                   + Limits.RESOURCES_PER_CHANGE
                   + " resources; split it"));
     }
+    if (drafted.isEmpty()) {
+      return saved;
+    }
     Set<Draft> dependants = new LinkedHashSet<>(drafted);
     dependants.addAll(saved);
     return dependants;
@@ -442,9 +451,11 @@ public final class Drafts {
     if (parent.savedDependants == null && parent.before != null) {
       List<Draft> found = new ArrayList<>();
       if (parent.before instanceof Tenant) {
-        store
-            .referrers(parent.before)
-            .forEach(resource -> found.add(reach(Objects.requireNonNull(weigh(resource)), parent)));
+        for (Resource resource : store.referrers(parent.before)) {
+          var name = new ResourceName(resource.kind(), parent.name.name(), resource.name());
+          var _ = weigh(resource);
+          found.add(reach(resource, name, lone ? null : find(name), parent));
+        }
       } else {
         reachedById = reachedById == null ? new Long2ObjectOpenHashMap<>() : reachedById;
         for (long id : store.referrerIdsInOrder(parent.before).toArray()) {
@@ -458,7 +469,11 @@ public final class Drafts {
 
   Draft reach(Resource resource, Draft parent) {
     ResourceName name = store.nameOf(resource);
-    Draft draft = find(name);
+    return reach(resource, name, find(name), parent);
+  }
+
+  private Draft reach(Resource resource, ResourceName name, @Nullable Draft known, Draft parent) {
+    Draft draft = known;
     if (draft == null) {
       draft = add(name, resource);
       draft.blame = parent.blame;
@@ -500,12 +515,6 @@ public final class Drafts {
   private Draft add(ResourceName name, @Nullable Resource saved) {
     Draft draft = new Draft(name, saved, store);
     all.add(draft);
-    if (all.size() > MOST_SCANNED) {
-      byName = byName == null ? new HashMap<>() : byName;
-      for (int i = byName.size(); i < all.size(); i++) {
-        byName.put(all.get(i).name, all.get(i));
-      }
-    }
     ArrayList<Draft> some = byKind[Store.index(name.kind())];
     some = some == null ? new ArrayList<>(2) : some;
     some.add(draft);

@@ -17,14 +17,20 @@ import org.jspecify.annotations.Nullable;
 final class PortPlaces {
   private PortPlaces() {}
 
-  /** Call while the store holds the change. A port that a subnet carried has no draft. */
-  static Altered addTo(Altered altered, List<Operation> ops, Drafts drafts, Store store) {
+  /**
+   * Call while the store holds the change. A port that a subnet carried has no draft.
+   *
+   * @param last the drafts of the last steps
+   */
+  static Altered addTo(
+      Altered altered, List<Operation> ops, Drafts drafts, List<Draft> last, Store store) {
     List<Placed> placed = new ArrayList<>(2);
     List<Altered.Step> steps = altered.steps(ops);
+    int named = steps.size() - last.size();
     for (int i = 0; i < steps.size(); i++) {
       ResourceName name = steps.get(i).target();
       if (name.kind() == Kind.PORT) {
-        Draft draft = drafts.find(name);
+        Draft draft = i < named ? drafts.find(name) : last.get(i - named);
         add(placed, i, draft == null ? store.find(name) : draft.after);
         add(placed, i, draft == null ? null : draft.before);
       }

@@ -74,7 +74,9 @@ public final class Seating {
           Binding old = bindings.get(i);
           Switch node = switchOf(old);
           vacated.put(slot(node, old.seat()), draft.before.tenant());
-          vacated.put(slot(node, old.zone()), draft.before.tenant());
+          if (old.zone() != old.seat()) {
+            vacated.put(slot(node, old.zone()), draft.before.tenant());
+          }
           if (old.ofport() == 0 && level < FeatureLevel.MENDED) {
             withoutOfport.put(slot(node, old.seat()), 0);
           }

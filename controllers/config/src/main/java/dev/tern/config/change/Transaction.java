@@ -28,6 +28,7 @@ import dev.tern.config.state.Spending;
 import dev.tern.config.state.State;
 import dev.tern.config.state.SwitchMoves;
 import dev.tern.config.state.Tombstones;
+import dev.tern.config.store.Clearance;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.Notes;
 import dev.tern.config.store.Store;
@@ -153,6 +154,7 @@ public final class Transaction {
       if (seating != null) {
         seating.vacate(drafts.all());
       }
+      emptyTenants();
       for (int kind = Operation.KINDS.size() - 1; kind >= 0; kind--) {
         takeOut(drafts.of(Operation.KINDS.get(kind)));
       }
@@ -347,6 +349,7 @@ public final class Transaction {
   public Altered altered(List<Operation> ops) {
     List<Integer> idle = List.of();
     List<Step> others = List.of();
+    List<Draft> ofOthers = List.of();
     boolean wrote = false;
     boolean anyIdle = false;
     for (Draft draft : drafts.all()) {
@@ -357,11 +360,14 @@ public final class Transaction {
       } else if (written || draft.after == null) {
         others = others.isEmpty() ? new ArrayList<>() : others;
         others.add(new Step(written ? Verb.PATCH : Verb.DELETE, draft.name));
+        ofOthers = ofOthers.isEmpty() ? new ArrayList<>() : ofOthers;
+        ofOthers.add(draft);
       }
     }
     if (carried != null && !carried.rewritten().isEmpty()) {
       others =
           carried.rewritten().stream().map(it -> new Step(Verb.PATCH, store.nameOf(it))).toList();
+      ofOthers = List.of();
     }
     if (anyIdle) {
       idle =
@@ -370,7 +376,8 @@ public final class Transaction {
               .boxed()
               .toList();
     }
-    return PortPlaces.addTo(new Altered(wrote ? revision : 0, idle, others), ops, drafts, store);
+    return PortPlaces.addTo(
+        new Altered(wrote ? revision : 0, idle, others), ops, drafts, ofOthers, store);
   }
 
   /** Call while the store holds the change. */
@@ -493,12 +500,26 @@ public final class Transaction {
         : IN_TUNNELS.stream().anyMatch(each -> store.has(each, key));
   }
 
+  /** A cascade has drafted all that its tenant owns. */
+  private void emptyTenants() {
+    for (Draft tenant : drafts.of(Kind.TENANT)) {
+      if (tenant.before != null && tenant.savedDependants != null) {
+        writing = true;
+        Clearance.remove(store, tenant.before.key(), tenant.savedDependants);
+        tenant.savedDependants.forEach(draft -> draft.cleared = true);
+        writing = false;
+      }
+    }
+  }
+
   private void takeOut(List<Draft> ofKind) {
     for (int i = 0; i < ofKind.size(); i++) {
       Draft draft = ofKind.get(i);
       if (draft.before != null) {
         writing = true;
-        store.remove(draft.before);
+        if (!draft.cleared) {
+          store.remove(draft.before);
+        }
         writing = false;
         removed.add(draft.before);
       }

@@ -5,6 +5,7 @@ import dev.tern.config.table.TaggedIndex;
 import dev.tern.model.Resource;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -117,8 +118,19 @@ public final class Directory<H extends Holder> {
     if (holder != null && holder.writer == edition) {
       return holder;
     }
-    H copy = maker.make(key, holder, edition);
-    byKey = byKey.with(edition, key, copy);
+    return replace(holder, maker.make(key, holder, edition), edition);
+  }
+
+  /** Leaves a holder with nothing but its owner. */
+  void empty(int key, long edition) {
+    H holder = Objects.requireNonNull(find(key));
+    H bare = maker.make(key, null, edition);
+    bare.owner = holder.owner;
+    var _ = replace(holder, bare, edition);
+  }
+
+  private H replace(@Nullable H holder, H copy, long edition) {
+    byKey = byKey.with(edition, copy.key, copy);
     if (copy.owner != null && !crowdedOut.containsKey(copy.owner.name())) {
       byName = byName.with(edition, hash.applyAsLong(copy.owner.name()), copy);
     }

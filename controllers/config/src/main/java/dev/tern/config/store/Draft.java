@@ -67,6 +67,9 @@ public final class Draft {
   /** The drafts of what refers to {@link #before}, once they were asked for. */
   public @Nullable List<Draft> savedDependants;
 
+  /** Whether {@link #before} has left the store with all of its tenant. */
+  public boolean cleared;
+
   public int key = Resource.NO_KEY;
   public @Nullable Resource after;
 

@@ -13,7 +13,7 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -150,10 +151,15 @@ public final class Holdings extends Holder {
 
   /** Ordered by kind and then name. */
   List<Resource> all() {
-    List<Resource> all = new ArrayList<>(records.size());
-    records.forEach(row -> all.add(records.resource(row)));
-    all.sort(Comparator.comparing(Resource::kind).thenComparing(Resource::name));
-    return all;
+    record Named(Kind kind, String name, int row) {}
+    var rows = new IntArrayList(records.size());
+    records.forEach(rows::add);
+    // Decoded in order, they lie in memory as they will be read.
+    return StreamSupport.intStream(rows.spliterator(), rows.size() > Clearance.RESOURCES_PER_TASK)
+        .mapToObj(row -> new Named(records.kind(row), records.name(row), row))
+        .sorted(Comparator.comparing(Named::kind).thenComparing(Named::name))
+        .map(each -> records.resource(each.row))
+        .toList();
   }
 
   /** Whether anything in the tenant refers to a resource of the kind. */

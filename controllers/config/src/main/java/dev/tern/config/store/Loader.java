@@ -3,14 +3,12 @@ package dev.tern.config.store;
 import dev.tern.config.field.Resources;
 import dev.tern.config.schema.Claim;
 import dev.tern.config.schema.Schema;
-import dev.tern.config.schema.Unique;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -30,20 +28,6 @@ public final class Loader implements Records.Sink {
   private static final int THREADS = 4;
 
   private static final int TASKS_PER_ROUND = 8;
-
-  /** What some tenants add to the indexes that span tenants. */
-  private static final class Shared {
-    /** Pairs of an id and its tenant. */
-    final LongArrayList keys = new LongArrayList();
-
-    /** Pairs of a referrer and what it refers to. */
-    final LongArrayList references = new LongArrayList();
-
-    /** Each is a {@link Unique#index}, a scope, a value and an owner. */
-    final LongArrayList onSwitches = new LongArrayList();
-
-    final LongArrayList elsewhere = new LongArrayList();
-  }
 
   private final Store store;
   private final List<Resource> owners = new ArrayList<>();
@@ -98,20 +82,15 @@ public final class Loader implements Records.Sink {
       tasks.getLast().add(store.toWrite(holdings.key));
       records += holdings.records.size();
     }
-    List<Consumer<Shared>> indexes =
-        List.of(
-            this::addKeys,
-            it -> hold(it.onSwitches),
-            it -> hold(it.elsewhere),
-            this::addReferences);
+    List<Consumer<SharedEntries>> indexes = SharedEntries.writers(store, true);
     List<CompletableFuture<?>> filling = new ArrayList<>();
-    Iterator<List<Shared>> rounds =
+    Iterator<List<SharedEntries>> rounds =
         tasks.stream()
             .gather(Gatherers.mapConcurrent(THREADS, Loader::index))
             .gather(Gatherers.windowFixed(TASKS_PER_ROUND))
             .iterator();
     while (rounds.hasNext()) {
-      List<Shared> all = rounds.next();
+      List<SharedEntries> all = rounds.next();
       filling.forEach(CompletableFuture::join);
       filling.clear();
       indexes.forEach(index -> filling.add(CompletableFuture.runAsync(() -> all.forEach(index))));
@@ -126,33 +105,13 @@ public final class Loader implements Records.Sink {
     owners.forEach(it -> (it.kind() == Kind.SWITCH ? store.switches : store.tenants).sort(it));
   }
 
-  private void addKeys(Shared shared) {
-    for (int i = 0; i < shared.keys.size(); i += 2) {
-      store.key(shared.keys.getLong(i), (int) shared.keys.getLong(i + 1), true);
-    }
-  }
-
-  private void addReferences(Shared shared) {
-    for (int i = 0; i < shared.references.size(); i += 2) {
-      store.refer(shared.references.getLong(i), shared.references.getLong(i + 1), true);
-    }
-  }
-
-  private void hold(LongArrayList claims) {
-    for (int i = 0; i < claims.size(); i += 4) {
-      Unique unique = Unique.all().get((int) claims.getLong(i));
-      store.hold(
-          unique.claim((int) claims.getLong(i + 1), claims.getLong(i + 2)), claims.getLong(i + 3));
-    }
-  }
-
-  private static Shared index(List<Holdings> tenants) {
-    var shared = new Shared();
+  private static SharedEntries index(List<Holdings> tenants) {
+    var shared = new SharedEntries();
     tenants.forEach(holdings -> index(holdings, shared));
     return shared;
   }
 
-  private static void index(Holdings holdings, Shared shared) {
+  private static void index(Holdings holdings, SharedEntries shared) {
     holdings.reserve();
     // No row was ever freed, so they count from 0.
     Resource[] resources = new Resource[holdings.records.size()];
@@ -164,27 +123,17 @@ public final class Loader implements Records.Sink {
     for (int row = 0; row < resources.length; row++) {
       long id = Store.id(resources[row]);
       Schema<?> schema = Schema.of(Store.kindOf(id));
-      shared.keys.add(id);
-      shared.keys.add(holdings.key);
+      shared.key(id, holdings.key);
       for (Claim claim : schema.claimsOf(resources[row], others)) {
-        if (claim.unique().valueInTenant != null) {
+        if (!shared.claim(id, claim)) {
           holdings.hold(claim, row, true);
-        } else {
-          LongArrayList list = claim.unique().onSwitch ? shared.onSwitches : shared.elsewhere;
-          list.add(claim.unique().index);
-          list.add(claim.scope());
-          list.add(claim.value());
-          list.add(id);
         }
       }
       schema.findReferences(
           resources[row],
           (kind, key) -> {
-            if (kind.inTenant()) {
+            if (!shared.refer(id, kind, key)) {
               holdings.refer(id, kind, key, true);
-            } else {
-              shared.references.add(id);
-              shared.references.add(Store.id(kind, key));
             }
           });
     }

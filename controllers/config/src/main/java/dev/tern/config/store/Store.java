@@ -509,6 +509,12 @@ public final class Store implements Resources {
     recent[slot(id)] = null;
   }
 
+  /** Leaves the tenant with nothing. The indexes that span tenants are the caller's to clear. */
+  void dropHoldings(int tenant) {
+    tenants.empty(tenant, recordsEdition);
+    Arrays.fill(recent, null);
+  }
+
   /** Whether two forms of a resource differ at most in revision. It counts as writing. */
   public boolean sameFields(Resource one, Resource other) {
     one.writeFields(scratch.clear());
