@@ -55,6 +55,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -81,6 +82,8 @@ public final class ConfigMachine {
 
   private volatile State state = new State();
   private volatile AppliedLog appliedLog = AppliedLog.NOTHING;
+
+  private volatile Map<Integer, Integer> shares = Map.of();
 
   /** Null until it is asked for, since writes must copy whatever a catalog shares. */
   private volatile @Nullable Catalog catalog;
@@ -275,6 +278,7 @@ public final class ConfigMachine {
 
   private void showApplied() {
     catalog = null;
+    shares = state.store.shares();
     appliedLog =
         new AppliedLog(
             position().cluster(), position().group(), state.successions.open(), state.installed);
@@ -387,6 +391,11 @@ public final class ConfigMachine {
   /** The limit that the log has put into effect, or null if none yet. */
   public @Nullable Long rulesPerChange() {
     return state.rulesPerChange;
+  }
+
+  /** See {@code Tenant.share}. Thread-safe. */
+  public int shareOf(int tenant) {
+    return shares.getOrDefault(tenant, 1);
   }
 
   /** Who the caller is, or null if its token is not known here yet or any more. Thread-safe. */

@@ -12,6 +12,7 @@ import dev.tern.config.command.Group;
 import dev.tern.config.command.Result;
 import dev.tern.config.field.Limits;
 import dev.tern.config.parse.OperationParser;
+import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +120,7 @@ class RewriteLimitTest {
     assertThat(driver.refuse("patch subnet t/big {dns_domain: 'example.org'}"))
         .startsWith(TOO_MANY);
     driver.accept(DELETE.formatted("t"));
+    assertThat(driver.machine.count(Kind.PORT)).isZero();
   }
 
   @Test

@@ -120,7 +120,7 @@ public final class InputController implements AutoCloseable {
     }
     Tuning tuning = cluster.tuning();
     var host = new NettyHost(cluster, name);
-    workers = new Workers(tuning);
+    workers = new Workers(tuning, machine::shareOf);
     closers.push(workers::close); // After the loops, which hand them work until they stop.
     closers.push(host::close);
     try {
@@ -277,7 +277,7 @@ public final class InputController implements AutoCloseable {
                   cluster.operatorTokenSha256(),
                   configuration,
                   routes,
-                  new OpenRequests(tuning),
+                  new OpenRequests(tuning, machine::shareOf),
                   health,
                   admin));
       closers.push(server::close);

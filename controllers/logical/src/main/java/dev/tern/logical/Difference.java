@@ -49,6 +49,7 @@ final class Difference implements Part {
   private final List<GroupEdit> edits = new ArrayList<>();
   private final List<ChassisRecord> memberships = new ArrayList<>();
   private long cost;
+  private long replacedBytes;
 
   /**
    * Takes the span's chassis shards, and the resources that change, as they were and as they are.
@@ -63,6 +64,7 @@ final class Difference implements Part {
       cost += Placed.cost(before.get(i).recipe()) + Placed.cost(after.get(i).recipe());
     }
     rewritesSpan = cost > 0;
+    before.forEach(each -> replace(Placed.bytes(each.recipe())));
   }
 
   void introduce(SecurityGroup group, Shards enforced, Shards enforce) {
@@ -105,7 +107,7 @@ final class Difference implements Part {
 
   @Override
   public long bytes() {
-    long bytes = replacedBytes();
+    long bytes = replacedBytes;
     for (GroupEdit edit : edits) {
       bytes += (long) Integer.BYTES * edit.hosts.length;
     }
@@ -113,13 +115,11 @@ final class Difference implements Part {
         + (long) MEMBERSHIP_BYTES * (memberships.size() + 2L * after.size() + introductions.size());
   }
 
-  /** The resources that it replaces, which the history's earlier catch-ups may keep alive. */
-  private long replacedBytes() {
-    long bytes = 0;
-    for (Placed each : before) {
-      bytes += Placed.bytes(each.recipe());
-    }
-    return bytes;
+  /**
+   * Counts the memory of resources that go, which the history's earlier catch-ups may keep alive.
+   */
+  void replace(long bytes) {
+    replacedBytes += bytes;
   }
 
   @Override
@@ -162,7 +162,7 @@ final class Difference implements Part {
       var all = new Routed();
       all.add(reaches::meet, rewrites);
       all.addAll(rest);
-      all.charge(replacedBytes());
+      all.charge(replacedBytes);
       return all;
     };
   }

@@ -37,8 +37,9 @@ final class TenantState implements Facts {
   private final Long2ObjectMap<Resource> resources = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<LongSet> readers = new Long2ObjectOpenHashMap<>(2);
   private final Int2ObjectMap<SwitchTally> hostsOfGroup = new Int2ObjectOpenHashMap<>(2);
-  private final SwitchTally span;
+  private SwitchTally span;
   private long rules;
+  private long bytes;
 
   /** Takes the empty set of chassis shards. */
   TenantState(int key, Shards nowhere) {
@@ -77,6 +78,7 @@ final class TenantState implements Facts {
       }
     }
     rules += (long) step * Placed.cost(recipe);
+    bytes += (long) step * Placed.bytes(recipe);
     for (Site site : recipe.sites()) {
       count(site, step, flips);
     }
@@ -98,6 +100,19 @@ final class TenantState implements Facts {
         hostsOfGroup.remove(group);
       }
     }
+  }
+
+  void clear() {
+    resources.clear();
+    readers.clear();
+    hostsOfGroup.clear();
+    span = new SwitchTally(nowhere);
+    rules = bytes = 0;
+  }
+
+  /** About how much memory its resources take. */
+  long bytes() {
+    return bytes;
   }
 
   boolean isEmpty() {

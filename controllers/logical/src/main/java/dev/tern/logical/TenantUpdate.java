@@ -52,7 +52,26 @@ final class TenantUpdate implements TenantState.Flips {
   }
 
   static Parts apply(TenantState state, List<ConfigRecord> records) {
+    for (ConfigRecord record : records) {
+      if (record.kind() == Kind.TENANT && record instanceof ConfigRecord.Delete) {
+        return remove(state);
+      }
+    }
     return new TenantUpdate(state).apply(records);
+  }
+
+  /** All that it owns goes with it, and each of its switches only leaves. */
+  private static Parts remove(TenantState state) {
+    SwitchTally span = state.span();
+    long bytes = state.bytes();
+    state.clear();
+    var part =
+        new Difference(state.key(), span.shards(), state.span().shards(), List.of(), List.of());
+    part.replace(bytes);
+    for (int switchKey : span.switches()) {
+      part.add(new ChassisRecord.SpanLeave(state.key(), switchKey));
+    }
+    return new Parts(span.shards().isEmpty() ? null : part, null);
   }
 
   private Parts apply(List<ConfigRecord> records) {

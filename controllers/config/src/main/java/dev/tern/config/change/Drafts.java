@@ -55,7 +55,7 @@ public final class Drafts {
 
   /** Operators set these. A tenant may write back what it has read. */
   private static final List<Field<?>> SHOWN_TO_TENANTS =
-      List.of(TenantSchema.QUOTA, PortSchema.LIMITS);
+      List.of(TenantSchema.QUOTA, TenantSchema.SHARE, PortSchema.LIMITS);
 
   /** Of the same class as the other lists, so that loops over them compile to less. */
   private static final ArrayList<Draft> NONE = new ArrayList<>(0);

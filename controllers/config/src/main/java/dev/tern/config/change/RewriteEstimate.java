@@ -2,6 +2,7 @@ package dev.tern.config.change;
 
 import static dev.tern.config.store.RuleEstimate.sharedRules;
 
+import dev.tern.config.command.Cost;
 import dev.tern.config.command.FewRules;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.RuleEstimate;
@@ -79,10 +80,13 @@ final class RewriteEstimate {
     /** A switch that joins gets all the rules, and one that leaves loses all that there were. */
     long work(long rules, int stayed, int joined, int left, int weight) {
       long had = rules - gained;
-      long distinct =
-          Math.max(stayed > 0 ? rewritten : 0, (joined > 0 ? rules : 0) + (left > 0 ? had : 0));
       return weight * (stayed * rewritten + joined * rules + left * had)
-          + DISTINCT_WEIGHT * distinct;
+          + DISTINCT_WEIGHT * distinct(rules, stayed, joined, left);
+    }
+
+    long distinct(long rules, int stayed, int joined, int left) {
+      return Math.max(
+          stayed > 0 ? rewritten : 0, (joined > 0 ? rules : 0) + (left > 0 ? rules - gained : 0));
     }
   }
 
@@ -172,6 +176,10 @@ final class RewriteEstimate {
   /** Whether a subnet gets another domain, which rewrites a shared rule of each of its ports. */
   boolean renames() {
     return renames;
+  }
+
+  long copies() {
+    return copies;
   }
 
   long cost() {
@@ -345,6 +353,11 @@ final class RewriteEstimate {
     work += tenant.work(after.shared(), after.switches() - joined, joined, left, 1);
     copies += (after.switches() - joined) * tenant.rewritten + joined * after.shared();
     dropped += left * (after.shared() - tenant.gained);
+    // The chassis controllers have a wide tenant, so a switch that joins it compiles nothing.
+    long distinct = tenant.distinct(after.shared(), after.switches() - joined, joined, left);
+    if (after.switches() - joined >= Cost.WIDE) {
+      spared += DISTINCT_WEIGHT * (distinct - tenant.rewritten);
+    }
     loadAll(tenant);
   }
 

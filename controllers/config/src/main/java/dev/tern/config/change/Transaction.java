@@ -230,16 +230,26 @@ public final class Transaction {
   /** Closes the change's tab. Call once, when it has its result. */
   public Cost cost(List<Operation> ops, long ticket, Result result) {
     long rules = 0;
+    long copies = 0;
     int span = 0;
     if (result instanceof Result.Accepted answer) {
       rules = Objects.requireNonNull(rewrites).cost();
+      copies = rewrites.copies();
       span =
           answer.tenants().isEmpty()
               ? 0
               : store.holdings(answer.tenants().getFirst()).estimate().switches();
     }
     return new Cost(
-        Cost.tenantOf(access, ops), access.isOperator(), ticket, rules, span, tab.close(), result);
+        Cost.tenantOf(access, ops),
+        access.isOperator(),
+        store.shares().getOrDefault(access.key(), 1),
+        ticket,
+        rules,
+        copies,
+        span,
+        tab.close(),
+        result);
   }
 
   void rollBack() {

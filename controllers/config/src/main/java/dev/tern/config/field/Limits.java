@@ -45,6 +45,9 @@ public final class Limits {
   public static final int TOKENS_PER_TENANT = 32;
   public static final int NAMED_TOKENS = 1_000;
 
+  /** A tenant with so many may by default have half of an input controller's connections. */
+  public static final int SHARES = 16;
+
   /** These bound the {@code RuleEstimate}, from level 7 on. This is for all switches together. */
   public static final long RULES_PER_TENANT = 2_000_000_000;
 

@@ -6,12 +6,14 @@ import dev.tern.config.field.Field;
 import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.KindFields;
+import dev.tern.config.field.Limits;
 import dev.tern.config.field.Loss;
 import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
 import dev.tern.model.Kind;
 import dev.tern.model.Quota;
 import dev.tern.model.Tenant;
+import dev.tern.node.FeatureLevel;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,19 @@ public final class TenantSchema extends Schema<Tenant> {
           .kept()
           .about("Set by operators.");
 
+  public static final Field<Integer> SHARE =
+      FIELDS
+          .value(
+              0,
+              "share",
+              ValueType.number(1, Limits.SHARES),
+              tenant -> tenant.share() == 1 ? null : tenant.share())
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.never())
+          .since(FeatureLevel.REGION)
+          .kept()
+          .about(
+              "How many tenants' worth of requests it may make; 1 unless set. Set by operators.");
+
   static final TenantSchema INSTANCE = new TenantSchema();
 
   private TenantSchema() {
@@ -47,7 +62,7 @@ public final class TenantSchema extends Schema<Tenant> {
     for (var each : QUOTAS.entrySet()) {
       quota = quota.with(each.getKey(), given.getOr(each.getValue(), Quota.UNSET));
     }
-    return new Tenant(it.key(), it.name(), it.revision(), quota);
+    return new Tenant(it.key(), it.name(), it.revision(), quota, it.fields().getOr(SHARE, 1));
   }
 
   @Override

@@ -27,12 +27,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
 /**
  * The live resources, with the indexes that keep a change's work proportional to the change. The
@@ -68,6 +70,9 @@ public final class Store implements Resources {
   /** To what is in no tenant, by its {@link #id}. A referrer is both the value and its owner. */
   private final Claims references;
 
+  /** By key, for the few tenants whose share is not 1. */
+  private TreePMap<Integer, Integer> shares = TreePMap.empty();
+
   /** That of the indexes. */
   private long edition = SharedTable.newEdition();
 
@@ -100,6 +105,7 @@ public final class Store implements Resources {
     tenantByKey = new ArrayList<>(other.tenantByKey);
     notes = other.notes;
     weights = other.weights;
+    shares = other.shares;
     claims = Arrays.stream(other.claims).map(Claims::copy).toArray(Claims[]::new);
     references = other.references.copy();
   }
@@ -488,6 +494,14 @@ public final class Store implements Resources {
   void enter(Resource owner) {
     requireNonNull(directory(owner.kind())).add(owner, recordsEdition);
     link(NOTHING, Records.NONE, id(owner), owner, claimsOf(owner), true);
+    if (owner instanceof Tenant tenant && tenant.share() != 1) {
+      shares = shares.plus(tenant.key(), tenant.share());
+    }
+  }
+
+  /** The shares that are not 1, by tenant. It never changes. */
+  public Map<Integer, Integer> shares() {
+    return shares;
   }
 
   /** Takes out a resource that is equal to this one. */
@@ -496,6 +510,7 @@ public final class Store implements Resources {
     Directory<?> directory = directory(kindOf(id));
     if (directory != null) {
       directory.remove(resource, recordsEdition);
+      shares = resource instanceof Tenant ? shares.minus(resource.key()) : shares;
       link(NOTHING, Records.NONE, id, resource, claimsOf(resource), false);
       return;
     }

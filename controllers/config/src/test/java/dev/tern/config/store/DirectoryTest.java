@@ -23,7 +23,7 @@ class DirectoryTest {
       if (old != null) {
         directory.remove(old, edition);
       } else {
-        model.put(name, new Tenant(key, name, key, Quota.NONE));
+        model.put(name, new Tenant(key, name, key, Quota.NONE, 1));
         directory.add(model.get(name), edition);
       }
       for (Tenant each : model.values()) {

@@ -60,9 +60,6 @@ public final class Admission {
   /** The units that any change costs outside the state machine and the switches. */
   private static final double LEAST_WORK = 0.1;
 
-  /** Writing to this many switches takes about as long as the rest between groups. */
-  private static final int WIDE = 256;
-
   private static final Response BACKLOGGED =
       Response.problem(429, "too many changes have yet to reach the switches");
   private static final Response NO_TURN =
@@ -82,6 +79,7 @@ public final class Admission {
   public record Ask(
       String tenant,
       boolean byOperator,
+      int operations,
       boolean revokes,
       long sinceNanos,
       CompletableFuture<?> over) {}
@@ -98,6 +96,7 @@ public final class Admission {
     private boolean kept;
 
     private long number;
+    private @Nullable Runnable uncount;
 
     private Waiter(Ask ask, LongFunction<CompletableFuture<Result>> save) {
       this.ask = ask;
@@ -121,7 +120,7 @@ public final class Admission {
 
   // For any thread.
   private final Map<String, Payer> tenants = new ConcurrentHashMap<>();
-  private final Set<String> wide = ConcurrentHashMap.newKeySet();
+  private final WideTenants wide = new WideTenants();
   private final Map<Long, Waiter> byTicket = new ConcurrentHashMap<>();
   private final Queue<Runnable> messages = new ConcurrentLinkedQueue<>();
   private final BulkLane bulk = new BulkLane();
@@ -153,6 +152,7 @@ public final class Admission {
   private final LongSupplier nanoTime;
   private long now;
   private long newestGroup;
+  private long whole = ChassisProgress.NOBODY;
   private long newChanges;
   private long newUnits;
   private long arrivals;
@@ -201,7 +201,7 @@ public final class Admission {
 
   /** Whether the tenant was on many switches at its last change. For any thread. */
   public boolean isWide(String tenant) {
-    return wide.contains(tenant);
+    return wide.has(tenant);
   }
 
   /**
@@ -214,6 +214,7 @@ public final class Admission {
     Payer tenant = ask.byOperator ? null : payer(ask.tenant, false);
     if ((tenant == null || (!tenant.hasLine && tenant.hasSeat(written)))
         && !bulk.restrains(ask.tenant)
+        && !wide.restrains(ask.tenant)
         && room.decrementAndGet() >= 0) {
       send(waiter, tenant, 0);
     } else {
@@ -245,6 +246,7 @@ public final class Admission {
     if (payer != null) {
       payer.unsaved.incrementAndGet();
     }
+    waiter.uncount = wide.sending(waiter.ask.tenant, waiter.ask.operations);
     CompletableFuture<Result> outcome;
     try {
       outcome = waiter.save.apply(ticket);
@@ -256,6 +258,9 @@ public final class Admission {
 
   private void ended(
       Waiter waiter, @Nullable Payer payer, @Nullable Result result, @Nullable Throwable failure) {
+    if (waiter.uncount != null) {
+      messages.add(waiter.uncount); // After the message that counts what it really cost.
+    }
     saved.incrementAndGet();
     unsaved.decrementAndGet();
     if (payer != null) {
@@ -329,9 +334,10 @@ public final class Admission {
         LEAST_WORK
             + (double) cost.rules() / Payer.UNIT_RULES
             + (double) change.nanos / Deadlines.UNIT;
-    payer.used += Math.max(1, units);
-    payer.work += units;
-    payer.usedInTurns += cost.ticket() == 0 ? 0 : units;
+    payer.share = cost.share();
+    payer.used += Math.max(1, units) / cost.share();
+    payer.work += units / cost.share();
+    payer.usedInTurns += cost.ticket() == 0 ? 0 : units / cost.share();
     fade(payer);
     Footprint footprint = cost.footprint();
     if (footprint != null || cost.ticket() != 0) {
@@ -340,12 +346,12 @@ public final class Admission {
     if (cost.result() instanceof Result.Accepted answer) {
       payer.lastGroup = newestGroup = answer.group();
       newChanges++;
-      bulk.charge(cost.tenant(), cost.rules(), now);
+      bulk.charge(cost.tenant(), cost.rules() - cost.copies(), now);
       newUnits += Unwritten.unitsOf(cost.rules());
       if (footprint != null && !footprint.bySwitch().isEmpty()) {
         debts.add(Reach.of(answer), footprint.bySwitch(), now);
       }
-      var _ = cost.span() >= WIDE ? wide.add(cost.tenant()) : wide.remove(cost.tenant());
+      wide.saved(cost, answer.group(), now);
     } else if (footprint != null && cost.result() instanceof Result.Deferred) {
       InputMetrics.DEFERRED.inc();
       turns.deferred(payer, footprint, now);
@@ -394,8 +400,9 @@ public final class Admission {
     debts.unserved = switches;
   }
 
-  /** Takes {@link ChassisProgress#heldNanos}. */
-  public void largePartsTrail(long heldNanos) {
+  /** Takes {@link ChassisProgress#heldNanos} and {@link ChassisProgress#whole}. */
+  public void largePartsTrail(long heldNanos, long wholeThrough) {
+    whole = wholeThrough;
     bulk.update(heldNanos, nanoTime.getAsLong());
   }
 
@@ -423,6 +430,7 @@ public final class Admission {
     backlog.heard(hearsNobody && turns.allDeaf(now) ? newestGroup : 0);
     backlog.update(shedding.overloaded(now), deaf || debts.total() >= Debts.FULL, now);
     written = backlog.written();
+    wide.written(Math.min(written, whole), now);
     List<Payer> order = new ArrayList<>(waiting);
     order.forEach(this::fade);
     order.sort(comparingDouble(this::rank));
@@ -499,6 +507,7 @@ public final class Admission {
         if ((!keptFirst || next.kept || next.ask.revokes || modest || resting)
             && sent < (modest ? stretched : plain)
             && payer.hasSeat(written)
+            && (rushes || !wide.restrains(next.ask.tenant))
             && bulk.admits(next.ask.tenant, payer)) {
           payer.mayRushNanos = rushes ? now + Deadlines.LASTING : payer.mayRushNanos;
           unqueue(next, payer);
@@ -519,7 +528,11 @@ public final class Admission {
    * since the rest are served first. Half of the connections stay free for newcomers.
    */
   private void shed(List<Payer> order) {
-    shedding.queued(order.stream().mapToLong(Payer::competing).sum(), crowded, backlog, now);
+    shedding.queued(
+        order.stream().mapToLong(payer -> runsAhead(payer) ? 1 : payer.competing()).sum(),
+        crowded,
+        backlog,
+        now);
     if (order.stream().anyMatch(payer -> waitsForTheLane(payer, BulkLane.LONGEST_LINE))) {
       shedding.laneFloods(now);
     }
@@ -543,6 +556,10 @@ public final class Admission {
     }
   }
 
+  private boolean runsAhead(Payer payer) {
+    return !payer.line.isEmpty() && wide.restrains(payer.line.getFirst().ask.tenant);
+  }
+
   /**
    * The operators' long lines are an overload even while there is room, and are refused as quickly.
    * No other line is, so one tenant's flood takes no wait from another's changes.
@@ -555,7 +572,10 @@ public final class Admission {
 
   /** Whatever holds a change up in an overload may last, even if there is room at this moment. */
   private void judge(Waiter waiter, Payer payer, boolean full) {
-    if (full
+    if (runsAhead(payer) && payer.line.size() > mostWaiting) {
+      unqueue(waiter, payer);
+      refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
+    } else if (full
         || shedding.overloaded(now)
         || (shedding.laneIsFlooded(now) && waitsForTheLane(payer, BulkLane.SHORT_LINE))) {
       if (crowded) {
@@ -568,7 +588,10 @@ public final class Admission {
     } else {
       waiter.kept = true;
       kept.put(waiter, payer);
-      if (crowded && payer.hasSeat(written) && !bulk.restrains(waiter.ask.tenant)) {
+      if (crowded
+          && payer.hasSeat(written)
+          && !bulk.restrains(waiter.ask.tenant)
+          && !runsAhead(payer)) {
         shedding.kept(now);
       }
     }

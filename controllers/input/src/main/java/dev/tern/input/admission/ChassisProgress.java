@@ -89,6 +89,11 @@ public record ChassisProgress(List<Reporter> reporters) {
     return Math.max(0, -ahead);
   }
 
+  /** The group through which the large parts have been computed too, or {@link #NOBODY}. */
+  public long whole() {
+    return heard().slowest(Reporter::whole);
+  }
+
   private static long waited(long done, GroupHistory history, long nowNanos) {
     long next = Math.min(done, history.newest()) + 1;
     GroupHistory.Entry waiting = history.find(Math.max(next, history.oldest()));

@@ -23,6 +23,9 @@ final class Payer {
   volatile boolean hasLine;
   volatile boolean overShare;
 
+  /** How many tenants it counts as. Its units are divided by this. */
+  volatile int share = 1;
+
   /** The group of its newest saved change. */
   volatile long lastGroup;
 
@@ -55,12 +58,13 @@ final class Payer {
 
   /** A tenant that is over its share has one change under way at a time. */
   boolean hasSeat(long written) {
-    return operator || (overShare ? nothingUnderWay(written) : unsaved.get() < MOST_UNSAVED);
+    return operator
+        || (overShare ? nothingUnderWay(written) : unsaved.get() < share * MOST_UNSAVED);
   }
 
   /** How many of its changes compete for room. A tenant's further ones wait for those. */
   int competing() {
-    return operator ? line.size() : Math.min(line.size(), overShare ? 1 : MOST_UNSAVED);
+    return operator ? line.size() : Math.min(line.size(), overShare ? 1 : share * MOST_UNSAVED);
   }
 
   boolean nothingUnderWay(long written) {

@@ -250,7 +250,8 @@ public final class Monitor {
     admission.largePartsTrail(
         Math.max(
             atWork.heldNanos(state.history(), now),
-            atWork.newerRelease().heldNanos(state.history(), now)));
+            atWork.newerRelease().heldNanos(state.history(), now)),
+        atWork.whole());
     InputMetrics.BACKLOG.set(
         (double) admission.lowerLayers(atWork.drained(), installedThrough, atWork.outOfDate()));
     long age = progress.ageNanos(state.history(), now);

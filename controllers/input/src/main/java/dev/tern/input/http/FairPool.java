@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * Threads that callers share by time. A caller's jobs wait in a lane of their own, and only so many
@@ -48,14 +49,14 @@ final class FairPool implements AutoCloseable {
   private final ThreadPoolExecutor threads;
   private final Map<Integer, Lane> lanes = new HashMap<>();
 
-  private final double share;
+  private final IntToDoubleFunction share;
   private final long creditNanos;
 
   /**
    * @param share the part of a processor that a tenant may go on using
    * @param creditNanos how far it may get ahead of that
    */
-  FairPool(String name, int count, double share, long creditNanos) {
+  FairPool(String name, int count, IntToDoubleFunction share, long creditNanos) {
     this.share = share;
     this.creditNanos = creditNanos;
     threads =
@@ -102,7 +103,8 @@ final class FairPool implements AutoCloseable {
 
   private synchronized void next(int caller, Lane lane, long tookNanos) {
     long now = System.nanoTime();
-    long aheadNanos = Math.max(0, lane.paidNanos - now) + (long) (tookNanos / share);
+    long aheadNanos =
+        Math.max(0, lane.paidNanos - now) + (long) (tookNanos / share.applyAsDouble(caller));
     long restNanos = Math.min(aheadNanos - creditNanos, Deadlines.WAIT / 2);
     lane.paidNanos = now + creditNanos + restNanos;
     Turn first = lane.waiting.peek();

@@ -9,6 +9,7 @@ import dev.tern.node.http.Response;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds each tenant's unanswered requests. Thread-safe. */
@@ -18,10 +19,12 @@ public final class OpenRequests {
 
   private final Map<Integer, Integer> open = new ConcurrentHashMap<>();
   private final RefusalPace refusals;
+  private final IntUnaryOperator shares;
   private final long most;
   private final long holdMillis;
 
-  public OpenRequests(Tuning tuning) {
+  public OpenRequests(Tuning tuning, IntUnaryOperator shares) {
+    this.shares = shares;
     most = tuning.get(Tunable.TENANT_OPEN_REQUESTS);
     holdMillis = tuning.get(Tunable.LOG_WAIT_MS);
     refusals = new RefusalPace(tuning, System::nanoTime);
@@ -37,7 +40,7 @@ public final class OpenRequests {
    * on. A refusal is held back, since a client that asks again at once goes as fast as they come.
    */
   public @Nullable CompletableFuture<Response> enter(int tenant, Request request) {
-    if (open.getOrDefault(tenant, 0) >= most) {
+    if (open.getOrDefault(tenant, 0) >= most * shares.applyAsInt(tenant)) {
       InputMetrics.RATE_LIMITED.inc();
       return new CompletableFuture<Response>().completeOnTimeout(FULL, holdMillis, MILLISECONDS);
     }

@@ -8,6 +8,8 @@ import dev.tern.node.http.Room;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -25,9 +27,9 @@ public final class Workers implements AutoCloseable {
   private final FairPool bulk;
   private final FairPool compilers;
 
-  public Workers(Tuning tuning) {
+  public Workers(Tuning tuning, IntUnaryOperator shares) {
     long rate = tuning.get(Tunable.TENANT_RATE);
-    double share = rate * Deadlines.UNIT / 1e9;
+    IntToDoubleFunction share = tenant -> shares.applyAsInt(tenant) * rate * Deadlines.UNIT / 1e9;
     long creditNanos = tuning.get(Tunable.TENANT_BURST) * 1_000_000_000 / rate;
     bulk = new FairPool("bulk", BULK_THREADS, share, creditNanos);
     compilers = new FairPool("compile", 2, share, creditNanos);

@@ -166,7 +166,11 @@ public record ChangeRoutes(
             configuration,
             settler,
             workers,
-            gate(call, tenant, change.ops().stream().allMatch(Operation::plainlyRevokes)))
+            gate(
+                call,
+                tenant,
+                change.ops().size(),
+                change.ops().stream().allMatch(Operation::plainlyRevokes)))
         .submit(call, change, admission.isWide(tenant));
   }
 
@@ -198,7 +202,7 @@ public record ChangeRoutes(
   /** A retry gets its first answer, though a port has come up since, or Tern has grown stricter. */
   private CompletableFuture<Result> refuse(Call call, Change change, Problem problem) {
     var earlier = new EarlierAnswers(configuration, workers);
-    return gate(call, Cost.tenantOf(call.access(), change.ops()), false)
+    return gate(call, Cost.tenantOf(call.access(), change.ops()), 0, false)
         .pass(
             _ ->
                 completedFuture(change)
@@ -272,11 +276,11 @@ public record ChangeRoutes(
   }
 
   /** A node that is not ready lets the log say so: a 503 sends the client to another. */
-  private Submitter.Gate gate(Call call, String tenant, boolean revokes) {
+  private Submitter.Gate gate(Call call, String tenant, int operations, boolean revokes) {
     long since = System.nanoTime() - call.request().unreadNanos() - call.queuedNanos().get();
     var ask =
         new Admission.Ask(
-            tenant, call.access().isOperator(), revokes, since, call.request().over());
+            tenant, call.access().isOperator(), operations, revokes, since, call.request().over());
     return configuration.ready()
         ? save -> admission.admit(ask, save)
         : save -> admission.pass(ask, save);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Cost;
 import dev.tern.config.field.Limits;
 import dev.tern.confirm.report.LaggingSwitch.Condition;
 import dev.tern.input.admission.ModelCluster.Job;
@@ -35,6 +36,37 @@ class AdmissionTest {
       cluster.run(1);
     }
     assertThat(cluster.deferrals).isZero();
+  }
+
+  @Test
+  void aWideTenantsBurstWaitsBeforeTheLogAndOthersPassIt() {
+    cluster.changesWrittenASecond = 2000;
+    var port = new Job("/wide", false, 2, IntStream.range(0, Cost.WIDE).toArray(), 0, true);
+    cluster.send(0, port);
+    cluster.run(100);
+    List<List<Sent>> burst =
+        IntStream.range(0, 256).mapToObj(i -> cluster.keepSending(i % 3, port, false)).toList();
+    List<Sent> other = cluster.keepSending(1, Job.small("other", 0));
+    cluster.run(3000);
+    assertThat(other).hasSizeGreaterThan(10).allMatch(it -> it.endMs - it.startMs < 250);
+    assertThat(burst.stream().flatMap(List::stream))
+        .noneMatch(Sent::refused)
+        .filteredOn(Sent::installed)
+        .hasSizeGreaterThan(5500);
+  }
+
+  @Test
+  void aTenantWithMoreSharesIsSlowedLater() {
+    cluster.shares.put("large", 8);
+    List<Sent> large = new ArrayList<>();
+    List<Sent> usual = new ArrayList<>();
+    for (int ms = 0; ms < 6000; ms++) {
+      large.add(cluster.send(ms % 3, Job.small("large", 0)));
+      usual.add(cluster.send(ms % 3, Job.small("usual", 1)));
+      cluster.run(1);
+    }
+    assertThat(large).allMatch(it -> it.admitted);
+    assertThat(usual).filteredOn(it -> it.admitted).hasSizeLessThan(3000);
   }
 
   @Test

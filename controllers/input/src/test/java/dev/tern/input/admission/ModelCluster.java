@@ -98,6 +98,7 @@ public final class ModelCluster {
   private long eventCount;
   private double logFreeMs;
   private double layersFreeMs;
+  final Map<String, Integer> shares = new HashMap<>();
   long group;
 
   long ms;
@@ -175,7 +176,7 @@ public final class ModelCluster {
       for (int i = 0; i < nodes.size(); i++) {
         if (ms % 50 == i || (ms % 10 == i && nodes.get(i).waitsForProgress())) {
           long held = bulkParts.isEmpty() ? 0 : ms - bulkParts.element().savedMs;
-          nodes.get(i).largePartsTrail(MILLISECONDS.toNanos(held));
+          nodes.get(i).largePartsTrail(MILLISECONDS.toNanos(held), written);
           long through = i == cutOff ? ChassisProgress.NOBODY : i == deaf ? 0 : written;
           nodes.get(i).lowerLayers(through, 0, i == deaf);
         } else if (ms % 10 == i) {
@@ -216,7 +217,7 @@ public final class ModelCluster {
     sent.ended.thenRun(() -> sent.endMs = ms);
     var ask =
         new Admission.Ask(
-            job.tenant(), job.byOperator(), revokes, MILLISECONDS.toNanos(ms), sent.over);
+            job.tenant(), job.byOperator(), 1, revokes, MILLISECONDS.toNanos(ms), sent.over);
     nodes
         .get(node)
         .admit(
@@ -260,8 +261,10 @@ public final class ModelCluster {
               new Cost(
                   job.tenant(),
                   job.byOperator(),
+                  shares.getOrDefault(job.payer, 1),
                   ticket,
                   rules,
+                  job.large || job.switches.length < Cost.WIDE ? 0 : rules,
                   job.switches.length,
                   footprint,
                   result);

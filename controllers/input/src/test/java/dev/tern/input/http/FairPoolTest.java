@@ -17,7 +17,7 @@ class FairPoolTest {
 
   @Test
   void aCallerWithStuckJobsLeavesThreadsForOthers() throws InterruptedException {
-    try (var pool = new FairPool("test", 2, 1, Long.MAX_VALUE / 2)) {
+    try (var pool = new FairPool("test", 2, _ -> 1, Long.MAX_VALUE / 2)) {
       var done = new CountDownLatch(1);
       for (int i = 0; i < 10; i++) {
         pool.execute(1, 1, released::join);
@@ -30,7 +30,7 @@ class FairPoolTest {
 
   @Test
   void aTenantThatKeepsItsLaneBusyIsHeldToItsShare() throws InterruptedException {
-    try (var pool = new FairPool("test", 1, 0.1, 0)) {
+    try (var pool = new FairPool("test", 1, _ -> 0.1, 0)) {
       var done = new CountDownLatch(6);
       var clock = ManagementFactory.getThreadMXBean();
       long start = System.nanoTime();
@@ -56,7 +56,7 @@ class FairPoolTest {
   @Test
   void noJobIsHeldBackPastItsDeadline() throws InterruptedException {
     // With so small a share, each job earns a rest of two seconds.
-    try (var pool = new FairPool("test", 1, 1e-9, 0)) {
+    try (var pool = new FairPool("test", 1, _ -> 1e-9, 0)) {
       var done = new CountDownLatch(100);
       long deadline = System.nanoTime() + 100_000_000;
       pool.execute(1, 1, released::join);
@@ -71,7 +71,7 @@ class FairPoolTest {
 
   @Test
   void aNewcomerWaitsForOneJobOfEachCallerAtMost() throws InterruptedException {
-    try (var pool = new FairPool("test", 1, 1, Long.MAX_VALUE / 2)) {
+    try (var pool = new FairPool("test", 1, _ -> 1, Long.MAX_VALUE / 2)) {
       List<Integer> order = new CopyOnWriteArrayList<>();
       var done = new CountDownLatch(41);
       pool.execute(0, 1, released::join);

@@ -47,7 +47,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Retries, with a real state machine behind a log that applies each command at once. */
 class SubmitterTest {
   private final ConfigMachine machine = new ConfigMachine();
-  private final Workers workers = new Workers(new Tuning(Map.of()));
+  private final Workers workers = new Workers(new Tuning(Map.of()), _ -> 1);
   private final Configuration configuration = new Configuration(machine, log());
   private Caller caller = Caller.OPERATOR;
   private final HttpHeaders headers = new DefaultHttpHeaders();
