@@ -16,6 +16,7 @@ import dev.tern.launcher.Startup;
 import dev.tern.launcher.UsageMeter;
 import dev.tern.launcher.UsageMeter.Usage;
 import dev.tern.load.Bullies;
+import dev.tern.load.ComputeAgents;
 import dev.tern.load.GiantOptions;
 import dev.tern.load.GiantStep;
 import dev.tern.load.GiantTenant;
@@ -42,6 +43,7 @@ public record Bench(
     ClusterSpec spec,
     LoadOptions load,
     GiantOptions giant,
+    int followers,
     Disturbance disturbance,
     CheckOptions check,
     Consumer<String> progress) {
@@ -55,6 +57,7 @@ public record Bench(
       @Nullable Bullying bullying,
       @Nullable HonestTimes honest,
       @Nullable Rush rush,
+      ComputeAgents.@Nullable Report followers,
       @Nullable GiantRun giant) {}
 
   /** Runs in the scratch folders, which are kept if the run fails, or if asked. */
@@ -111,6 +114,7 @@ public record Bench(
         played.bullying,
         played.honest,
         played.rush,
+        played.followers,
         played.giant,
         check.maxDelay.toMillis(),
         verdict);
@@ -124,6 +128,7 @@ public record Bench(
                 ? null
                 : new GiantTenant(
                     cluster.access(), giant, load, generator.switches(), record, progress);
+        var agents = followers == 0 ? null : new ComputeAgents(cluster.access());
         var bullies = bullies(cluster, record);
         var bystanders = bystanders(cluster, bullies);
         var heavy =
@@ -137,6 +142,10 @@ public record Bench(
               ? CompletableFuture.completedFuture(null)
               : startGiant(tenant, generator, cluster, chaos);
       var meter = new CompletableFuture<UsageMeter>();
+      if (agents != null) {
+        agents.start(followers, generator.switches());
+        var _ = meter.thenRun(agents::begin);
+      }
       var disturbed =
           meter.thenRunAsync(
               () -> disturbance.play(cluster, chaos, load.duration),
@@ -183,6 +192,7 @@ public record Bench(
           bullying,
           honest,
           await(rushed),
+          agents == null ? null : agents.finish(),
           steps);
     }
   }

@@ -5,6 +5,7 @@ import dev.tern.launcher.Chaos;
 import dev.tern.launcher.ClusterSpec;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.UsageMeter.Usage;
+import dev.tern.load.ComputeAgents;
 import dev.tern.load.HonestTimes;
 import dev.tern.load.Latency;
 import dev.tern.load.LoadSummary;
@@ -36,13 +37,17 @@ public record BenchReport(
     @Nullable Bullying bullying,
     @Nullable HonestTimes honest,
     @Nullable Rush rush,
+    ComputeAgents.@Nullable Report followers,
     @Nullable GiantRun giant,
     long boundMs,
     CheckReport check) {
 
   /** Whether no promise was broken, no change was late, and no controller died. */
   public boolean passed() {
-    return check.passed() && !late() && (bullying == null || bullying.died().isEmpty());
+    return check.passed()
+        && !late()
+        && (followers == null || followers.wrongCopies() == 0)
+        && (bullying == null || bullying.died().isEmpty());
   }
 
   /** Unlike the checker, this does not forgive the time that a change spent being refused. */
@@ -117,6 +122,7 @@ public record BenchReport(
             : "")
         + (bullying == null ? "" : bullying.summary(check, load))
         + (honest == null ? "" : honest.summary())
+        + (followers == null ? "" : followers.summary())
         + (rush == null
             ? ""
             : rush.summary(check) + load.statuses().getOrDefault("429", 0L) + " 429s; ")

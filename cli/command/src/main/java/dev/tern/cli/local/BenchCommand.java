@@ -119,6 +119,12 @@ public final class BenchCommand implements Callable<Integer> {
               + " (default: --rate).")
   double peak;
 
+  @Option(
+      names = "--followers",
+      paramLabel = "N",
+      description = "So many compute agents each follow the events of one switch.")
+  int followers;
+
   @Mixin SeverityOptions severity = new SeverityOptions();
   @Mixin LoadOptions load = new LoadOptions();
   @Mixin GiantOptions giant = new GiantOptions();
@@ -218,6 +224,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   private BenchReport run() throws IOException {
     load.validate();
+    if (followers < 0) {
+      throw new IllegalArgumentException("--followers must not be negative");
+    }
     ClusterSpec spec =
         shape.over(
             ShapeOptions.defaults(load.switches(), 0, scenario.partitions() || fault.onLink()));
@@ -228,7 +237,7 @@ public final class BenchCommand implements Callable<Integer> {
     Path logs = shape.switchLogs == null ? Scratch.MEMORY : shape.switchLogs.toAbsolutePath();
     try (var scratch = new Scratch(dir.path(), logs)) {
       output.err().println(scratch.describe());
-      return new Bench(spec, load, giant, disturbance, check, output.err()::println)
+      return new Bench(spec, load, giant, followers, disturbance, check, output.err()::println)
           .run(scratch, keep);
     }
   }

@@ -66,6 +66,7 @@ public final class DemoCommand implements Callable<Integer> {
                   spec,
                   load,
                   new GiantOptions(),
+                  0,
                   kill,
                   new CheckOptions(),
                   news -> tell(start, news))
