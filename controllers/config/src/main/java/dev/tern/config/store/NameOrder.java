@@ -40,8 +40,8 @@ final class NameOrder {
 
   private NameOrder(Records records, Kind kind, String name, int step) {
     this.step = step;
-    Comparator<Cursor> byName = (one, other) -> step * one.name.compareTo(other.name);
-    cursors = new PriorityQueue<>(records.pages(), byName);
+    Comparator<Cursor> byName = Comparator.comparing(cursor -> cursor.name);
+    cursors = new PriorityQueue<>(records.pages(), step > 0 ? byName : byName.reversed());
     for (int number = 0; number < records.pages(); number++) {
       var cursor = new Cursor(records, number, kind);
       moveTo(cursor, beyond(name, cursor));
