@@ -28,7 +28,7 @@ public final class DenseChanges {
   public List<Operation> next() {
     while (true) {
       ops = Json.MAPPER.createArrayNode();
-      if (count++ % 60 < 3) {
+      if (count++ % 60 < 4) {
         setScene((int) ((count - 1) % 60));
       } else {
         String tenant = name(Kind.TENANT);
@@ -54,6 +54,11 @@ public final class DenseChanges {
           .putArray("switches")
           .add("switch0")
           .add("switch1");
+      return;
+    }
+    if (part == 3) {
+      pool6(op("patch", Kind.EXTERNAL_NETWORK, "", "external_network0"));
+      op("patch", Kind.SUBNET, name(Kind.TENANT), "subnet0").put("cidr6", prefix());
       return;
     }
     String tenant = "tenant" + (part - 1);
@@ -119,6 +124,7 @@ public final class DenseChanges {
         maybe(40, () -> names(op, "down_switches", Kind.SWITCH));
         maybe(10, () -> op.put("pool", pick("203.0.113.8/29", null)));
         maybe(10, () -> op.put("mtu", 1400));
+        maybe(10, () -> pool6(op));
         maybe(20, () -> names(op, "tenants", Kind.TENANT));
         maybe(30, () -> op.putNull("tenants"));
         maybe(
@@ -128,7 +134,7 @@ public final class DenseChanges {
                     .addObject()
                     .put("cidr", pick("203.0.113.0/28", "192.0.2.0/29")));
       }
-      case NETWORK -> maybe(30, () -> op.put("mtu", pick(1300, 8950, null)));
+      case NETWORK -> maybe(30, () -> op.put("mtu", pick(1200, 1300, 8950, null)));
       case ROUTER -> {
         maybe(70, () -> op.put("external_network", nameOrNull(Kind.EXTERNAL_NETWORK)));
         maybe(10, () -> op.put("external_ip", outside()));
@@ -147,6 +153,7 @@ public final class DenseChanges {
             () -> op.put("cidr", "10.0." + random.nextInt(4) + pick(".0/28", ".0/29", ".8/29")));
         maybe(60, () -> op.put("router", nameOrNull(Kind.ROUTER)));
         maybe(5, () -> op.put("gateway_ip", inside()));
+        maybe(15, () -> op.put("cidr6", chance(80) ? prefix() : null));
         maybe(10, () -> op.put("dhcp", chance(50)).putArray("dns_servers").add(inside()));
         maybe(
             10, () -> op.put("metadata", chance(50)).put("dns_domain", pick("a.test", "B.test.")));
@@ -172,6 +179,7 @@ public final class DenseChanges {
     maybe(25, () -> op.put("migrating_to", nameOrNull(Kind.SWITCH)));
     maybe(3, () -> op.put("migrated_from", nameOrNull(Kind.SWITCH)));
     maybe(10, () -> op.put("ip", inside()));
+    maybe(3, () -> op.put("ip6", "2001:db8:0:1::" + random.nextInt(4)));
     maybe(5, () -> op.put("mac", "fa:16:3e:00:00:0" + random.nextInt(2)));
     maybe(5, () -> op.put("ofport", 1 + random.nextInt(3)));
     maybe(5, () -> op.put("iface_id", "id" + random.nextInt(3)));
@@ -206,6 +214,7 @@ public final class DenseChanges {
         case 1 -> rule.put("protocol", "tcp").put("port_min", 22);
         case 2 -> rule.put("protocol", "tcp").put("port_min", 22).put("port_max", 22);
         case 3 -> rule.put("protocol", "icmp").put("icmp_type", 8);
+        case 4 -> maybe(10, () -> rule.put("family", "ipv6"));
         default -> {}
       }
     }
@@ -237,6 +246,14 @@ public final class DenseChanges {
 
   private String inside() {
     return "10.0." + pick(0, 0, 1) + "." + (1 + random.nextInt(6));
+  }
+
+  private String prefix() {
+    return pick("auto", "auto", "2001:db8:0:1::/64", "fd00::/64");
+  }
+
+  private void pool6(ObjectNode network) {
+    network.put("cidr6", "2001:db8::/64").put("pool6", pick("2001:db8::/62", "2001:db8::/63"));
   }
 
   private String outside() {

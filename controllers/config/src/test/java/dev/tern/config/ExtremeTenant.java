@@ -68,7 +68,7 @@ public final class ExtremeTenant {
     int few = Math.min(n, 30);
     int salt = random.nextInt(1, 100);
     Request request =
-        switch (random.nextInt(25)) {
+        switch (random.nextInt(27)) {
           case 0 ->
               repeat("create ports", n, i -> port(name(20_000 + 100 * salt + i), i + salt, false));
           case 1 -> repeat("delete ports", Math.min(n, ports), i -> "delete " + portName(i));
@@ -130,6 +130,13 @@ public final class ExtremeTenant {
                   "limit ports",
                   n,
                   i -> "limits: {egress_kpps: " + (1 + Math.floorMod(salt + i, 1000)) + "}");
+          case 24, 25 ->
+              repeat(
+                  "change prefix",
+                  1,
+                  _ ->
+                      "patch subnet t/s0 {cidr6: %s}"
+                          .formatted(salt % 4 == 0 ? null : "'fd00:" + salt + "::/64'"));
           case 22 ->
               patchPorts(
                   "name guests", n, i -> "instance_id: 'i', hostname: 'h" + (salt + i) + "'");

@@ -8,6 +8,7 @@ import dev.tern.config.command.Group;
 import dev.tern.config.store.RuleEstimate;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Extent;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Switch;
@@ -22,6 +23,7 @@ import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.RandomTenants;
 import dev.tern.pipeline.Recipe;
+import dev.tern.pipeline.Register;
 import dev.tern.pipeline.Saved;
 import dev.tern.pipeline.Table;
 import java.nio.ByteBuffer;
@@ -160,7 +162,7 @@ class IncrementalCompilerTest {
    * Random edits, and towards the end a switch that moves, one that goes, and a tenant that goes.
    */
   private static List<JsonNode> changes(int seed) {
-    var source = new RandomTenants(new Random(seed), Saved.switchNames(SWITCHES));
+    var source = new RandomTenants(new Random(seed), Saved.switchNames(SWITCHES), seed % 2 == 0);
     List<JsonNode> changes = new ArrayList<>(List.of(Saved.putSwitches(SWITCHES)));
     RandomTenants.TENANTS.forEach(tenant -> changes.add(source.newTenant(tenant)));
     IntStream.range(0, CHANGES).forEach(_ -> changes.add(source.next()));
@@ -233,7 +235,18 @@ class IncrementalCompilerTest {
     for (int key : rules.span()) {
       long leftOut = enforced.get(key).stream().filter(shortGroups::contains).count();
       List<EncodedRule> table = rules.on(key);
-      assertThat(table.stream().filter(rule -> rule.table() == Table.GROUP.id()).count())
+      assertThat(
+              table.stream()
+                  .filter(rule -> rule.table() == Table.GROUP.id())
+                  .filter(
+                      rule ->
+                          (int)
+                                  rule.decode()
+                                      .orElseThrow()
+                                      .match()
+                                      .value(Register.GROUP.slice().field())
+                              > 0)
+                  .count())
           .isEqualTo(leftOut);
       assertThat(table.size() - leftOut).isLessThanOrEqualTo(estimate.perSwitch());
       inAll += table.size() - leftOut;
@@ -243,6 +256,7 @@ class IncrementalCompilerTest {
 
   private static boolean ingressUdpPorts(SecurityGroup.Rule rule) {
     return rule.direction() == SecurityGroup.Direction.INGRESS
+        && rule.family() == IpAddress.Family.IPV4
         && rule.protocol().equals(SecurityGroup.Protocol.UDP)
         && !rule.allPorts();
   }

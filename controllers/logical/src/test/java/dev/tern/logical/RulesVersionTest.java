@@ -29,14 +29,14 @@ class RulesVersionTest {
 
   /** A part of the output, and its digest. Blank lines let changes to neighbours merge. */
   enum Feature {
-    ADMISSION("22e29b225b90307c", Table.ENTER, Table.ADMIT),
+    ADMISSION("8feb590eb887c8c4", Table.ENTER, Table.ADMIT),
 
     DHCP("6a330f345746151f", Table.LEASE, Table.DHCP, Table.MTU),
 
     METADATA_AND_NAMES("9e5079fe54f8e57b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "c8f0a3167a1fe34",
+        "7bc0f5e245d8385",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -46,21 +46,21 @@ class RulesVersionTest {
         Table.CLAIM,
         Table.ADDRESSES),
 
-    ROUTING("f42e65449b955600", EnumSet.range(Table.ROUTER, Table.ECHO)),
+    ROUTING("e270cab8ea39f26c", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("b7d5662454efc8cc", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("c5ad91a1e1e8cb48", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
-    SHARED_ADDRESSES("85bc3c6e4e16862d", EnumSet.range(Table.SHARER, Table.HOLDER)),
+    SHARED_ADDRESSES("dd22fcb8f6a73a2a", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
-        "a467a4a4e06c5e75", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
+        "59f783f6ccda2f01", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
-    SIZES("4b22f9e8a245ac38", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
+    SIZES("ab228d8414bf2b04", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
-    QUESTIONS("15ec6d59cfd5092d", Table.ASK, Table.ASKED, Table.RESUME),
+    QUESTIONS("5cda4195d3d30eab", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "fe6f351ec162c847",
+        "5d3f9ec73ab59fa1",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -74,8 +74,10 @@ class RulesVersionTest {
         Table.SENDER,
         Table.ORPHAN),
 
+    IPV6("837695b1361f4d4f", EnumSet.range(Table.ADMIT6, Table.TARGET)),
+
     /** Every table that no other feature names. */
-    CONNECTIONS("6bc77bc343937d9d"),
+    CONNECTIONS("ee7086f29f556ec4"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

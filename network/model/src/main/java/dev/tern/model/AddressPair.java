@@ -15,7 +15,7 @@ public record AddressPair(Cidr range, long mac, int slot) {
   public static final int NO_SLOT = -1;
 
   public boolean single() {
-    return range.prefix() == Integer.SIZE;
+    return range.single();
   }
 
   static void write(ByteBuf out, AddressPair pair) {

@@ -3,6 +3,7 @@ package dev.tern.model;
 import dev.tern.model.IpAddress.Family;
 import io.netty.buffer.ByteBuf;
 import java.util.Comparator;
+import java.util.List;
 
 /**
  * A range of either family. The bits of {@code first} past the prefix are zero. An address that is
@@ -17,6 +18,17 @@ public record Cidr(IpAddress first, int prefix) {
               range -> range.family() == Family.IPV4 ? range.base() : range.first.low())
           .thenComparingInt(Cidr::prefix);
 
+  public static final Cidr LINK_LOCAL = new Cidr(IpAddress.v6(0xfe80L << 48, 0), 10);
+
+  public static final Cidr MULTICAST6 = new Cidr(IpAddress.v6(0xffL << 56, 0), 8);
+
+  /** No IPv6 packet from or to these passes. The first has the loopback and the mapped IPv4. */
+  public static final List<Cidr> UNROUTED =
+      List.of(new Cidr(IpAddress.v6(0, 0), 64), LINK_LOCAL, MULTICAST6);
+
+  /** Stored where an IPv4 range has its prefix. */
+  private static final int V6_FOLLOWS = -1;
+
   public Cidr {
     if (prefix < 0 || prefix > first.family().bits() || !first.truncated(prefix).equals(first)) {
       throw new IllegalArgumentException("not a range: " + first + "/" + prefix);
@@ -25,6 +37,11 @@ public record Cidr(IpAddress first, int prefix) {
 
   public Cidr(int base, int prefix) {
     this(IpAddress.v4(base), prefix);
+  }
+
+  /** The range of one address. */
+  public static Cidr of(IpAddress ip) {
+    return new Cidr(ip, ip.family().bits());
   }
 
   /** The range with this prefix length that holds the address. */
@@ -38,6 +55,16 @@ public record Cidr(IpAddress first, int prefix) {
 
   public Family family() {
     return first.family();
+  }
+
+  /** Whether it holds only one address. */
+  public boolean single() {
+    return prefix == family().bits();
+  }
+
+  /** The address of an IPv6 /64 that has this low half. */
+  public IpAddress host(long id) {
+    return IpAddress.v6(first.high(), id);
   }
 
   /** The first address of an IPv4 range. */
@@ -80,12 +107,17 @@ public record Cidr(IpAddress first, int prefix) {
     return first + "/" + prefix;
   }
 
-  /** Only IPv4 ranges are stored. */
   public ByteBuf writeTo(ByteBuf out) {
-    return out.writeInt(base()).writeByte(prefix);
+    return first.isV6()
+        ? first.writeTo(out.writeInt(prefix).writeByte(V6_FOLLOWS))
+        : out.writeInt(base()).writeByte(prefix);
   }
 
   public static Cidr read(ByteBuf in) {
-    return new Cidr(in.readInt(), in.readByte());
+    int number = in.readInt();
+    int prefix = in.readByte();
+    return prefix == V6_FOLLOWS
+        ? new Cidr(IpAddress.read(Family.IPV6, in), number)
+        : new Cidr(number, prefix);
   }
 }

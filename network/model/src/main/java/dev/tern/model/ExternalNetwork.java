@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param downSwitches those of them that were last recorded as unreachable
  * @param tenants the keys of those that may use it, or null if all may
  * @param furtherRanges the other ranges on the same link. No two of all its ranges overlap
+ * @param range6 null if it has no IPv6
  */
 public record ExternalNetwork(
     int key,
@@ -28,11 +29,32 @@ public record ExternalNetwork(
     List<Integer> switches,
     List<Integer> downSwitches,
     @Nullable List<Integer> tenants,
-    List<Range> furtherRanges)
+    List<Range> furtherRanges,
+    @Nullable Range6 range6)
     implements Resource {
   public static final int DEFAULT_MTU = 1500;
   private static final int TENANTS_TAG = 1;
   private static final int RANGES_TAG = 2;
+  private static final int RANGE6_TAG = 3;
+
+  /**
+   * The link's IPv6 range with its physical router, and the range that subnets get their /64s from.
+   * Hosts on the link take both ranges to be on it.
+   */
+  public record Range6(Cidr cidr, IpAddress gatewayIp, Cidr pool) {
+    /** Whether a subnet may have this /64. */
+    public boolean serves(Cidr prefix) {
+      return pool.contains(prefix.first()) && !cidr.overlaps(prefix);
+    }
+
+    void writeTo(ByteBuf out) {
+      pool.writeTo(gatewayIp.writeTo(cidr.writeTo(out)));
+    }
+
+    static Range6 read(ByteBuf in) {
+      return new Range6(Cidr.read(in), IpAddress.read(IpAddress.Family.IPV6, in), Cidr.read(in));
+    }
+  }
 
   /** A range with its physical router, and the part of it that tenants get addresses from. */
   public record Range(Cidr cidr, int gatewayIp, Cidr pool) {
@@ -90,20 +112,37 @@ public record ExternalNetwork(
     if (!furtherRanges.isEmpty()) {
       Wire.writeList(out.writeByte(RANGES_TAG), furtherRanges, Range::write);
     }
+    if (range6 != null) {
+      range6.writeTo(out.writeByte(RANGE6_TAG));
+    }
   }
 
   @Override
   public @Nullable ExternalNetwork withAddition(int tag, ByteBuf in) {
     return switch (tag) {
-      case TENANTS_TAG -> with(List.copyOf(Wire.readList(in, ByteBuf::readInt)), furtherRanges);
-      case RANGES_TAG -> with(tenants, List.copyOf(Wire.readList(in, Range::read)));
+      case TENANTS_TAG ->
+          with(List.copyOf(Wire.readList(in, ByteBuf::readInt)), furtherRanges, range6);
+      case RANGES_TAG -> with(tenants, List.copyOf(Wire.readList(in, Range::read)), range6);
+      case RANGE6_TAG -> with(tenants, furtherRanges, Range6.read(in));
       default -> null;
     };
   }
 
-  private ExternalNetwork with(@Nullable List<Integer> users, List<Range> further) {
+  private ExternalNetwork with(
+      @Nullable List<Integer> users, List<Range> further, @Nullable Range6 six) {
     return new ExternalNetwork(
-        key, name, revision, cidr, gatewayIp, pool, mtu, switches, downSwitches, users, further);
+        key,
+        name,
+        revision,
+        cidr,
+        gatewayIp,
+        pool,
+        mtu,
+        switches,
+        downSwitches,
+        users,
+        further,
+        six);
   }
 
   static ExternalNetwork read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -118,6 +157,7 @@ public record ExternalNetwork(
         List.copyOf(Wire.readList(in, ByteBuf::readInt)),
         List.copyOf(Wire.readList(in, ByteBuf::readInt)),
         null,
-        List.of());
+        List.of(),
+        null);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.model;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -44,6 +45,16 @@ public record IpAddress(Family family, long high, long low) {
     return new IpAddress(Family.IPV4, 0, Integer.toUnsignedLong(ip));
   }
 
+  public static IpAddress v6(long high, long low) {
+    return new IpAddress(Family.IPV6, high, low);
+  }
+
+  /** The address that a host makes for itself from a /64 and its MAC, by modified EUI-64. */
+  public static IpAddress ofMac(Cidr prefix, long mac) {
+    long spread = mac >>> 24 << 40 | 0xff_fe00_0000L | (mac & 0xff_ffff);
+    return v6(prefix.first().high, spread ^ 1L << 57);
+  }
+
   /** The address, or null if the text is none. */
   public static @Nullable IpAddress parse(String text) {
     if (!SPELLING.matcher(text).matches()) {
@@ -63,6 +74,19 @@ public record IpAddress(Family family, long high, long low) {
     return text.contains(":")
         ? new IpAddress(Family.IPV6, 0, 0xffffL << Integer.SIZE | ip.low)
         : ip;
+  }
+
+  public boolean isV6() {
+    return family == Family.IPV6;
+  }
+
+  /** Its bytes, which do not tell its family. */
+  public ByteBuf writeTo(ByteBuf out) {
+    return isV6() ? out.writeLong(high).writeLong(low) : out.writeInt(toInt());
+  }
+
+  public static IpAddress read(Family family, ByteBuf in) {
+    return family == Family.IPV6 ? v6(in.readLong(), in.readLong()) : v4(in.readInt());
   }
 
   /** Throws unless it is IPv4. */

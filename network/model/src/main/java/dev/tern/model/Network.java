@@ -13,6 +13,9 @@ public record Network(int tenant, int key, String name, long revision, int mtu)
   /** What an underlay of 1,500 bytes leaves after Geneve. */
   public static final int DEFAULT_MTU = 1450;
 
+  /** The least that IPv6 allows. */
+  public static final int LEAST_MTU6 = 1280;
+
   private static final int MTU_TAG = 1;
 
   public Network(int tenant, int key, String name, long revision) {

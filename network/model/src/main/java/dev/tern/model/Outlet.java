@@ -29,6 +29,10 @@ public record Outlet(
     return at == null ? List.of() : List.of(at);
   }
 
+  public Outlet withIp(int other) {
+    return new Outlet(network, label, cidr, gatewayIp, mtu, other, at, firstRange);
+  }
+
   void writeTo(ByteBuf out) {
     Wire.writeString(out.writeInt(network), label);
     cidr.writeTo(out).writeInt(gatewayIp).writeShort(mtu).writeInt(ip);

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param migratingTo a second binding, on the switch that the VM is moving to
  * @param sources the bindings that migrations have left, the latest first. Their switches pass on
  *     what lagging switches still send there
- * @param instance what its guest is told of itself
  */
 public record Port(
     int tenant,
@@ -35,8 +34,7 @@ public record Port(
     List<AddressPair> pairs,
     @Nullable Binding migratingTo,
     List<Binding> sources,
-    Instance instance,
-    RateLimits limits)
+    Options options)
     implements Resource {
   private static final int IFACE_ID_TAG = 2;
   private static final int SEAT_TAG = 3;
@@ -46,6 +44,17 @@ public record Port(
   private static final int EARLIER_TAG = 7;
   private static final int INSTANCE_TAG = 12;
   private static final int LIMITS_TAG = 13;
+  private static final int IP6_TAG = 14;
+
+  /**
+   * What many ports lack, and then need no memory for.
+   *
+   * @param instance what its guest is told of itself
+   * @param ip6 set just if its subnet has IPv6
+   */
+  public record Options(Instance instance, RateLimits limits, @Nullable IpAddress ip6) {
+    public static final Options NONE = new Options(Instance.NONE, RateLimits.NONE, null);
+  }
 
   public Port(
       int tenant,
@@ -76,8 +85,7 @@ public record Port(
         List.of(),
         null,
         List.of(),
-        Instance.NONE,
-        RateLimits.NONE);
+        Options.NONE);
   }
 
   /**
@@ -150,8 +158,7 @@ public record Port(
         pairs,
         migratingTo,
         sources,
-        instance,
-        limits);
+        options);
   }
 
   public Port with(List<AddressPair> allowed, @Nullable Binding to, List<Binding> from) {
@@ -171,11 +178,10 @@ public record Port(
         allowed,
         to,
         from,
-        instance,
-        limits);
+        options);
   }
 
-  private Port with(Instance guest, RateLimits rates) {
+  private Port with(Options set) {
     return new Port(
         tenant,
         key,
@@ -192,8 +198,23 @@ public record Port(
         pairs,
         migratingTo,
         sources,
-        guest,
-        rates);
+        set);
+  }
+
+  public Instance instance() {
+    return options.instance;
+  }
+
+  public RateLimits limits() {
+    return options.limits;
+  }
+
+  public @Nullable IpAddress ip6() {
+    return options.ip6;
+  }
+
+  public @Nullable IpAddress address(IpAddress.Family family) {
+    return family == IpAddress.Family.IPV4 ? IpAddress.v4(ip) : ip6();
   }
 
   public @Nullable Binding migratedFrom() {
@@ -233,8 +254,7 @@ public record Port(
         pairs,
         migratingTo,
         sources,
-        instance,
-        limits);
+        options);
   }
 
   @Override
@@ -270,11 +290,14 @@ public record Port(
     if (sources.size() > 1) {
       Wire.writeList(out.writeByte(EARLIER_TAG), earlierSources(), (to, at) -> at.writeTo(to));
     }
-    if (!instance.equals(Instance.NONE)) {
-      instance.writeTo(out.writeByte(INSTANCE_TAG));
+    if (!instance().equals(Instance.NONE)) {
+      instance().writeTo(out.writeByte(INSTANCE_TAG));
     }
-    if (!limits.equals(RateLimits.NONE)) {
-      limits.writeTo(out.writeByte(LIMITS_TAG));
+    if (!limits().equals(RateLimits.NONE)) {
+      limits().writeTo(out.writeByte(LIMITS_TAG));
+    }
+    if (options.ip6 != null) {
+      options.ip6.writeTo(out.writeByte(IP6_TAG));
     }
   }
 
@@ -313,8 +336,10 @@ public record Port(
               pairs,
               migratingTo,
               Stream.concat(sources.stream(), Wire.readList(in, Binding::read).stream()).toList());
-      case INSTANCE_TAG -> with(Instance.read(in), limits);
-      case LIMITS_TAG -> with(instance, RateLimits.read(in));
+      case INSTANCE_TAG -> with(new Options(Instance.read(in), limits(), ip6()));
+      case LIMITS_TAG -> with(new Options(instance(), RateLimits.read(in), ip6()));
+      case IP6_TAG ->
+          with(new Options(instance(), limits(), IpAddress.read(IpAddress.Family.IPV6, in)));
       default -> null;
     };
   }

@@ -16,15 +16,22 @@ public record Router(
     implements Resource {
   private static final int OUTLET_TAG = 1;
 
-  /** A static route. It drops its traffic if no port has the next hop's address. */
-  public record Route(Cidr destination, int nexthop) {
+  /**
+   * A static route, within one family. It drops its traffic if no port has the next hop's address.
+   */
+  public record Route(Cidr destination, IpAddress nexthop) {
     static void writeAll(ByteBuf out, List<Route> routes) {
       Wire.writeList(
-          out, routes, (to, route) -> route.destination.writeTo(to).writeInt(route.nexthop));
+          out, routes, (to, route) -> route.nexthop.writeTo(route.destination.writeTo(to)));
     }
 
     static List<Route> readAll(ByteBuf in) {
-      return List.copyOf(Wire.readList(in, from -> new Route(Cidr.read(from), from.readInt())));
+      return List.copyOf(Wire.readList(in, Route::read));
+    }
+
+    private static Route read(ByteBuf in) {
+      Cidr destination = Cidr.read(in);
+      return new Route(destination, IpAddress.read(destination.family(), in));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.model;
 
+import dev.tern.model.IpAddress.Family;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.Collections;
@@ -39,6 +40,9 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
     public static final Protocol TCP = new Protocol(6);
     public static final Protocol UDP = new Protocol(17);
 
+    /** What packets of IPv6 have for {@link #ICMP}. */
+    public static final Protocol ICMPV6 = new Protocol(58);
+
     /** The protocols that have names, by number. */
     public static final SortedMap<Integer, String> NAMES =
         Collections.unmodifiableSortedMap(
@@ -60,6 +64,8 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
   /**
    * One allow rule, with at most one of the two remotes.
    *
+   * @param family of the packets that it allows, and of its {@code remoteCidr}
+   * @param protocol {@link Protocol#ICMP} stands for the family's own
    * @param portMin with {@code portMax}, the destination ports, inclusive. All ports, 0 to {@link
    *     #LAST_PORT}, unless the protocol is TCP or UDP
    * @param remoteGroup a security group's key, or {@link #NO_KEY}
@@ -67,6 +73,7 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
    */
   public record Rule(
       Direction direction,
+      Family family,
       Protocol protocol,
       int portMin,
       int portMax,
@@ -86,7 +93,11 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
             .thenComparingInt(rule -> rule.protocol.number)
             .thenComparingInt(Rule::icmpType)
             .thenComparingInt(Rule::icmpCode)
-            .thenComparing(Rule::direction);
+            .thenComparing(Rule::direction)
+            .thenComparing(Rule::family);
+
+    private static final int HAS_CIDR = 1;
+    private static final int IS_V6 = 2;
 
     /** By stored id. The next id stands for any other, whose numbers then follow the rule. */
     private static final List<Protocol> COMMON =
@@ -99,7 +110,7 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
         int portMax,
         @Nullable Cidr remoteCidr,
         int remoteGroup) {
-      this(direction, protocol, portMin, portMax, remoteCidr, remoteGroup, ALL, ALL);
+      this(direction, Family.IPV4, protocol, portMin, portMax, remoteCidr, remoteGroup, ALL, ALL);
     }
 
     /**
@@ -117,7 +128,9 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
     private static void write(ByteBuf out, Rule rule) {
       int id = rule.icmpType == ALL ? COMMON.indexOf(rule.protocol) : -1;
       out.writeByte(rule.direction.id()).writeByte(id < 0 ? COMMON.size() : id);
-      out.writeShort(rule.portMin).writeShort(rule.portMax).writeBoolean(rule.remoteCidr != null);
+      out.writeShort(rule.portMin).writeShort(rule.portMax);
+      out.writeByte(
+          (rule.remoteCidr == null ? 0 : HAS_CIDR) | (rule.family == Family.IPV6 ? IS_V6 : 0));
       if (rule.remoteCidr != null) {
         rule.remoteCidr.writeTo(out);
       }
@@ -132,11 +145,14 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
       int id = in.readByte();
       int min = in.readUnsignedShort();
       int max = in.readUnsignedShort();
-      Cidr cidr = in.readBoolean() ? Cidr.read(in) : null;
+      int flags = in.readByte();
+      Family family = (flags & IS_V6) == 0 ? Family.IPV4 : Family.IPV6;
+      Cidr cidr = (flags & HAS_CIDR) == 0 ? null : Cidr.read(in);
       int group = Wire.readVarInt(in);
       return id == COMMON.size()
           ? new Rule(
               direction,
+              family,
               new Protocol(in.readUnsignedByte()),
               min,
               max,
@@ -144,7 +160,7 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
               group,
               in.readShort(),
               in.readShort())
-          : new Rule(direction, COMMON.get(id), min, max, cidr, group);
+          : new Rule(direction, family, COMMON.get(id), min, max, cidr, group, ALL, ALL);
     }
   }
 

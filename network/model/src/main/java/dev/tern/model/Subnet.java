@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param gatewayIp inside the range, and never a port's address
  * @param router a router's key, or {@link #NO_KEY}
  * @param dhcp null if it was saved before subnets had that
+ * @param cidr6 a /64 that no other subnet of its network or router has, or null
+ * @param outside set while that prefix is routed on the external network of its router
  */
 public record Subnet(
     int tenant,
@@ -22,10 +24,20 @@ public record Subnet(
     int gatewayIp,
     int router,
     @Nullable Dhcp dhcp,
-    Services services)
+    Services services,
+    @Nullable Cidr cidr6,
+    @Nullable Outside outside)
     implements Resource {
   private static final int DHCP_TAG = 1;
   private static final int SERVICES_TAG = 2;
+  private static final int CIDR6_TAG = 3;
+  private static final int OUTSIDE_TAG = 4;
+
+  /** The low half of its gateway's IPv6 addresses. */
+  public static final long GATEWAY_ID = 1;
+
+  /** Repeats its router's outlet, and what that external network has of IPv6. */
+  public record Outside(Outlet outlet, ExternalNetwork.Range6 range) {}
 
   /** Whether guests are answered, and what they are told besides their address and gateway. */
   public record Dhcp(boolean on, List<Integer> dnsServers, List<Router.Route> hostRoutes) {
@@ -66,7 +78,19 @@ public record Subnet(
       Cidr cidr,
       int gatewayIp,
       int router) {
-    this(tenant, key, name, revision, network, cidr, gatewayIp, router, null, Services.NONE);
+    this(
+        tenant,
+        key,
+        name,
+        revision,
+        network,
+        cidr,
+        gatewayIp,
+        router,
+        null,
+        Services.NONE,
+        null,
+        null);
   }
 
   public Dhcp dhcpOrDefault() {
@@ -95,6 +119,13 @@ public record Subnet(
           out.writeByte(SERVICES_TAG).writeBoolean(services.metadata), services.domain);
       out.writeInt(services.ip);
     }
+    if (cidr6 != null) {
+      cidr6.writeTo(out.writeByte(CIDR6_TAG));
+    }
+    if (outside != null) {
+      outside.outlet.writeTo(out.writeByte(OUTSIDE_TAG));
+      outside.range.writeTo(out);
+    }
   }
 
   static Subnet read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -114,12 +145,21 @@ public record Subnet(
               services);
       case SERVICES_TAG ->
           with(dhcp, new Services(in.readBoolean(), Wire.readString(in), in.readInt()));
+      case CIDR6_TAG -> withIpv6(Cidr.read(in), outside);
+      case OUTSIDE_TAG ->
+          withIpv6(cidr6, new Outside(Outlet.read(in), ExternalNetwork.Range6.read(in)));
       default -> null;
     };
   }
 
   private Subnet with(@Nullable Dhcp leases, Services served) {
     return new Subnet(
-        tenant, key, name, revision, network, cidr, gatewayIp, router, leases, served);
+        tenant, key, name, revision, network, cidr, gatewayIp, router, leases, served, cidr6,
+        outside);
+  }
+
+  private Subnet withIpv6(@Nullable Cidr prefix, @Nullable Outside way) {
+    return new Subnet(
+        tenant, key, name, revision, network, cidr, gatewayIp, router, dhcp, services, prefix, way);
   }
 }

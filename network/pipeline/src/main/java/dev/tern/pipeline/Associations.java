@@ -13,6 +13,7 @@ import static dev.tern.pipeline.Register.UNREAD;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
+import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -54,7 +55,17 @@ final class Associations {
             1,
             sctp.with(MatchField.CT_NW_PROTO, Association.SCTP).with(MatchField.CT_TP_DST, 0),
             unread),
-        Table.PROTOCOLS.rule(sctp, before(unread, Register.PORTS_SEEN.set(1))));
+        Table.PROTOCOLS.rule(sctp, before(unread, Register.PORTS_SEEN.set(1))),
+        Table.PROTOCOLS.rule(2, laterFragment6(Association.DCCP), unread),
+        Table.PROTOCOLS.rule(2, laterFragment6(Association.UDP_LITE), unread),
+        Table.PROTOCOLS.rule(2, laterFragment6(Association.SCTP), unread));
+  }
+
+  /** Only the tracker tells its protocol. */
+  private static Match laterFragment6(int protocol) {
+    return Twins.twin(Connections.VALID)
+        .with(Fragment.LATER)
+        .with(MatchField.CT_NW_PROTO, protocol);
   }
 
   private static List<Rule> atAPort() {

@@ -90,11 +90,6 @@ final class Connections {
                 Table.FILTER.rule(1, fragment, TRACK_FRAGMENT),
                 Table.FILTER.rule(IP, TRACK),
                 tracked(0, Match.ANY),
-                // Open vSwitch counts a packet twice in the rules that follow its measuring.
-                tracked(
-                    1,
-                    IP.and(translating).and(Register.LEAVING.is(1)),
-                    Asking.count(Question.SENT, Register.ADDRESS.copyFrom(IP_SRC))),
                 tracked(
                     1, translating.and(Register.LEAVING.is(0)), Asking.count(Question.RECEIVED)),
                 Table.CONNECTION.rule(9, DIFFERENT.is(1)),
@@ -120,6 +115,17 @@ final class Connections {
     rules.addAll(nobody());
     rules.addAll(reopening());
     return rules;
+  }
+
+  /**
+   * By its outside address. Open vSwitch counts a packet twice in the rules that follow its
+   * measuring.
+   */
+  static Rule countingWhatLeaves() {
+    return tracked(
+        1,
+        IP.and(Register.TRANSLATING.is(1)).and(Register.LEAVING.is(1)),
+        Asking.count(Question.SENT, Register.ADDRESS.copyFrom(IP_SRC)));
   }
 
   private static Rule tracked(int priority, Match match, Action... first) {
@@ -226,14 +232,25 @@ final class Connections {
    */
   private static List<Rule> sides() {
     Action orient = Table.ORIENT.call();
+    Match syn = VALID.withCtState(NEW, REPLY).and(Packets.TCP_SYN).and(JUDGED.is(0));
     return List.of(
         Table.CONNECTION.rule(VALID.withCtState(REPLY, 0), DIFFERENT.set(1), orient),
         Table.CONNECTION.rule(VALID.withCtState(0, REPLY), orient),
         Table.CONNECTION.rule(
             1,
-            VALID.withCtState(NEW, REPLY).and(Packets.TCP_SYN).and(JUDGED.is(0)),
+            syn,
             LEFT.copyFrom(IP_SRC),
             RIGHT.copyFrom(MatchField.CT_NW_SRC),
+            Table.COMPARE.call(),
+            orient),
+        Table.CONNECTION.rule(
+            1,
+            Twins.twin(syn),
+            LEFT.copyFrom(Aliases.high(MatchField.IPV6_SRC)),
+            RIGHT.copyFrom(Aliases.high(MatchField.CT_IPV6_SRC)),
+            Table.COMPARE.call(),
+            LEFT.copyFrom(Aliases.low(MatchField.IPV6_SRC)),
+            RIGHT.copyFrom(Aliases.low(MatchField.CT_IPV6_SRC)),
             Table.COMPARE.call(),
             orient));
   }

@@ -48,7 +48,7 @@ final class Dhcp {
     for (Router.Route route : subnet.dhcp().hostRoutes()) {
       routes.add(
           new Lease.Route(
-              route.destination().base(), route.destination().prefix(), route.nexthop()));
+              route.destination().base(), route.destination().prefix(), route.nexthop().toInt()));
     }
     Subnet.Services services = subnet.services();
     List<Integer> dnsServers = subnet.dhcp().dnsServers();

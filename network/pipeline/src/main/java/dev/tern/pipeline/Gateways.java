@@ -9,57 +9,88 @@ import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A router's answer to a ping. It is not tracked: each fragment is judged and turned round alone.
+ *
+ * @param later the fragments after the first. Those of IPv6 do not show their protocol
  */
-final class Gateways {
+record Gateways(
+    Match ip,
+    Match later,
+    int icmp,
+    MatchField type,
+    MatchField code,
+    int request,
+    int reply,
+    MatchField source,
+    MatchField destination) {
   private static final int REPLY_TTL = 64;
-  private static final Match ICMP = Packets.IP.with(MatchField.IP_PROTO, Packets.ICMP);
-
-  private Gateways() {}
 
   static List<Rule> base() {
-    Match later = ICMP.with(Fragment.LATER);
-    return List.of(
+    var ipv4 =
+        new Gateways(
+            Packets.IP,
+            Packets.IP.with(MatchField.IP_PROTO, Packets.ICMP).with(Fragment.LATER),
+            Packets.ICMP,
+            MatchField.ICMP_TYPE,
+            MatchField.ICMP_CODE,
+            Packets.ECHO_REQUEST,
+            Packets.ECHO_REPLY,
+            MatchField.IP_SRC,
+            MatchField.IP_DST);
+    var ipv6 =
+        new Gateways(
+            Packets.IP6,
+            Packets.IP6.with(Fragment.LATER),
+            Packets.ICMP6,
+            MatchField.ICMPV6_TYPE,
+            MatchField.ICMPV6_CODE,
+            Packets.ECHO_REQUEST6,
+            Packets.ECHO_REPLY6,
+            MatchField.IPV6_SRC,
+            MatchField.IPV6_DST);
+    return Stream.concat(
+            ipv4.rules(ADDRESS.copyFrom(MatchField.IP_DST)), ipv6.rules(ADDRESS.set(Aliases.NONE)))
+        .toList();
+  }
+
+  private Stream<Rule> rules(Action loadAddress) {
+    Match first = ip.with(MatchField.IP_PROTO, icmp);
+    // The router is in no network, so no port's groups can be taken for its own.
+    List<Action> judge =
+        List.of(
+            Register.NETWORK.set(0), loadAddress, Register.PROTOCOL.set(icmp), Table.GROUPS.call());
+    return Stream.of(
         // A match cannot see a first fragment's ICMP type, but an action can.
         Table.GATEWAY.rule(
-            ICMP,
-            move(MatchField.ICMP_TYPE.all(), SecurityGroups.ICMP_TYPE),
-            move(MatchField.ICMP_CODE.all(), SecurityGroups.ICMP_CODE),
+            first,
+            move(type.all(), SecurityGroups.ICMP_TYPE),
+            move(code.all(), SecurityGroups.ICMP_CODE),
             Table.PING.call()),
         Table.GATEWAY.rule(
             1,
             later,
-            set(SecurityGroups.ICMP_TYPE, Packets.ECHO_REQUEST),
+            set(SecurityGroups.ICMP_TYPE, request),
             set(SecurityGroups.ICMP_CODE, 0),
             Table.PING.call()),
-        ping(1, later),
-        ping(
+        Table.PING.rule(1, later, judge, Table.ECHO.call()),
+        Table.PING.rule(
             0,
-            ICMP.with(SecurityGroups.ICMP_TYPE, Packets.ECHO_REQUEST),
-            set(MatchField.ICMP_TYPE, Packets.ECHO_REPLY)),
+            first.with(SecurityGroups.ICMP_TYPE, request),
+            judge,
+            set(type, reply),
+            Table.ECHO.call()),
         Table.ECHO.rule(
-            ICMP.and(Register.ALLOWED.is(1)),
+            ip.and(Register.ALLOWED.is(1)),
             move(MatchField.ETH_SRC, MatchField.ETH_DST),
             set(MatchField.ETH_SRC, Packets.GATEWAY_MAC),
-            move(MatchField.IP_SRC, MatchField.IP_DST),
-            ADDRESS.copyTo(MatchField.IP_SRC),
+            new Action.Push(destination.all()),
+            move(source, destination),
+            new Action.Pop(source.all()),
             set(MatchField.NW_TTL, REPLY_TTL),
             Action.IN_PORT));
-  }
-
-  private static Rule ping(int priority, Match match, Action... answer) {
-    var actions = new ArrayList<Action>();
-    // The router is in no network, so no port's groups can be taken for its own.
-    actions.add(Register.NETWORK.set(0));
-    actions.add(ADDRESS.copyFrom(MatchField.IP_DST));
-    actions.add(Register.PROTOCOL.set(Packets.ICMP));
-    actions.add(Table.GROUPS.call());
-    actions.addAll(List.of(answer));
-    actions.add(Table.ECHO.call());
-    return new Rule(Table.PING.id(), priority, match, actions);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.pipeline;
 
+import dev.tern.model.IpAddress;
 import dev.tern.model.SecurityGroup;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Rule;
@@ -34,10 +35,12 @@ record GroupRecipe(SecurityGroup group) implements Recipe {
   @Override
   public int mostEnforced() {
     int rules = 0;
+    boolean ipv6 = false;
     for (SecurityGroup.Rule rule : group.rules()) {
       rules += RuleCensus.COUNTS.entry(rule.portMin(), rule.portMax());
+      ipv6 |= rule.family() == IpAddress.Family.IPV6;
     }
-    return RuleCensus.COUNTS.group(rules);
+    return RuleCensus.COUNTS.group(rules) + (ipv6 ? SecurityGroups.MOST_PER_GROUP6 : 0);
   }
 
   @Override

@@ -26,7 +26,9 @@ public final class Packets {
 
   public static final int ETH_TYPE_IP = 0x0800;
   public static final int ETH_TYPE_ARP = 0x0806;
+  public static final int ETH_TYPE_IP6 = 0x86dd;
   public static final int ICMP = 1;
+  public static final int ICMP6 = 58;
   public static final int TCP = 6;
   public static final int UDP = 17;
   static final int GRE = 47;
@@ -41,6 +43,12 @@ public final class Packets {
   public static final int ARP_REPLY = 2;
   public static final int ECHO_REQUEST = 8;
   public static final int ECHO_REPLY = 0;
+  public static final int ECHO_REQUEST6 = 128;
+  public static final int ECHO_REPLY6 = 129;
+  public static final int NEIGHBOUR_SOLICITATION = 135;
+
+  /** The hop limit of neighbour discovery, which shows that no router has passed the packet on. */
+  public static final int ON_LINK_TTL = 255;
 
   /** The width of a VNI, and so of a network's key. */
   static final int NETWORK_BITS = 24;
@@ -51,6 +59,7 @@ public final class Packets {
   static final Match IP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_IP);
   static final Match ARP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_ARP);
 
+  static final Match IP6 = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_IP6);
   static final Match WHOLE_TCP = IP.with(MatchField.IP_PROTO, TCP).with(Fragment.NO);
   static final Match TCP_SYN = segment(SYN);
   static final Match TCP_RESET = segment(RST);
@@ -71,6 +80,15 @@ public final class Packets {
   /** With just these among the flags that open, acknowledge and end a connection. */
   static Match segment(int flags) {
     return WHOLE_TCP.with(MatchField.TCP_FLAGS, flags, SYN | ACK | FIN | RST);
+  }
+
+  /** A match sees no type in a fragment. */
+  static Match icmp6(int type) {
+    return IP6.with(MatchField.IP_PROTO, ICMP6).with(MatchField.ICMPV6_TYPE, type);
+  }
+
+  static Match exactly(Match match, MatchField field, IpAddress ip) {
+    return within(match, field, Cidr.of(ip));
   }
 
   static long unsigned(int ip) {

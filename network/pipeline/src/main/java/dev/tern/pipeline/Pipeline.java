@@ -29,28 +29,23 @@ public final class Pipeline {
           Resource.SYSTEM_TENANT,
           Stream.of(
                   AntiSpoofing.base(),
-                  Switching.base(),
+                  AntiSpoofing.base6(),
+                  Switching.fromTunnel(),
                   AddressBook.base(),
-                  Routing.base(),
                   Gateways.base(),
-                  Connections.base(),
-                  Roles.base(),
-                  FirstFragments.base(),
-                  UnfilteredFragments.base(),
-                  Guesses.base(),
-                  Associations.base(),
-                  IcmpErrors.base(),
-                  SecurityGroups.base(),
+                  Twins.AT_A_PORT.both(forBothFamilies()),
                   PortRanges.base(),
                   Comparison.base(),
                   Asking.base(),
                   Dhcp.base(),
+                  LinkMessages.base(),
                   GuestServices.base(),
                   SharedAddresses.base(),
-                  Migration.base(),
-                  Sizes.base(),
+                  Sizes.fragmentsKeptTogether(),
+                  List.of(Connections.countingWhatLeaves()),
                   WayOut.base(),
-                  Translations.base())
+                  Translations.base(),
+                  PublicPrefixes.base())
               .flatMap(List::stream));
 
   public static final Recipe NO_RULES =
@@ -67,6 +62,25 @@ public final class Pipeline {
       };
 
   private Pipeline() {}
+
+  /** They are written for IPv4, and get {@link Twins}. */
+  private static List<Rule> forBothFamilies() {
+    return Stream.of(
+            Switching.base(),
+            Routing.base(),
+            Connections.base(),
+            Roles.base(),
+            FirstFragments.base(),
+            UnfilteredFragments.base(),
+            Guesses.base(),
+            Associations.base(),
+            IcmpErrors.base(),
+            SecurityGroups.base(),
+            Migration.base(),
+            Sizes.base())
+        .flatMap(List::stream)
+        .toList();
+  }
 
   /** This switch has no default, so that no kind can be passed over. */
   public static Recipe recipe(Resource resource) {

@@ -17,7 +17,9 @@ import dev.tern.universal.Question;
 public enum Register {
   NETWORK(MatchField.REG0.all(), "The network's key"),
   ROUTER(Question.ROUTER.all(), "The router's key"),
-  ADDRESS(Question.ADDRESS, "The IP to look up: sender, ARP target, next hop or remote end"),
+  ADDRESS(
+      Question.ADDRESS,
+      "The IP to look up: sender, ARP target, next hop or remote end. For IPv6, its alias"),
   IDENTITY(Association.PEER, "Who has that IP: the low bits of the port's key, then its MAC"),
   MAC(Question.MAC, "That MAC alone"),
   SEAT(
@@ -54,7 +56,10 @@ public enum Register {
   UNREAD(Association.UNREAD, "The tracker does not read its ports, so the agent must"),
   PORTS_SEEN(Association.PORTS_SEEN, "The tracker has read them after all"),
   STRANGER(Association.STRANGER, "Such a packet may be refused, and its sender has had no answer"),
-  GROUP(MatchField.REG5.all(), "The key of the port's group being tried"),
+  UNPLACED(
+      MatchField.REG4.slice(26, 1),
+      "It is a Packet Too Big, and its connection's remote address cannot be read"),
+  GROUP(MatchField.REG5.all(), "The key of the port's group being tried. IPv6 sets the top bit"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
   MEASURED_IN(
       MatchField.REG6.slice(0, 16),
@@ -78,11 +83,13 @@ public enum Register {
   DIGIT(MatchField.REG9.slice(4, 4), "One hexadecimal digit of the port number"),
   TALLY(MatchField.REG9.slice(16, 16), "That digit in unary"),
   ERROR_FOR(MatchField.REG9.slice(16, 16), "The zone of the port whose packet an error quotes"),
-  TALLIES(MatchField.XREG5.all(), "All four digits in unary"),
+  TALLIES(
+      MatchField.XREG5.all(),
+      "All four digits in unary; at a gateway, the high half of an IPv6 next hop"),
   LABEL_MARK(
       InterfaceMap.MARK.all(), "The hash of an interface's label, as a packet enters or leaves"),
-  LEFT(MatchField.XREG6.all(), "One side of a comparison"),
-  RIGHT(MatchField.XREG7.all(), "The other side");
+  LEFT(MatchField.XREG6.all(), "One side of a comparison, or the high half of an IPv6 address"),
+  RIGHT(MatchField.XREG7.all(), "The other side, or the low half");
 
   @SuppressWarnings("ImmutableEnumChecker") // A slice is a record of an enum and two numbers.
   private final Slice slice;
@@ -136,8 +143,12 @@ public enum Register {
 
   /** Sets the owner, the seat and the zone at once. */
   static Action choose(Resource owner, Port.Binding binding) {
+    return choose(owner.key(), binding);
+  }
+
+  static Action choose(int owner, Port.Binding binding) {
     long place = SEAT.slice.place(binding.seat()) | ZONE.slice.place(binding.zone());
-    return Action.set(MatchField.XREG1, OWNER.slice.place(owner.key()) << Integer.SIZE | place);
+    return Action.set(MatchField.XREG1, OWNER.slice.place(owner) << Integer.SIZE | place);
   }
 
   /**

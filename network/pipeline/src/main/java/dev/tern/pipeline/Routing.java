@@ -9,6 +9,7 @@ import static dev.tern.pipeline.Packets.unsigned;
 import static dev.tern.pipeline.Packets.within;
 
 import dev.tern.model.Cidr;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Router;
 import dev.tern.model.Subnet;
 import dev.tern.openflow.Action;
@@ -27,6 +28,11 @@ import java.util.List;
  */
 final class Routing {
   private static final int GATEWAY_PRIORITY = 100;
+  private static final int GATEWAY_PRIORITY6 = 300;
+
+  /** Of a subnet. */
+  static final int MOST_SHARED6 = 4;
+
   static final Slice SOURCE_NETWORK = MatchField.ETH_SRC.slice(0, NETWORK_BITS);
   private static final Slice NETWORK = Register.NETWORK.lowBits(NETWORK_BITS);
 
@@ -35,6 +41,13 @@ final class Routing {
   static List<Rule> base() {
     return List.of(
         Table.FORWARD.rule(3, Match.ANY.with(MatchField.ETH_DST, GATEWAY_MAC), Table.ROUTER.call()),
+        Table.HOP6.rule(
+            Match.ANY,
+            new Action.Push(NETWORK),
+            Register.ADDRESS.set(Aliases.NONE),
+            Table.SUBNET6.call(),
+            new Action.Pop(NETWORK),
+            Table.HOP.call()),
         Table.HOP.rule(1, IP.with(MatchField.NW_TTL, 0)),
         Table.HOP.rule(1, IP.with(MatchField.NW_TTL, 1)),
         Table.HOP.rule(
@@ -91,11 +104,39 @@ final class Routing {
         AddressBook.gateway(subnet));
   }
 
+  /** Those that its IPv6 prefix needs besides. */
+  static List<Rule> attachment6(Subnet subnet, Cidr prefix) {
+    Match router = Packets.IP6.and(Register.ROUTER.is(subnet.router()));
+    IpAddress gateway = prefix.host(Subnet.GATEWAY_ID);
+    return List.of(
+        Table.ROUTE.rule(
+            GATEWAY_PRIORITY6,
+            Packets.exactly(router, MatchField.IPV6_DST, gateway),
+            Table.GATEWAY.call()),
+        Table.ROUTE.rule(
+            priority(prefix) + 1,
+            within(router, MatchField.IPV6_DST, prefix),
+            Aliases.load(MatchField.IPV6_DST),
+            Table.HOP6.call()),
+        Aliases.subnet(subnet, prefix),
+        Aliases.of(subnet.network(), gateway, subnet.gatewayIp()));
+  }
+
   static Rule route(Router router, Router.Route route) {
+    if (route.nexthop().isV6()) {
+      return Table.ROUTE.rule(
+          priority(route.destination()),
+          within(
+              Packets.IP6.and(Register.ROUTER.is(router.key())),
+              MatchField.IPV6_DST,
+              route.destination()),
+          Aliases.load(route.nexthop()),
+          Table.HOP6.call());
+    }
     return Table.ROUTE.rule(
         priority(route.destination()),
         within(IP.and(Register.ROUTER.is(router.key())), MatchField.IP_DST, route.destination()),
-        Register.ADDRESS.set(unsigned(route.nexthop())),
+        Register.ADDRESS.set(unsigned(route.nexthop().toInt())),
         Table.HOP.call());
   }
 

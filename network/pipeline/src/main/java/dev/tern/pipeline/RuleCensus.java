@@ -40,7 +40,7 @@ public final class RuleCensus {
 
   private static RuleCounts take() {
     var subnet = new Subnet(KEY, KEY, "", 0, KEY, RANGE, RANGE.base() + 1, KEY);
-    var router = new Router(KEY, KEY, "", 0, List.of(new Router.Route(RANGE, 1)));
+    var router = new Router(KEY, KEY, "", 0, List.of(new Router.Route(RANGE, RANGE.first())));
     Recipe port = Pipeline.recipe(PORT);
     var serving =
         new Subnet(
@@ -53,7 +53,9 @@ public final class RuleCensus {
             RANGE.base() + 1,
             KEY,
             null,
-            new Subnet.Services(true, "", 0));
+            new Subnet.Services(true, "", 0),
+            null,
+            null);
     List<Recipe.Fact> facts = Facts.among(List.of(serving)).readBy(port);
     int onePort = compile(Protocol.TCP, 1, 1);
     return new RuleCounts(

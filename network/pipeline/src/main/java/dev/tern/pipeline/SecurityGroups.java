@@ -1,10 +1,12 @@
 package dev.tern.pipeline;
 
 import dev.tern.model.Cidr;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.openflow.Action;
+import dev.tern.openflow.CtState;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
@@ -12,11 +14,15 @@ import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Allow rules. They name groups and never members: a packet is tried once for each pair of a group
  * of its port and a group of the remote port, which {@link AddressBook} supplies. So a group's
  * rules do not change with its members, or with those of the groups that it refers to.
+ *
+ * <p>IPv6 is tried under a key with the top bit set, which no group has. So no rule allows both
+ * families.
  */
 final class SecurityGroups {
   /**
@@ -31,6 +37,11 @@ final class SecurityGroups {
 
   /** Of {@link IcmpErrors} in {@link Table#CHECK}. */
   static final int ERROR_PRIORITY = 2;
+
+  /** What a group may have once for IPv6, besides the rules of its entries. */
+  static final int MOST_PER_GROUP6 = 5;
+
+  private static final Slice FOR_IPV6 = Register.GROUP.bits(Integer.SIZE - 1, 1);
 
   private SecurityGroups() {}
 
@@ -55,6 +66,11 @@ final class SecurityGroups {
                     Register.REMOTE_GROUP.set(0),
                     Table.ALLOW.call(),
                     Table.ADDRESSES.call())));
+    Match error = Twins.twin(Connections.VALID).withCtState(CtState.RELATED | CtState.REPLY, 0);
+    rules.add(loadingRemote(2, Packets.IP6.and(Register.INBOUND.is(0)), MatchField.IPV6_DST));
+    rules.add(loadingRemote(2, Packets.IP6.and(Register.INBOUND.is(1)), MatchField.IPV6_SRC));
+    rules.add(loadingRemote(3, error.and(Register.FIRST_INBOUND.is(0)), MatchField.CT_IPV6_DST));
+    rules.add(loadingRemote(3, error.and(Register.FIRST_INBOUND.is(1)), MatchField.CT_IPV6_SRC));
     for (int ingress = 0; ingress <= 1; ingress++) {
       for (int firstInbound = 0; firstInbound <= 1; firstInbound++) {
         rules.add(
@@ -67,6 +83,15 @@ final class SecurityGroups {
       }
     }
     return rules;
+  }
+
+  private static Rule loadingRemote(int priority, Match match, MatchField remote) {
+    return Table.GROUP.rule(
+        priority,
+        match.with(FOR_IPV6, 0),
+        Aliases.load(remote),
+        Action.set(FOR_IPV6, 1),
+        Table.GROUP.call());
   }
 
   private static Rule service(int reversed, MatchField port) {
@@ -88,9 +113,13 @@ final class SecurityGroups {
   /** One rule of a group. All allow rules have the same action, so they may overlap freely. */
   static List<Rule> allow(SecurityGroup group, SecurityGroup.Rule rule) {
     boolean ingress = rule.direction() == SecurityGroup.Direction.INGRESS;
-    Match match = Register.GROUP.is(group.key()).and(Register.INGRESS.is(ingress ? 1 : 0));
+    boolean ipv6 = rule.family() == IpAddress.Family.IPV6;
+    Match own = Register.GROUP.is(group.key() | (ipv6 ? FOR_IPV6.mask() : 0));
+    Match direction = own.and(Register.INGRESS.is(ingress ? 1 : 0));
+    Match match = direction;
     if (!rule.protocol().equals(SecurityGroup.Protocol.ANY)) {
-      match = match.and(Register.PROTOCOL.is(rule.protocol().number()));
+      boolean icmp6 = ipv6 && rule.protocol().equals(SecurityGroup.Protocol.ICMP);
+      match = match.and(Register.PROTOCOL.is(icmp6 ? Packets.ICMP6 : rule.protocol().number()));
     }
     if (rule.icmpType() != SecurityGroup.Rule.ALL) {
       match = match.with(ICMP_TYPE, rule.icmpType());
@@ -100,7 +129,10 @@ final class SecurityGroups {
     }
     Cidr remote = rule.remoteCidr();
     if (remote != null) {
-      match = Packets.within(match, Register.ADDRESS.slice().field(), remote);
+      match =
+          ipv6
+              ? match.and(Aliases.loadedWithin(remote))
+              : Packets.within(match, Register.ADDRESS.slice().field(), remote);
     }
     if (rule.remoteGroup() != Resource.NO_KEY) {
       match = match.and(Register.REMOTE_GROUP.is(rule.remoteGroup()));
@@ -114,16 +146,26 @@ final class SecurityGroups {
       rules.add(Table.ALLOW.rule(match.and(ports), Register.ALLOWED.set(1)));
     }
     if (ingress && rule.protocol().equals(SecurityGroup.Protocol.UDP) && !rule.allPorts()) {
-      rules.add(loadingPort(group));
+      rules.add(loadingPort(own));
+    }
+    if (ipv6) {
+      rules.add(waiver(direction, remote));
     }
     return rules;
   }
 
+  /** See {@link IcmpErrors}. A group has at most two for each direction. */
+  private static Rule waiver(Match direction, @Nullable Cidr remote) {
+    Match lacking = remote != null && remote.prefix() > 0 ? Match.ANY : Register.NOTED.is(0);
+    return Table.ALLOW.rule(
+        direction.and(Register.UNPLACED.is(1)).and(lacking), Register.ALLOWED.set(1));
+  }
+
   /** The same for all of a group's rules that need it. */
-  private static Rule loadingPort(SecurityGroup group) {
+  private static Rule loadingPort(Match group) {
     return Table.GROUP.rule(
         1,
-        SUPPOSED_DATAGRAM.and(Register.GROUP.is(group.key())),
+        SUPPOSED_DATAGRAM.and(group),
         Table.SERVICE.call(),
         Register.REMOTE_GROUP.set(0),
         Table.ALLOW.call(),

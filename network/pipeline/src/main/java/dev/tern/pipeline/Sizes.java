@@ -78,7 +78,7 @@ final class Sizes {
             Table.OWN_ERROR.rule(Register.DIFFERENT.is(0), Table.PASSED.call()),
             Table.OWN_ERROR.rule(
                 Register.DIFFERENT.is(1), Register.QUESTION.set(0), Table.ROLE.call()));
-    return Stream.of(rules, comparison(), fragmentsKeptTogether()).flatMap(List::stream).toList();
+    return Stream.of(rules, comparison()).flatMap(List::stream).toList();
   }
 
   /**
@@ -112,8 +112,9 @@ final class Sizes {
    * The user-space tracker joins only fragments that have come the same way. The agent may have cut
    * some of a datagram's, so for a port of this switch the others go through the agent too. They
    * count against the outside address or the sender, or anybody could use up the port's allowance.
+   * IPv6 is never cut.
    */
-  private static List<Rule> fragmentsKeptTogether() {
+  static List<Rule> fragmentsKeptTogether() {
     int zoneBits = Register.ZONE.slice().bits();
     return List.of(
         Table.FILTER.rule(

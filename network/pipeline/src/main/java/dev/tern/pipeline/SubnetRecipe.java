@@ -1,12 +1,13 @@
 package dev.tern.pipeline;
 
 import dev.tern.model.Cidr;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.UniversalRule;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Without a router nothing answers at a subnet's gateway. */
 record SubnetRecipe(Subnet subnet) implements Recipe {
@@ -31,13 +32,35 @@ record SubnetRecipe(Subnet subnet) implements Recipe {
 
   @Override
   public List<UniversalRule> spanRules(List<Fact> facts) {
-    List<Rule> routing = subnet.routed() ? Routing.attachment(subnet) : List.of();
-    return Pipeline.shared(
-        subnet.tenant(), Stream.concat(routing.stream(), GuestServices.entrances(subnet).stream()));
+    List<Rule> rules = new ArrayList<>(subnet.routed() ? Routing.attachment(subnet) : List.of());
+    rules.addAll(GuestServices.entrances(subnet));
+    if (subnet.routed() && subnet.cidr6() != null) {
+      rules.addAll(Routing.attachment6(subnet, subnet.cidr6()));
+    }
+    return Pipeline.shared(subnet.tenant(), rules.stream());
+  }
+
+  /** Its router's gateway, while its prefix is routed outside. */
+  @Override
+  public List<Site> sites() {
+    Port.Binding at = subnet.outside() == null ? null : subnet.outside().outlet().at();
+    return at == null ? List.of() : List.of(new Site(at.switchKey(), List.of(), false));
+  }
+
+  @Override
+  public List<UniversalRule> localRules(Site site, List<Fact> facts) {
+    return Pipeline.local(subnet.tenant(), site, PublicPrefixes.subnet(subnet));
+  }
+
+  @Override
+  public int mostLocal() {
+    return subnet.outside() == null ? 0 : PublicPrefixes.MOST_LOCAL;
   }
 
   @Override
   public int mostShared() {
-    return RuleCensus.COUNTS.subnet() + (subnet.services().any() ? GuestServices.MOST_SHARED : 0);
+    return RuleCensus.COUNTS.subnet()
+        + (subnet.services().any() ? GuestServices.MOST_SHARED : 0)
+        + (subnet.cidr6() == null ? 0 : Routing.MOST_SHARED6);
   }
 }

@@ -16,6 +16,7 @@ import dev.tern.openflow.Slice;
 import dev.tern.universal.Question;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a gateway remembers of a translated connection, and the {@link VouchedRole} that follows.
@@ -44,24 +45,28 @@ final class Translations {
 
   private static final Match IN = IP.and(LEAVING.is(0));
   private static final Match OUT = IP.and(LEAVING.is(1));
-  private static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
+  static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
+  static final Action NOTE_OPENING = Action.move(Register.OPENING.slice(), OPENING);
+  static final Action NOTE_SENDER = Action.move(IDENTITY.slice(), Connections.LABEL);
 
   /** Anybody on the way may send these about a connection, so they leave its entry as it is. */
   private static final List<Integer> ICMP_ERRORS = List.of(3, 4, 5, 11, 12);
+
+  private static final Action KNOWN =
+      new Action.Ct(
+          false, false, Register.ZONE.slice(), 0, Table.TRACKED.id(), List.of(Action.Nat.KNOWN));
 
   private Translations() {}
 
   static List<Rule> base() {
     Match unproven = OUT.and(VouchedRole.UNPROVEN_REPLY.made());
     Match opener = OUT.and(VouchedRole.OPENER.made());
-    Action known =
-        new Action.Ct(
-            false, false, Register.ZONE.slice(), 0, Table.TRACKED.id(), List.of(Action.Nat.KNOWN));
+
     Action inward = Table.INWARD.call();
     Action reply = VouchedRole.REPLY.make();
     // For an association, the flag says that the outside may open it.
     Action[] admit = {
-      Register.ALLOWED.set(1), NETWORK.set(0), ADDRESS.copyFrom(MatchField.IP_DST), Table.HOP.call()
+      Register.ALLOWED.set(1), ADDRESS.copyFrom(MatchField.IP_DST), NETWORK.set(0), Table.HOP.call()
     };
     var rules =
         new ArrayList<>(
@@ -73,11 +78,7 @@ final class Translations {
                     4,
                     unproven.and(Packets.TCP_SYN_ACK),
                     commit(Action.Nat.KNOWN, NOTE_OUTSIDE_OPENER)),
-                Table.TRANSLATE.rule(3, unproven, known),
-                // A router's address is never called, so this answers a floating IP that has gone.
-                Table.TRANSLATE.rule(
-                    2, OUT.and(VouchedRole.REPLY.made()).with(Roles.BOTH_PARTS, 0)),
-                Table.TRANSLATE.rule(IP, known),
+                Table.TRANSLATE.rule(3, unproven, KNOWN),
                 Table.TRANSLATED.rule(
                     REFUSAL_PRIORITY,
                     unproven.withCtState(0, CtState.REPLY).with(OPENED_OUTSIDE, 0)),
@@ -91,7 +92,24 @@ final class Translations {
                 Table.SOURCE.rule(IP.and(NETWORK.is(0)), admit),
                 // A router on the way may have any private address, and its error is judged as the
                 // flow.
-                Table.SOURCE.rule(1, IP.withCtState(CtState.RELATED, 0), admit),
+                Table.SOURCE.rule(1, IP.withCtState(CtState.RELATED, 0), admit)));
+    rules.addAll(firstAnswers());
+    rules.addAll(turnedRound(opener.with(OPENED_OUTSIDE, 1)));
+    rules.addAll(betweenGuests());
+    rules.addAll(reopening());
+    return Stream.of(Twins.AT_A_GATEWAY.both(rules), sourceNat(), renumbering())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<Rule> sourceNat() {
+    var rules =
+        new ArrayList<>(
+            List.of(
+                // A router's address is never called, so this answers a floating IP that has gone.
+                Table.TRANSLATE.rule(
+                    2, OUT.and(VouchedRole.REPLY.made()).with(Roles.BOTH_PARTS, 0)),
+                Table.TRANSLATE.rule(IP, KNOWN),
                 Table.SENDER.rule(1, Match.ANY.with(Connections.LABEL, 0), Table.ROUTE.call()),
                 Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call()),
                 // A dump leaves out a match on a connection's ports that names no protocol.
@@ -112,11 +130,6 @@ final class Translations {
       // The kernel translates one that goes the opener's way only if it is committed.
       rules.add(Table.TRANSLATE.rule(4, error, commit(Action.Nat.KNOWN)));
     }
-    rules.addAll(firstAnswers());
-    rules.addAll(turnedRound(opener.with(OPENED_OUTSIDE, 1)));
-    rules.addAll(betweenGuests());
-    rules.addAll(reopening());
-    rules.addAll(renumbering());
     return rules;
   }
 
@@ -258,9 +271,9 @@ final class Translations {
         OUT.and(zone),
         commit(
             new Action.Nat(/* source= */ true, outside),
-            Action.move(Register.OPENING.slice(), OPENING),
+            NOTE_OPENING,
             Action.move(Register.RENUMBERED.slice(), RENUMBERED),
-            Action.move(IDENTITY.slice(), Connections.LABEL)));
+            NOTE_SENDER));
   }
 
   /** A router's own address takes in only replies. */
@@ -293,21 +306,22 @@ final class Translations {
    * Loads the network of an address among the router's subnets, or 0, and who has it. The identity
    * is never 0: the router stands for nobody.
    */
-  private static Action[] lookingUp(MatchField address, Action... then) {
+  static Action[] lookingUp(MatchField address, Action... then) {
     var actions =
         new ArrayList<>(
-            List.of(
-                ADDRESS.copyFrom(address),
-                NETWORK.set(0),
-                IDENTITY.set(Packets.GATEWAY_MAC),
-                Register.LOOKING.set(1),
-                Table.NEXT_HOP.call(),
-                Register.LOOKING.set(0)));
+            address.wide() ? Aliases.behindRouter(address) : List.of(ADDRESS.copyFrom(address)));
+    actions.addAll(
+        List.of(
+            NETWORK.set(0),
+            IDENTITY.set(Packets.GATEWAY_MAC),
+            Register.LOOKING.set(1),
+            Table.NEXT_HOP.call(),
+            Register.LOOKING.set(0)));
     actions.addAll(List.of(then));
     return actions.toArray(Action[]::new);
   }
 
-  private static Action commit(Action... exec) {
+  static Action commit(Action... exec) {
     return Action.commit(Register.ZONE.slice(), Table.TRACKED.id(), exec);
   }
 }

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  * Translations} has what that zone remembers.
  */
 final class WayOut {
-  private static final long OUTSIDE_MACS = 0x0a74_0000_0000L;
+  static final long OUTSIDE_MACS = 0x0a74_0000_0000L;
 
   /** What never leaves: among it, the physical network's own metadata service. */
   private static final List<Cidr> LOCAL =
@@ -47,12 +47,6 @@ final class WayOut {
     var rules =
         new ArrayList<>(
             List.of(
-                Table.NEXT_HOP.rule(
-                    1,
-                    exit,
-                    Register.NETWORK.copyFrom(ROUTER),
-                    Action.set(MatchField.ETH_DST, Packets.EXIT_MAC),
-                    Table.FILTER.call()),
                 Table.ADMIT.rule(IP, destination, Table.OUTSIDE.call()),
                 Table.ADMIT.rule(
                     Packets.ARP, ADDRESS.copyFrom(MatchField.ARP_TPA), Table.OUTSIDE.call()),
@@ -72,21 +66,11 @@ final class WayOut {
                 // The next hop may be another address of this very switch.
                 Table.SIZED.rule(
                     LEAVING.is(1), Action.CT_CLEAR, Table.FLAGS.call(), Table.OUTSIDE.call()),
-                Table.OUTSIDE.rule(
-                    LEAVING.is(1),
-                    Register.IDENTITY.set(0),
-                    Table.NEIGHBOURS.call(),
-                    Table.UPLINK.call()),
+                beyond(Table.OUTSIDE),
                 Table.UPLINK.rule(1, Register.MAC.is(0), Asking.ask(Question.NEIGHBOUR_WANTED)),
                 Table.UPLINK.rule(
                     Match.ANY, Register.MAC.copyTo(MatchField.ETH_DST), Table.DELIVER.call()),
                 Asking.resume(Question.NEIGHBOUR_WANTED, Match.ANY, Table.OUTSIDE.call()),
-                Asking.resume(
-                    Question.ERROR,
-                    IP.and(Register.TRANSLATING.is(1)).and(LEAVING.is(0)),
-                    VouchedRole.EITHER.make(),
-                    Register.beginTranslating(/* leaving= */ true),
-                    Table.DEPART.call()),
                 Asking.resume(
                     Question.ERROR,
                     IP.and(LEAVING.is(1)),
@@ -95,9 +79,30 @@ final class WayOut {
                     Table.OUTSIDE.call())));
     LOCAL.forEach(
         range -> rules.add(Table.NEXT_HOP.rule(2, Packets.within(exit, MatchField.IP_DST, range))));
-    rules.addAll(tunnelsBarred());
+    rules.addAll(
+        Twins.AT_A_GATEWAY.both(
+            List.of(
+                Table.NEXT_HOP.rule(
+                    1,
+                    exit,
+                    Register.NETWORK.copyFrom(ROUTER),
+                    Action.set(MatchField.ETH_DST, Packets.EXIT_MAC),
+                    Table.FILTER.call()),
+                Asking.resume(
+                    Question.ERROR,
+                    IP.and(Register.TRANSLATING.is(1)).and(LEAVING.is(0)),
+                    VouchedRole.EITHER.make(),
+                    Register.beginTranslating(/* leaving= */ true),
+                    Table.DEPART.call()))));
+    rules.addAll(Twins.AT_A_GATEWAY.both(tunnelsBarred()));
     rules.addAll(yielding());
     return rules;
+  }
+
+  /** For a next hop that the table does not find on this switch. */
+  static Rule beyond(Table own) {
+    return own.rule(
+        LEAVING.is(1), Register.IDENTITY.set(0), Table.NEIGHBOURS.call(), Table.UPLINK.call());
   }
 
   /** The agent hears from other gateways which routers have moved, if no controller tells it. */
@@ -226,7 +231,7 @@ final class WayOut {
         ADDRESS.copyFrom(MatchField.IP_DST));
   }
 
-  private static Match zone(Port.Binding at) {
+  static Match zone(Port.Binding at) {
     return Register.SEAT.is(at.seat()).and(Register.ZONE.is(at.zone()));
   }
 }

@@ -1,10 +1,11 @@
 package dev.tern.pipeline;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Changes to one tenant on four switches, which bring about every sort of rule. */
 public final class EveryFeature {
-  public static final List<String> CHANGES =
+  public static final List<String> IPV4 =
       List.of(
           """
           [{'op':'put','kind':'external_network','name':'x','cidr':'203.0.113.0/24',
@@ -53,6 +54,24 @@ public final class EveryFeature {
             'dns_domain':'shop.internal'},
            {'op':'patch','kind':'port','tenant':'t','name':'c','hostname':'web',
             'instance_id':'vm-1','project_id':'shop'}]""");
+
+  private static final List<String> IPV6 =
+      List.of(
+          """
+          [{'op':'patch','kind':'external_network','name':'x','cidr6':'2001:db8::/64',
+            'pool6':'2001:db8:1::/48'},
+           {'op':'patch','kind':'subnet','tenant':'t','name':'s','cidr6':'fd00::/64'},
+           {'op':'patch','kind':'subnet','tenant':'t','name':'u','cidr6':'2001:db8:1::/64'},
+           {'op':'patch','kind':'router','tenant':'t','name':'r',
+            'routes':[{'destination':'fd01::/16','nexthop':'2001:db8:1::9'}]},
+           {'op':'patch','kind':'port','tenant':'t','name':'d','ip6':'2001:db8:1::9',
+            'allowed_address_pairs':[{'ip':'fd01::/16','mac':'00:00:5e:00:02:01'}]},
+           {'op':'patch','kind':'security_group','tenant':'t','name':'g','add_rules':[
+            {'direction':'egress','family':'ipv6'},
+            {'direction':'ingress','family':'ipv6','protocol':'icmp','remote_group':'g'},
+            {'direction':'ingress','protocol':'udp','port_min':53,'remote_cidr':'fd00::/96'}]}]""");
+
+  public static final List<String> CHANGES = Stream.concat(IPV4.stream(), IPV6.stream()).toList();
 
   private EveryFeature() {}
 }

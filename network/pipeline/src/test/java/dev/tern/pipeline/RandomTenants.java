@@ -1,5 +1,6 @@
 package dev.tern.pipeline;
 
+import dev.tern.model.IpAddress;
 import dev.tern.node.Json;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,9 +32,25 @@ public final class RandomTenants {
   private final Random random;
   private final List<String> switches;
 
+  private final boolean dualStack;
+
   public RandomTenants(Random random, List<String> switches) {
+    this(random, switches, false);
+  }
+
+  public RandomTenants(Random random, List<String> switches, boolean dualStack) {
+    this.dualStack = dualStack;
     this.random = random;
     this.switches = switches;
+  }
+
+  /** The counterpart of an IPv4 address or range. A /24 becomes a /64. */
+  public static String ipv6Like(String ipv4) {
+    String[] parts = ipv4.split("/", 2);
+    long ip = IpAddress.parse(parts[0]).low();
+    int prefix = parts.length == 1 ? -1 : Integer.parseInt(parts[1]);
+    return IpAddress.v6(0x2001_0db8L << 32 | (ip & ~0xffL), ip & 0xff)
+        + (prefix < 0 ? "" : "/" + (prefix + (prefix < 24 ? 32 : prefix == 24 ? 40 : 96)));
   }
 
   /** The operations that create a whole tenant. */
@@ -50,6 +67,10 @@ public final class RandomTenants {
     }
     IntStream.range(0, GROUPS).forEach(i -> putGroup(ops, tenant, i));
     IntStream.range(0, PORTS).forEach(i -> putPort(ops, tenant, i));
+    for (int i = 0; dualStack && i < SUBNETS; i++) {
+      op(ops, "patch", "subnet", tenant, "sub-" + i)
+          .put("cidr6", chance(8) ? null : ipv6Like(range(i)));
+    }
     return ops;
   }
 
@@ -59,6 +80,20 @@ public final class RandomTenants {
     for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {
       edit(ops, pick(TENANTS));
     }
+    if (dualStack && chance(8)) {
+      patchSubnet(ops, pick(TENANTS))
+          .put("cidr6", chance(3) ? null : ipv6Like(range(random.nextInt(RANGES))));
+    }
+    return ops;
+  }
+
+  /** Gives a port an IPv6 address that rules and routes may name. */
+  public ArrayNode nextIp6() {
+    ArrayNode ops = Json.MAPPER.createArrayNode();
+    String host = host();
+    patchPort(ops, pick(TENANTS), random.nextInt(PORTS))
+        .put("subnet", "sub-" + host.charAt("10.0.".length()))
+        .put("ip6", ipv6Like(host));
     return ops;
   }
 
@@ -67,10 +102,12 @@ public final class RandomTenants {
     ArrayNode ops = Json.MAPPER.createArrayNode();
     String tenant = pick(TENANTS);
     if (random.nextBoolean()) {
-      patchPort(ops, tenant, random.nextInt(PORTS))
-          .putArray("allowed_address_pairs")
-          .addObject()
-          .put("ip", pick(List.of("172.16.0.0/12", "8.8.8.0/24")));
+      ArrayNode pairs =
+          patchPort(ops, tenant, random.nextInt(PORTS)).putArray("allowed_address_pairs");
+      pairs.addObject().put("ip", pick(List.of("172.16.0.0/12", "8.8.8.0/24")));
+      if (dualStack && chance(2)) {
+        pairs.addObject().put("ip", pick(List.of(ipv6Like("172.16.0.0/12"), "::/0")));
+      }
       return ops;
     }
     ArrayNode rules =
@@ -126,11 +163,31 @@ public final class RandomTenants {
       if (chance(3)) {
         routes.addObject().put("destination", destination).put("nexthop", host());
       }
+      if (dualStack && chance(3)) {
+        routes
+            .addObject()
+            .put("destination", ipv6Like(destination))
+            .put("nexthop", ipv6Like(host()));
+      }
     }
   }
 
   private void putGroup(ArrayNode ops, String tenant, int index) {
     ArrayNode rules = op(ops, "put", "security_group", tenant, "group-" + index).putArray("rules");
+    addRules(rules);
+    if (dualStack) {
+      int first = rules.size();
+      addRules(rules);
+      for (int i = first; i < rules.size(); i++) {
+        ObjectNode rule = ((ObjectNode) rules.get(i)).put("family", "ipv6");
+        if (rule.has("remote_cidr")) {
+          rule.put("remote_cidr", ipv6Like(rule.get("remote_cidr").asString()));
+        }
+      }
+    }
+  }
+
+  private void addRules(ArrayNode rules) {
     if (!chance(3)) {
       rules.addObject().put("direction", "egress");
     }

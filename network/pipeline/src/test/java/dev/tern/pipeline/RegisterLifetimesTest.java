@@ -63,18 +63,30 @@ class RegisterLifetimesTest {
           new Lifetime(
               Register.LABEL_MARK,
               "FROM_INTERFACE DELIVER LOCATE TO_SERVICES",
-              "ADMIT FLOATING RESUME TO_INTERFACE",
+              "ADMIT ADMIT6 LINK FLOATING RESUME TO_INTERFACE",
               ""),
           new Lifetime(
               Register.LABEL_MARK,
               "FROM_INTERFACE DELIVER LOCATE",
-              "DHCP OUTSIDE ENTRANCE",
-              "FILTER FORWARD INWARD REWRITE SHARER SIZED TRACKED"),
+              "DHCP OUTSIDE PREFIXES ENTRANCE",
+              "DEPART ENTRANCE FILTER FORWARD INWARD REWRITE ROUTE SHARER SIZED SOURCE TRACKED"),
           new Lifetime(
               Register.LEFT,
-              "ARP ASKER FORWARD SHARER TRACKED CONNECTION RECALL REMOTE ROLE COMPARE PEERS INWARD REWRITE NARROWER NOTE SIZED",
+              "ARP ASKER FORWARD SHARER TRACKED CONNECTION RECALL REMOTE ROLE COMPARE PEERS INWARD TRANSLATED REWRITE NARROWER NOTE SIZED",
               "COMPARE NARROWER NOTE SIZED",
-              ""));
+              ""),
+          new Lifetime(
+              Register.LEFT,
+              "FORWARD ROUTE TARGET GROUP FILTER CONNECTION ORIENT QUOTED_END ROLE DEPART ENTRANCE INWARD SOURCE",
+              "ALIAS SUBNET6",
+              ""),
+          // An address is also looked up while no group is being tried, and then no allow rule
+          // matches.
+          new Lifetime(
+              Register.LEFT,
+              "GROUP",
+              "ALLOW",
+              "ENTRANCE FILTER LOCATE PEERS ROLE SHARER SIZED TRACKED"));
 
   /** A MAC is the low part of an identity, and no value of its own. */
   private static final Set<Register> ONE_VALUE = Set.of(Register.IDENTITY, Register.MAC);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.config.store.RuleEstimate;
 import dev.tern.model.Extent;
 import dev.tern.model.Resource;
+import dev.tern.node.Sha256;
 import dev.tern.openflow.MatchField;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class RuleBoundsTest {
   @Test
   void anExtentCountsEveryRule() {
     saved.accept(
-        "[{'op':'patch','kind':'subnet','tenant':'t','name':'s','metadata':true,'dns_domain':'t'}]");
+        "[{'op':'patch','kind':'subnet','tenant':'t','name':'s','metadata':true,'dns_domain':'t','cidr6':'fd00::/64'}]");
     List<Resource> resources = saved.resourcesOf("t");
     for (Resource resource : resources) {
       Recipe recipe = Pipeline.recipe(resource);
@@ -62,6 +63,26 @@ class RuleBoundsTest {
     assertThat(PlainCompiler.compile(saved.resourcesOf("t")).rules()).hasSameElementsAs(before);
   }
 
+  /**
+   * The digest is that of the rules before there was IPv6. Another change to them needs a new one.
+   */
+  @Test
+  void aTenantWithNoIpv6KeepsItsRules() {
+    var plain = new Saved();
+    plain.accept(Saved.putSwitches(4));
+    var text = new StringBuilder();
+    for (String change : EveryFeature.IPV4) {
+      plain.accept(change);
+      CompiledTenant tenant = PlainCompiler.compile(plain.resourcesOf("t"));
+      tenant.span().stream()
+          .flatMap(at -> tenant.on(at).stream())
+          .map(rule -> rule.decode().orElseThrow())
+          .forEach(rule -> rule.appendTo(text));
+    }
+    assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
+        .isEqualTo("29d123e911c2adf4");
+  }
+
   /** Stored logs were accepted and refused by these figures. */
   @Test
   void theFrozenEstimateKeepsItsValues() {
@@ -69,6 +90,12 @@ class RuleBoundsTest {
 
     assertThat(estimate.perSwitch()).isEqualTo(52);
     assertThat(estimate.inAll()).isEqualTo(96);
+  }
+
+  @Test
+  void noTwoBaseRulesHaveOneKey() {
+    assertThat(Pipeline.BASE.stream().map(rule -> rule.on(0).decode().orElseThrow().key()))
+        .doesNotHaveDuplicates();
   }
 
   /** Open vSwitch leaves such a match out of a dump, so the table would never read as right. */

@@ -41,7 +41,7 @@ public final class TraceCommand implements Runnable {
       index = "1",
       arity = "0..1",
       paramLabel = "TO",
-      description = "An IPv4 address, or a port of the same tenant.")
+      description = "An address, or a port of the same tenant.")
   String to = "";
 
   @Option(names = "--rules", description = "Show every table and rule on the way (operators).")
@@ -56,9 +56,17 @@ public final class TraceCommand implements Runnable {
   @Option(
       names = "--from",
       paramLabel = "IP",
-      description = "Start at this address outside, and go to the port's floating IP.")
+      description =
+          "Start at this address outside, and go to the port's floating IP or IPv6 address.")
   void outside(String ip) {
     query.put("from", ip);
+  }
+
+  @Option(
+      names = {"-6", "--ipv6"},
+      description = "Use the ports' IPv6 addresses.")
+  void ipv6(boolean unused) {
+    query.put("family", "ipv6");
   }
 
   @Option(names = "--tcp", paramLabel = "N", description = "Open a TCP connection to this port.")
@@ -76,7 +84,7 @@ public final class TraceCommand implements Runnable {
     send("icmp", null);
   }
 
-  @Option(names = "--arp", description = "Send an ARP request.")
+  @Option(names = "--arp", description = "Send an ARP request, or a neighbour solicitation.")
   void arp(boolean unused) {
     send("arp", null);
   }

@@ -7,7 +7,6 @@ import dev.tern.config.numbers.HeldRanges.Held;
 import dev.tern.config.numbers.ReleasedAddresses;
 import dev.tern.config.state.State;
 import dev.tern.config.store.Draft;
-import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
@@ -51,7 +50,7 @@ final class AddressGuard {
    *
    * @param vouched whether an operator named it, as in giving back what a lost history gave
    */
-  void check(ExternalNetwork network, int ip, int tenant, boolean vouched) {
+  void check(ExternalNetwork network, int ip, String spelled, int tenant, boolean vouched) {
     ReleasedAddresses released = state.numbers.addresses;
     if (released.allUnsettled(network)) {
       throw anyOf(network, false, null);
@@ -60,7 +59,8 @@ final class AddressGuard {
       throw anyOf(network, true, null);
     }
     for (Held held : rangesOf(network)) {
-      if (held.range().contains(ip) && !(vouched && held.lost())) {
+      if ((held.range().contains(ip) || ReleasedAddresses.isStandIn(ip))
+          && !(vouched && held.lost())) {
         throw anyOf(network, held.lost(), held.datapath());
       }
     }
@@ -68,7 +68,7 @@ final class AddressGuard {
     if (holder != null) {
       throw unsettled(
           "another tenant had "
-              + Addresses.ip(ip)
+              + spelled
               + ", and a gateway has not confirmed its release yet; retry, or choose another address",
           holder);
     }

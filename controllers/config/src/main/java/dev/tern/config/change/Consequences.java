@@ -4,6 +4,7 @@ import dev.tern.config.field.Allocation;
 import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.Fields;
+import dev.tern.config.schema.NetworkSchema;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.schema.Schema;
@@ -14,6 +15,7 @@ import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
 import dev.tern.node.FeatureLevel;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +51,27 @@ final class Consequences {
     }
     for (int i = 0; level >= FeatureLevel.MENDED && i < Operation.KINDS.size(); i++) {
       forEach(Operation.KINDS.get(i), Dependants.FOLLOWERS, this::reachFollowers);
+    }
+    for (int i = 0; i < drafts.of(Kind.ROUTER).size(); i++) {
+      reachIpv6Subnets(drafts.of(Kind.ROUTER).get(i));
+    }
+    for (int i = 0; i < drafts.of(Kind.NETWORK).size(); i++) {
+      if (differs(drafts.of(Kind.NETWORK).get(i), NetworkSchema.MTU)) {
+        reachIpv6Subnets(drafts.of(Kind.NETWORK).get(i));
+      }
+    }
+  }
+
+  /** Unlike other subnets, they repeat their router's outlet and depend on their network's MTU. */
+  private void reachIpv6Subnets(Draft parent) {
+    Resource old = parent.continued();
+    if (old != null && store.holdings(old.tenant()).estimate().hasIpv6()) {
+      drafts.beforeReaching(parent);
+      for (Resource referrer : store.referrers(old)) {
+        if (referrer instanceof Subnet subnet && subnet.cidr6() != null) {
+          var _ = drafts.reach(subnet, parent);
+        }
+      }
     }
   }
 

@@ -60,6 +60,8 @@ public record Cutoff(String tenant, String name, String reason) {
       return "would get another iface_id";
     } else if (old.ip() != now.ip()) {
       return "would get the address " + Addresses.ip(now.ip());
+    } else if (old.ip6() != null && !old.ip6().equals(now.ip6())) {
+      return "would lose the address " + old.ip6();
     }
     return old.mac() == now.mac() ? null : "would get another MAC address";
   }

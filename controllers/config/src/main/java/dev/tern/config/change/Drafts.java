@@ -482,7 +482,7 @@ public final class Drafts {
     return draft;
   }
 
-  private void beforeReaching(Draft parent) {
+  void beforeReaching(Draft parent) {
     if (tab != null && parent.before != null) {
       tab.reach(all.size() + store.countReferrers(parent.before));
     }

@@ -71,6 +71,8 @@ final class Outlets {
   /** The addresses that the drafts had on a gateway, with their tenants. */
   private final SmallMap vacated = new SmallMap();
 
+  private @Nullable Prefixes prefixes;
+
   Outlets(State state, Drafts drafts, @Nullable Seating seating) {
     this.store = state.store;
     this.released = state.numbers.addresses;
@@ -84,7 +86,7 @@ final class Outlets {
   void vacate() {
     for (int i = 0; level >= FeatureLevel.MENDED && i < drafts.all().size(); i++) {
       Resource old = drafts.all().get(i).before;
-      Outlet outlet = Outlet.of(old);
+      Outlet outlet = ReleasedAddresses.guardedOf(old);
       if (old != null && outlet != null && outlet.at() != null) {
         int key = outlet.at().switchKey();
         datapaths = datapaths.isEmpty() ? new Int2LongOpenHashMap() : datapaths;
@@ -156,18 +158,37 @@ final class Outlets {
   /** One that is taken is left for the save, which names its holder. */
   private void checkReleased(
       ExternalNetwork network, int ip, int tenant, Field<?> field, boolean vouched) {
-    if (store.isTaken(OutletFields.ADDRESSES.claim(network.key(), ip))) {
-      return;
+    if (!store.isTaken(OutletFields.ADDRESSES.claim(network.key(), ip))) {
+      checkPassing(network, ip, Addresses.ip(ip), tenant, field, vouched);
     }
+  }
+
+  Prefixes prefixes() {
+    prefixes = prefixes == null ? new Prefixes(store, drafts, this) : prefixes;
+    return prefixes;
+  }
+
+  /** Whether a gateway may still serve the address for whoever gave it up. */
+  boolean isJustReleased(int ip) {
+    return vacated.containsKey(ip) || released.holder(ip, Resource.NO_KEY) != null;
+  }
+
+  /** Refuses a free address that a gateway may still serve for another tenant. */
+  void checkPassing(
+      ExternalNetwork network,
+      int ip,
+      String spelled,
+      int tenant,
+      Field<?> field,
+      boolean vouched) {
     if (vacated.getOrDefault(ip, tenant) != tenant) {
       throw new Refusal(
               Problem.Code.CONFLICT,
-              Addresses.ip(ip)
-                  + " passes from one tenant to another; release it in an earlier change")
+              spelled + " passes from one tenant to another; release it in an earlier change")
           .in(field);
     }
     try {
-      guard.check(network, ip, tenant, vouched);
+      guard.check(network, ip, spelled, tenant, vouched);
     } catch (Refusal refusal) {
       throw refusal.in(field);
     }

@@ -104,9 +104,28 @@ final class PortAllocator {
     pass(ports, this::noteAvoided);
     pass(ports, this::claimLoose);
     pass(ports, this::claimNew);
+    if (anyIpv6(ports)) {
+      pass(ports, port -> ipv6(port).claimFirm());
+      pass(ports, port -> ipv6(port).claimLoose());
+      pass(ports, port -> ipv6(port).claimNew());
+    }
     if (level >= FeatureLevel.MENDED) {
       keepSlots(drafts, resolver);
     }
+  }
+
+  private static boolean anyIpv6(List<Placed> ports) {
+    for (int i = 0; i < ports.size(); i++) {
+      Placed port = ports.get(i);
+      if (port.subnet.cidr6() != null || port.draft.fields().get(PortSchema.IP6) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Ipv6Allocator ipv6(Placed port) {
+    return new Ipv6Allocator(port.draft, port.subnet, this::take);
   }
 
   /** Fills {@link Resolver#keptSlots}, since the store does not know of these ports now. */

@@ -64,6 +64,8 @@ final class PortEdits {
   static void write(Draft port, Fields old, Fields given, int level) {
     keepAllocated(port, old, given, PortSchema.IP, PortSchema.SUBNET);
     keepAllocated(port, old, given, PortSchema.MAC, PortSchema.SUBNET);
+    keepAllocated(port, old, given, PortSchema.IP6, PortSchema.SUBNET);
+    port.pinned |= given.get(PortSchema.IP6) == null ? 0 : PortSchema.IP6.bit();
     keepAllocated(port, old, given, PortSchema.OFPORT, PortSchema.SWITCH);
     port.shifted &= given.get(PortSchema.IP) == null;
 

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -303,16 +304,22 @@ final class RewriteEstimate {
   }
 
   /**
-   * Each port loses a rule and gains one. Any of the tenant's ports on a switch may be one of them.
+   * Each port loses a rule and gains one, for each family. Any of the tenant's ports on a switch
+   * may be one of them.
    */
   private void addOneForEachPort(Subnet subnet) {
     int ports = store.referrerIds(subnet).size();
-    work += 2L * (1 + DISTINCT_WEIGHT) * ports;
+    long each = 2L * families(subnet);
+    work += each * (1 + DISTINCT_WEIGHT) * ports;
     if (ports > 0) {
       RuleEstimate tenant = store.holdings(subnet.tenant()).estimate();
       switchesOf(subnet.tenant(), RuleEstimate.ANY_GROUP)
-          .forEach(at -> load(at, 2L * Math.min(ports, tenant.portsOn(at))));
+          .forEach(at -> load(at, each * Math.min(ports, tenant.portsOn(at))));
     }
+  }
+
+  private static int families(Subnet subnet) {
+    return subnet.cidr6() == null ? 1 : 2;
   }
 
   /**
@@ -323,7 +330,8 @@ final class RewriteEstimate {
     addOneForEachPort(now);
     if (!old.services().domain().equals(now.services().domain())) {
       renames = true;
-      spread(now.tenant(), RuleEstimate.ANY_GROUP).rewritten += 2L * store.referrerIds(now).size();
+      spread(now.tenant(), RuleEstimate.ANY_GROUP).rewritten +=
+          2L * families(now) * store.referrerIds(now).size();
     }
   }
 
@@ -419,7 +427,8 @@ final class RewriteEstimate {
    * and the pattern stops compiling when they get a field that must be judged too.
    */
   private boolean sameRules(Resource before, Resource after) {
-    return before instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _, _, _)
+    return before
+            instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _, Port.Options(_, _, _))
         ? sameAddress((Port) before, (Port) after) && sameLocation((Port) before, (Port) after)
         : store.sameFields(before, after);
   }
@@ -446,6 +455,7 @@ final class RewriteEstimate {
     return (old.binding() == null) == (now.binding() == null)
         && old.enabled() == now.enabled()
         && old.mac() == now.mac()
+        && Objects.equals(old.ip6(), now.ip6())
         && old.pairs().equals(now.pairs())
         && (networkBefore == Resource.NO_KEY ? network(old) : networkBefore) == network(now);
   }

@@ -19,6 +19,7 @@ import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ final class SubnetMove {
   /** Takes the subnet's last draft, and gives null if its ports must be drafted too. */
   static @Nullable SubnetMove plan(State state, Draft draft) {
     if (!(draft.continued() instanceof Subnet from)
+        || !Objects.equals(from.cidr6(), draft.fields().get(SubnetSchema.CIDR6))
         || state.store.placedFilters(from.tenant()) > Limits.PLACED_FILTERS_PER_CHANGE) {
       return null;
     }

@@ -18,6 +18,7 @@ import dev.tern.config.schema.Claim;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.Operation.Verb;
 import dev.tern.config.schema.Schema;
+import dev.tern.config.schema.SubnetSchema;
 import dev.tern.config.schema.SwitchSchema;
 import dev.tern.config.schema.View;
 import dev.tern.config.schema.Views;
@@ -571,7 +572,8 @@ public final class Transaction {
               access.isOperator()
                       || owner.tenant() == access.key()
                       || owner instanceof ExternalNetwork
-                  ? (owner instanceof Subnet || owner instanceof ExternalNetwork
+                  ? ((owner instanceof Subnet || owner instanceof ExternalNetwork)
+                              && claim.unique() != SubnetSchema.PREFIXES
                           ? "the gateway of "
                           : "")
                       + nameOf(owner)

@@ -129,6 +129,16 @@ record Writing(Resolver resolver, Draft draft, int tenant, long revision) implem
   }
 
   @Override
+  public Cidr freePrefix(int router) {
+    return resolver.outlets().prefixes().allocate(this, router);
+  }
+
+  @Override
+  public Subnet.@Nullable Outside outsideOf(Cidr prefix, int router) {
+    return resolver.outlets().prefixes().route(this, prefix, router);
+  }
+
+  @Override
   public Outlet outlet(
       Field<String> network, Field<Integer> address, boolean used, boolean sameUse) {
     return resolver.outlets().of(this, network, address, used, sameUse);

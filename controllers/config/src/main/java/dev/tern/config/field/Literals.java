@@ -244,7 +244,7 @@ public final class Literals {
 
   private static void refuseIpv6(String address, String whole) {
     if (address.indexOf(':') >= 0 && NetUtil.isValidIpV6Address(address)) {
-      throw invalid(quote(whole) + " is IPv6, and only IPv4 is supported");
+      throw invalid(quote(whole) + " is IPv6, and only IPv4 is supported here");
     }
   }
 }

@@ -6,6 +6,8 @@ import static dev.tern.node.Suggestions.quote;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
+import dev.tern.model.IpAddress;
+import dev.tern.model.IpAddress.Family;
 import dev.tern.model.StoredId;
 import dev.tern.model.StoredIds;
 import dev.tern.model.SwitchAddress;
@@ -22,6 +24,7 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import tools.jackson.core.JsonGenerator;
@@ -46,6 +49,7 @@ public record ValueType<T>(
   public record Word<E extends Enum<E>>(int id, E value, int level) implements StoredId {}
 
   private static final String OCTETS = "[0-9]{1,3}([.][0-9]{1,3}){3}";
+  private static final String HEXTETS = "(([0-9a-fA-F]{1,4}:){6}|[0-9a-fA-F:]*::)[0-9a-fA-F:.]*";
 
   public static final ValueType<String> NAME =
       text(Literals::name, name -> name, Wire::writeString, Wire::readString)
@@ -94,20 +98,64 @@ public record ValueType<T>(
 
   public static final ValueType<Integer> MTU = number(576, 9216);
 
+  public static final ValueType<IpAddress> IP6 = ip6(Ipv6Literals::hostIp);
+
+  /** It may be link-local. */
+  public static final ValueType<IpAddress> ROUTER_IP6 = ip6(Ipv6Literals::ip);
+
+  /** Of either family. No IPv4 host has the address 0, so that announces an IPv6 one. */
+  public static final ValueType<IpAddress> ANY_IP =
+      text(
+              Ipv6Literals::anyHostIp,
+              IpAddress::toString,
+              (out, ip) -> ip.writeTo(ip.isV6() ? out.writeInt(0) : out),
+              in -> {
+                int ip = in.readInt();
+                return ip == 0 ? IpAddress.read(Family.IPV6, in) : IpAddress.v4(ip);
+              })
+          .with("pattern", "^(" + OCTETS + "|" + HEXTETS + ")$")
+          .example("10.0.1.5")
+          .ipv6If(IpAddress::isV6);
+
+  public static final ValueType<Cidr> ANY_RANGE =
+      range(Ipv6Literals::anyCidr)
+          .with("pattern", "^(" + OCTETS + "|" + HEXTETS + ")/[0-9]{1,3}$")
+          .ipv6If(range -> range.first().isV6());
+
+  public static final ValueType<Cidr> RANGE6 =
+      range(Ipv6Literals::routedCidr, Cidr::toString)
+          .with("pattern", "^" + HEXTETS + "/[0-9]{1,3}$")
+          .example("2001:db8::/48");
+
+  public static final ValueType<Cidr> SUBNET6 =
+      range(
+              Ipv6Literals::subnetCidr,
+              range -> range.equals(Ipv6Literals.AUTO) ? "auto" : range.toString())
+          .with("pattern", "^(auto|" + HEXTETS + "/64)$")
+          .example("2001:db8:0:1::/64");
+
   /** One machine's address is written without a prefix. */
   public static final ValueType<Cidr> IP_OR_RANGE =
-      text(
+      range(
               text ->
                   text.contains("/")
-                      ? Literals.cidr(text)
-                      : new Cidr(Literals.hostIp(text), Integer.SIZE),
+                      ? Ipv6Literals.anyCidr(text)
+                      : Cidr.of(Ipv6Literals.anyHostIp(text)),
               range ->
-                  range.prefix() == Integer.SIZE && Literals.isHost(range.base())
-                      ? Addresses.ip(range.base())
-                      : range.toString(),
-              (out, range) -> range.writeTo(out),
-              Cidr::read)
-          .with("pattern", "^" + OCTETS + "(/[0-9]{1,2})?$");
+                  range.single() && (range.first().isV6() || Literals.isHost(range.base()))
+                      ? range.first().toString()
+                      : range.toString())
+          .with("pattern", "^(" + OCTETS + "|" + HEXTETS + ")(/[0-9]{1,3})?$")
+          .ipv6If(range -> range.first().isV6());
+
+  private static ValueType<IpAddress> ip6(Function<String, IpAddress> parse) {
+    return text(
+            parse,
+            IpAddress::toString,
+            (out, ip) -> ip.writeTo(out),
+            in -> IpAddress.read(Family.IPV6, in))
+        .with("format", "ipv6");
+  }
 
   private static ValueType<String> id(String what) {
     return text(text -> Literals.id(text, what), id -> id, ValueType::writeId, ValueType::readId)
@@ -115,12 +163,13 @@ public record ValueType<T>(
   }
 
   public static ValueType<Cidr> range(Function<String, Cidr> parse) {
-    return text(parse, Cidr::toString, (out, cidr) -> cidr.writeTo(out), Cidr::read)
-        .described(
-            _ ->
-                keyword("type", "string")
-                    .put("pattern", "^" + OCTETS + "/[0-9]{1,2}$")
-                    .set("examples", Json.MAPPER.createArrayNode().add("10.0.1.0/24")));
+    return range(parse, Cidr::toString)
+        .with("pattern", "^" + OCTETS + "/[0-9]{1,2}$")
+        .example("10.0.1.0/24");
+  }
+
+  private static ValueType<Cidr> range(Function<String, Cidr> parse, Function<Cidr, String> spell) {
+    return text(parse, spell, (out, cidr) -> cidr.writeTo(out), Cidr::read);
   }
 
   public static ValueType<Integer> number(int least, int most) {
@@ -211,6 +260,22 @@ public record ValueType<T>(
 
   private ValueType<T> with(String keyword, String value) {
     return described(form -> describe.apply(form).put(keyword, value));
+  }
+
+  private ValueType<T> example(String value) {
+    return described(
+        form -> describe.apply(form).set("examples", Json.MAPPER.createArrayNode().add(value)));
+  }
+
+  /** Older releases cannot read such values. */
+  private ValueType<T> ipv6If(Predicate<T> isV6) {
+    return new ValueType<>(
+        parse,
+        print,
+        encode,
+        decode,
+        describe,
+        value -> isV6.test(value) ? FeatureLevel.REGION : FeatureLevel.FIRST);
   }
 
   private static ObjectNode keyword(String name, String value) {

@@ -10,6 +10,7 @@ import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Outlet;
 import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -45,21 +47,49 @@ public final class ReleasedAddresses implements Section {
   /** The same for those that a lost history gave out. */
   private static final int ANY_LOST = -1;
 
+  private static final Cidr STAND_INS = new Cidr(0xe000_0000, 4);
+
   /** By datapath, and then by {@link #place}, the group that took the address from it. */
   private TreePMap<Long, TreePMap<Long, Long>> byDatapath = TreePMap.empty();
+
+  /**
+   * An IPv6 prefix is guarded as this multicast address, which no host has. Two prefixes of one /36
+   * never share it. Others may, and then wait for each other.
+   */
+  public static int standIn(Cidr prefix) {
+    return STAND_INS.base() | ((int) prefix.first().high() & ~STAND_INS.mask());
+  }
+
+  public static boolean isStandIn(int ip) {
+    return STAND_INS.contains(ip);
+  }
+
+  /** A resource's outlet. For a subnet that is routed outside, its address is the stand-in. */
+  public static @Nullable Outlet guardedOf(@Nullable Resource resource) {
+    return resource instanceof Subnet subnet && subnet.outside() != null
+        ? subnet.outside().outlet().withIp(standIn(requireNonNull(subnet.cidr6())))
+        : Outlet.of(resource);
+  }
+
+  private static boolean changesPrefix(Draft draft) {
+    return draft.before instanceof Subnet old
+        && draft.after instanceof Subnet now
+        && !Objects.equals(old.cidr6(), now.cidr6());
+  }
 
   /**
    * Notes each address that the change has taken from its gateway, whose datapath is given by key.
    */
   public void release(List<Draft> drafts, Int2LongMap datapaths, long group) {
     for (Draft draft : drafts) {
-      Outlet old = Outlet.of(draft.before);
-      Outlet now = Outlet.of(draft.after);
+      Outlet old = guardedOf(draft.before);
+      Outlet now = guardedOf(draft.after);
       if (old != null
           && old.at() != null
           && !(now != null
               && draft.continued() != null
               && now.ip() == old.ip()
+              && !changesPrefix(draft)
               && now.at() != null
               && now.at().switchKey() == old.at().switchKey())) {
         release(

@@ -22,12 +22,21 @@ public final class AddressPairs {
   static final Field<Cidr> IP =
       PAIR.value(0, "ip", ValueType.IP_OR_RANGE, AddressPair::range)
           .required()
-          .about("An address, or a range such as 0.0.0.0/0.");
+          .about("An IPv4 address, or a range such as 0.0.0.0/0 or ::/0.");
   static final Field<Long> MAC =
       PAIR.value(1, "mac", ValueType.MAC, pair -> pair.mac() == 0 ? null : pair.mac())
           .about("By default the port's own.");
 
   private AddressPairs() {}
+
+  static void check(Fields pair) {
+    Cidr range = pair.require(IP);
+    if (range.first().isV6() && range.single()) {
+      throw Refusal.invalid(
+              "shared IPv6 addresses are not supported; an appliance may have a range, such as a /64")
+          .in(IP);
+    }
+  }
 
   /** Every earlier port of the change must be in the store. */
   static List<AddressPair> of(Written it) {
@@ -40,6 +49,14 @@ public final class AddressPairs {
     List<AddressPair> pairs = new ArrayList<>();
     for (Fields fields : given) {
       var pair = new AddressPair(fields.require(IP), fields.getOr(MAC, 0L), AddressPair.NO_SLOT);
+      if (pair.range().first().isV6() && it.fields().get(PortSchema.IP6) == null) {
+        throw Refusal.invalid(
+                pair.range()
+                    + " is IPv6, and subnet "
+                    + it.get(PortSchema.SUBNET)
+                    + " has no cidr6")
+            .in(PortSchema.PAIRS);
+      }
       if (distinct.add(pair)) {
         boolean first = pair.single() && slotted.add(pair.range());
         pairs.add(first ? new AddressPair(pair.range(), pair.mac(), slot(it, pair.range())) : pair);

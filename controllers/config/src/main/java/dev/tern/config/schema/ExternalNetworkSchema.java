@@ -5,6 +5,7 @@ import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Fields;
+import dev.tern.config.field.Ipv6Literals;
 import dev.tern.config.field.KindFields;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.Literals;
@@ -16,11 +17,16 @@ import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.ExternalNetwork.Range;
+import dev.tern.model.ExternalNetwork.Range6;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
+import dev.tern.model.Network;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** An external network in the API. {@code Drafts} rewrites its {@code Outlets} with it. */
 public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
@@ -112,6 +118,30 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
           .about(
               "Further ranges behind the same uplinks. Each gives addresses once those before it are used up.");
 
+  static final Field<Cidr> CIDR6 =
+      FIELDS
+          .value(8, "cidr6", ValueType.RANGE6, ofRange6(Range6::cidr))
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byLeaving())
+          .since(FeatureLevel.REGION)
+          .noColumn()
+          .about("The link's own IPv6 range. It goes with pool6.");
+  static final Field<IpAddress> GATEWAY_IP6 =
+      FIELDS
+          .value(9, "gateway_ip6", ValueType.ROUTER_IP6, ofRange6(Range6::gatewayIp))
+          .is(Dependants.REFERRERS, Allocation.CHOSEN, Loss.byLeaving())
+          .since(FeatureLevel.REGION)
+          .echoed()
+          .noColumn()
+          .about("The physical router, in cidr6 or link-local. By default the first host.");
+  static final Field<Cidr> POOL6 =
+      FIELDS
+          .value(10, "pool6", ValueType.RANGE6, ofRange6(Range6::pool))
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byLeaving())
+          .since(FeatureLevel.REGION)
+          .noColumn()
+          .about(
+              "Subnets whose cidr6 is in it are routed here. The physical router must take it to be on the link.");
+
   static final ExternalNetworkSchema INSTANCE = new ExternalNetworkSchema();
 
   private ExternalNetworkSchema() {
@@ -152,7 +182,40 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
         switches,
         down,
         it.fields().get(TENANTS) == null ? null : it.keysOf(TENANTS),
-        furtherRanges(it, cidr));
+        furtherRanges(it, cidr),
+        range6(it));
+  }
+
+  private static <T> Function<ExternalNetwork, @Nullable T> ofRange6(Function<Range6, T> part) {
+    return network -> network.range6() == null ? null : part.apply(network.range6());
+  }
+
+  /** A {@code gateway_ip6} that it had goes when both ranges do. */
+  private static @Nullable Range6 range6(Written it) {
+    Cidr cidr = it.fields().get(CIDR6);
+    Cidr pool = it.fields().get(POOL6);
+    IpAddress given = it.fields().get(GATEWAY_IP6);
+    Range6 old = it.before() instanceof ExternalNetwork network ? network.range6() : null;
+    if (cidr == null
+        && pool == null
+        && (given == null || (old != null && old.gatewayIp().equals(given)))) {
+      return null;
+    }
+    if (cidr == null || pool == null) {
+      throw Refusal.invalid("IPv6 needs both cidr6 and pool6").in(cidr == null ? CIDR6 : POOL6);
+    }
+    IpAddress gateway = given == null ? cidr.host(cidr.first().low() + 1) : given;
+    if (!cidr.contains(gateway) && !Cidr.LINK_LOCAL.contains(gateway)) {
+      throw Refusal.invalid(gateway + " is neither in " + cidr + " nor link-local").in(GATEWAY_IP6);
+    }
+    if (pool.prefix() > Ipv6Literals.SUBNET_PREFIX
+        || (cidr.overlaps(pool) && cidr.prefix() <= pool.prefix())) {
+      throw Refusal.invalid(pool + " has no /64 outside " + cidr + " to give a subnet").in(POOL6);
+    }
+    if (it.get(MTU) < Network.LEAST_MTU6) {
+      throw Refusal.invalid("IPv6 needs at least " + Network.LEAST_MTU6).in(MTU);
+    }
+    return new Range6(cidr, gateway, pool);
   }
 
   private static void checkPool(Cidr pool, Cidr cidr) {

@@ -12,10 +12,10 @@ import dev.tern.node.FeatureLevel;
 import java.util.List;
 
 /** A network in the API. */
-final class NetworkSchema extends Schema<Network> {
+public final class NetworkSchema extends Schema<Network> {
   private static final KindFields<Network> FIELDS = new KindFields<>();
 
-  static final Field<Integer> MTU =
+  public static final Field<Integer> MTU =
       FIELDS
           .value(0, "mtu", ValueType.MTU, network -> network.mtu() == 0 ? null : network.mtu())
           .is(Dependants.NONE, Allocation.GIVEN, Loss.never())

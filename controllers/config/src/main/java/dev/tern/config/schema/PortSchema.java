@@ -15,6 +15,7 @@ import dev.tern.model.AddressPair;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.Instance;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
@@ -26,6 +27,7 @@ import dev.tern.node.Digests;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,15 @@ public final class PortSchema extends Schema<Port> {
           .kept()
           .echoed()
           .about("Allocated if left out.");
+  public static final Field<IpAddress> IP6 =
+      FIELDS
+          .value(26, "ip6", ValueType.IP6, Port::ip6)
+          .is(Dependants.NONE, Allocation.CHOSEN, Loss.byLeaving())
+          .since(FeatureLevel.REGION)
+          .kept()
+          .echoed()
+          .about(
+              "In its subnet's cidr6, if that has one. By default it is made from the MAC, as in SLAAC.");
   public static final Field<Long> MAC =
       FIELDS
           .value(2, "mac", ValueType.MAC, Port::mac)
@@ -113,7 +124,7 @@ public final class PortSchema extends Schema<Port> {
               AddressPairs.PAIR,
               Limits.PAIRS_PER_PORT,
               Port::pairs,
-              pair -> pair.require(AddressPairs.IP),
+              AddressPairs::check,
               _ -> {})
           .is(Dependants.NONE, Allocation.GIVEN, Loss.byRemoval())
           .since(FeatureLevel.GUESTS)
@@ -233,6 +244,11 @@ public final class PortSchema extends Schema<Port> {
           .inTenant(
               holder -> holder instanceof Port port ? port.ip() : ((Subnet) holder).gatewayIp());
 
+  /** In a subnet, the low half of an address. */
+  public static final Unique IPS6 =
+      new Unique(IP6, _ -> "this address")
+          .inTenant(port -> Objects.requireNonNull(((Port) port).ip6()).low());
+
   /** In a network. */
   public static final Unique MACS =
       new Unique(MAC, Addresses::mac).inTenant(port -> ((Port) port).mac());
@@ -281,11 +297,13 @@ public final class PortSchema extends Schema<Port> {
         AddressPairs.of(it),
         null,
         List.of(),
-        new Instance(
-            it.fields().getOr(HOSTNAME, ""),
-            it.fields().getOr(INSTANCE_ID, ""),
-            it.fields().getOr(PROJECT_ID, "")),
-        limits(it.fields().getOr(LIMITS, Fields.EMPTY)));
+        new Port.Options(
+            new Instance(
+                it.fields().getOr(HOSTNAME, ""),
+                it.fields().getOr(INSTANCE_ID, ""),
+                it.fields().getOr(PROJECT_ID, "")),
+            limits(it.fields().getOr(LIMITS, Fields.EMPTY)),
+            it.fields().get(IP6)));
   }
 
   private static RateLimits limits(Fields given) {
@@ -332,6 +350,10 @@ public final class PortSchema extends Schema<Port> {
             port.tenant(),
             ((Subnet) others.get(Kind.SUBNET, port.subnet())).network(),
             port.mac()));
+    IpAddress ip6 = port.ip6();
+    if (ip6 != null) {
+      claims.add(IPS6.claim(port.tenant(), port.subnet(), ip6.low()));
+    }
     Binding at = port.binding();
     if (at != null) {
       claims.add(OFPORTS.claim(at.switchKey(), at.ofport()));

@@ -1,11 +1,14 @@
 package dev.tern.config.schema;
 
+import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ValueType;
 import dev.tern.model.SecurityGroup.Protocol;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -17,6 +20,8 @@ final class Protocols {
 
   private static final List<String> NAMES = List.copyOf(Protocol.NAMES.values());
   private static final List<Integer> NUMBERS = List.copyOf(Protocol.NAMES.keySet());
+
+  private static final Set<String> ICMPV6 = Set.of("icmp6", "icmpv6", "ipv6-icmp");
 
   static final ValueType<Protocol> TYPE =
       new ValueType<>(
@@ -34,6 +39,9 @@ final class Protocols {
       return new Protocol((int) ValueType.whole(node, 1, 255));
     }
     String word = node.stringValue().strip();
+    if (ICMPV6.contains(word.toLowerCase(Locale.ROOT))) {
+      throw Refusal.invalid("for " + word + ", write protocol icmp and family ipv6");
+    }
     return word.matches("[0-9]{1,9}")
         ? parse(Json.MAPPER.getNodeFactory().numberNode(Integer.parseInt(word)))
         : new Protocol(NUMBERS.get(ValueType.indexIn(NAMES, word)));

@@ -7,12 +7,12 @@ import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.KindFields;
 import dev.tern.config.field.Limits;
-import dev.tern.config.field.Literals;
 import dev.tern.config.field.Loss;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
 import dev.tern.model.Cidr;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Outlet;
 import dev.tern.model.Resource;
@@ -31,11 +31,9 @@ public final class RouterSchema extends Schema<Router> {
   private static final FieldSet<Route> ROUTE = new FieldSet<>();
 
   static final Field<Cidr> DESTINATION =
-      ROUTE
-          .value(19, "destination", ValueType.range(Literals::cidr), Route::destination)
-          .required();
-  static final Field<Integer> NEXTHOP =
-      ROUTE.value(20, "nexthop", ValueType.IP, Route::nexthop).required();
+      ROUTE.value(19, "destination", ValueType.ANY_RANGE, Route::destination).required();
+  static final Field<IpAddress> NEXTHOP =
+      ROUTE.value(20, "nexthop", ValueType.ANY_IP, Route::nexthop).required();
 
   /** A new route can take traffic from another, or drop it. */
   static final Field<List<Fields>> ROUTES =
@@ -110,7 +108,12 @@ public final class RouterSchema extends Schema<Router> {
     for (int i = 0; i < routes.size(); i++) {
       try {
         Cidr destination = routes.get(i).require(DESTINATION);
-        routes.get(i).require(NEXTHOP);
+        IpAddress nexthop = routes.get(i).require(NEXTHOP);
+        if (nexthop.family() != destination.family()) {
+          throw Refusal.invalid(
+                  nexthop + " and " + destination + " must both be IPv4, or both IPv6")
+              .in(NEXTHOP);
+        }
         if (!destinations.add(destination)) {
           throw Refusal.invalid("an earlier route already goes to " + destination).in(DESTINATION);
         }

@@ -9,7 +9,6 @@ import dev.tern.config.field.FieldSet;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.KindFields;
 import dev.tern.config.field.Limits;
-import dev.tern.config.field.Literals;
 import dev.tern.config.field.Loss;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
@@ -17,6 +16,7 @@ import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
 import dev.tern.config.field.ValueType.Word;
 import dev.tern.model.Cidr;
+import dev.tern.model.IpAddress.Family;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
@@ -26,7 +26,9 @@ import dev.tern.model.SecurityGroup.Rule;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A security group in the API. */
@@ -40,10 +42,23 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
           List.of(
               new Word<>(0, Direction.INGRESS, FeatureLevel.FIRST),
               new Word<>(1, Direction.EGRESS, FeatureLevel.FIRST)));
+  private static final ValueType<Family> FAMILIES =
+      ValueType.choice(
+          List.of(
+              new Word<>(0, Family.IPV4, FeatureLevel.REGION),
+              new Word<>(1, Family.IPV6, FeatureLevel.REGION)));
   private static final ValueType<Integer> OCTET = ValueType.number(0, 255);
+
+  /** Routing, fragment, authentication and destination options. A switch looks past them. */
+  private static final Set<Integer> EXTENSION_HEADERS = Set.of(43, 44, 51, 60);
 
   static final Field<Direction> DIRECTION =
       RULE.value(8, "direction", DIRECTIONS, Rule::direction).required();
+  public static final Field<Family> FAMILY =
+      RULE.value(
+              17, "family", FAMILIES, rule -> rule.family() == Family.IPV4 ? null : rule.family())
+          .since(FeatureLevel.REGION)
+          .about("By default that of remote_cidr, or else ipv4. Reads leave ipv4 out.");
   public static final Field<Protocol> PROTOCOL =
       RULE.value(
           9,
@@ -55,7 +70,7 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
   public static final Field<Integer> PORT_MAX =
       RULE.value(11, "port_max", PORT, rule -> rule.allPorts() ? null : rule.portMax());
   public static final Field<Cidr> REMOTE_CIDR =
-      RULE.value(12, "remote_cidr", ValueType.range(Literals::cidr), Rule::remoteCidr);
+      RULE.value(12, "remote_cidr", ValueType.ANY_RANGE, Rule::remoteCidr);
   public static final Field<String> REMOTE_GROUP =
       RULE.reference(13, "remote_group", Kind.SECURITY_GROUP, Rule::remoteGroup);
   public static final Field<Integer> ICMP_TYPE =
@@ -90,12 +105,12 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
     super(SecurityGroup.class, FIELDS, Referrers.FOLLOW_FIELDS, Keys.OWN, Loss.byDeletion());
     demandProtocol(PORT_MIN, Protocol::hasPorts);
     demandProtocol(PORT_MAX, Protocol::hasPorts);
-    demandProtocol(ICMP_TYPE, Protocol.ICMP::equals);
+    demandProtocol(ICMP_TYPE, Protocol.ICMP::equals).add(Protocol.ICMPV6.number());
     RULE.demandOf(ICMP_CODE).putArray("required").add(ICMP_TYPE.name());
     RULE.demandOf(REMOTE_CIDR).putObject("not").putArray("required").add(REMOTE_GROUP.name());
   }
 
-  private static void demandProtocol(Field<?> of, Predicate<Protocol> fits) {
+  private static ArrayNode demandProtocol(Field<?> of, Predicate<Protocol> fits) {
     ObjectNode demand = RULE.demandOf(of);
     demand.putArray("required").add(PROTOCOL.name());
     var allowed = demand.putObject("properties").putObject(PROTOCOL.name()).putArray("enum");
@@ -104,6 +119,7 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
         .map(Protocol::new)
         .filter(fits)
         .forEach(protocol -> allowed.add(protocol.toString()).add(protocol.number()));
+    return allowed;
   }
 
   @Override
@@ -114,7 +130,8 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
       rules.add(
           new Rule(
               rule.require(DIRECTION),
-              rule.getOr(PROTOCOL, Protocol.ANY),
+              family(rule),
+              protocol(rule),
               rule.getOr(PORT_MIN, rule.getOr(PORT_MAX, 0)),
               rule.getOr(PORT_MAX, rule.getOr(PORT_MIN, Rule.LAST_PORT)),
               rule.get(REMOTE_CIDR),
@@ -161,16 +178,39 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
     return group.with(ADD_RULES, null).with(REMOVE_RULES, null).with(RULES, rules);
   }
 
-  /** One spelling for all the ways to write a rule's ports. */
+  /** One spelling for all the ways to write a rule. */
   static Fields spelledOut(Fields rule) {
     int min = rule.getOr(PORT_MIN, rule.getOr(PORT_MAX, 0));
     int max = rule.getOr(PORT_MAX, rule.getOr(PORT_MIN, Rule.LAST_PORT));
-    return rule.only(-1).with(PORT_MIN, min).with(PORT_MAX, max);
+    return rule.only(-1)
+        .with(PORT_MIN, min)
+        .with(PORT_MAX, max)
+        .with(FAMILY, family(rule))
+        .with(PROTOCOL, protocol(rule));
+  }
+
+  private static Family family(Fields rule) {
+    Cidr remote = rule.get(REMOTE_CIDR);
+    return rule.getOr(FAMILY, remote == null ? Family.IPV4 : remote.family());
+  }
+
+  private static Protocol protocol(Fields rule) {
+    Protocol given = rule.getOr(PROTOCOL, Protocol.ANY);
+    return given.equals(Protocol.ICMPV6) && family(rule) == Family.IPV6 ? Protocol.ICMP : given;
   }
 
   private static void checkRule(Fields rule) {
     rule.require(DIRECTION);
-    Protocol protocol = rule.getOr(PROTOCOL, Protocol.ANY);
+    Protocol protocol = protocol(rule);
+    Cidr remote = rule.get(REMOTE_CIDR);
+    if (remote != null && remote.family() != family(rule)) {
+      throw invalid(remote + " is not of the rule's family").in(REMOTE_CIDR);
+    }
+    if (family(rule) == Family.IPV6 && EXTENSION_HEADERS.contains(protocol.number())) {
+      throw invalid(
+              "in IPv6, " + protocol + " is an extension header; name the protocol that follows it")
+          .in(PROTOCOL);
+    }
     Integer min = rule.get(PORT_MIN);
     Integer max = rule.get(PORT_MAX);
     if ((min != null || max != null) && !protocol.hasPorts()) {

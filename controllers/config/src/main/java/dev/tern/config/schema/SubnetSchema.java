@@ -4,6 +4,7 @@ import dev.tern.config.field.Allocation;
 import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.Fields;
+import dev.tern.config.field.Ipv6Literals;
 import dev.tern.config.field.KindFields;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.Literals;
@@ -14,9 +15,13 @@ import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
+import dev.tern.model.Network;
+import dev.tern.model.Router;
 import dev.tern.model.Subnet;
 import dev.tern.node.FeatureLevel;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A subnet in the API. {@code Drafts} moves its ports with it. */
@@ -41,6 +46,14 @@ public final class SubnetSchema extends Schema<Subnet> {
           .kept()
           .echoed()
           .about("By default the first host.");
+  public static final Field<Cidr> CIDR6 =
+      FIELDS
+          .value(25, "cidr6", ValueType.SUBNET6, Subnet::cidr6)
+          .is(Dependants.REFERRERS, Allocation.GIVEN, Loss.byAnyChange())
+          .since(FeatureLevel.REGION)
+          .echoed()
+          .about(
+              "A /64, in which each port gets an ip6. With auto, one from the pool6 of its router's external network.");
   static final Field<String> ROUTER =
       FIELDS
           .reference(18, "router", Kind.ROUTER, Subnet::router)
@@ -110,6 +123,21 @@ public final class SubnetSchema extends Schema<Subnet> {
                   + Addresses.ip(Subnet.Services.USUAL_IP)
                   + ".");
 
+  static final Field<Boolean> PUBLIC6 =
+      FIELDS
+          .value(26, "public6", ValueType.FLAG, subnet -> subnet.outside() == null ? null : true)
+          .is(Dependants.NONE, Allocation.CHOSEN, Loss.byLeaving())
+          .since(FeatureLevel.REGION)
+          .derived()
+          .noColumn()
+          .about(
+              "Its cidr6 is in the pool6 of its router's external network, and is routed there. Otherwise absent.");
+
+  /** The high half of a /64: in a network, in a router, and if it is public, in the cluster. */
+  public static final Unique PREFIXES =
+      new Unique(
+          CIDR6, high -> new Cidr(IpAddress.v6(high, 0), Ipv6Literals.SUBNET_PREFIX).toString());
+
   static final SubnetSchema INSTANCE = new SubnetSchema();
 
   private SubnetSchema() {
@@ -127,6 +155,13 @@ public final class SubnetSchema extends Schema<Subnet> {
     if (!cidr.hasHost(gateway)) {
       throw it.outside(GATEWAY_IP, cidr);
     }
+    Cidr cidr6 = it.fields().get(CIDR6);
+    Subnet.Outside outside = null;
+    if (cidr6 != null) {
+      checkMtu((Network) it.saved(Kind.NETWORK, it.keyOf(NETWORK)));
+      cidr6 = cidr6.equals(Ipv6Literals.AUTO) ? it.freePrefix(it.keyOf(ROUTER)) : cidr6;
+      outside = it.outsideOf(cidr6, it.keyOf(ROUTER));
+    }
     return new Subnet(
         it.tenant(),
         it.key(),
@@ -137,7 +172,22 @@ public final class SubnetSchema extends Schema<Subnet> {
         gateway,
         it.keyOf(ROUTER),
         it.hasGuests() ? dhcp(it) : null,
-        services(it, cidr));
+        services(it, cidr),
+        cidr6,
+        outside);
+  }
+
+  private static void checkMtu(Network network) {
+    if (network.mtuOrDefault() < Network.LEAST_MTU6) {
+      throw Refusal.invalid(
+              "IPv6 needs an mtu of at least "
+                  + Network.LEAST_MTU6
+                  + ", and network "
+                  + network.name()
+                  + " has "
+                  + network.mtu())
+          .in(CIDR6);
+    }
   }
 
   private static Subnet.Services services(Written it, Cidr cidr) {
@@ -163,20 +213,40 @@ public final class SubnetSchema extends Schema<Subnet> {
   }
 
   private static Subnet.Dhcp dhcp(Written it) {
+    List<Router.Route> routes = RouterSchema.routes(it, HOST_ROUTES);
+    if (routes.stream().anyMatch(route -> route.nexthop().isV6())) {
+      throw Refusal.invalid("DHCP gives out only IPv4 routes; put IPv6 ones in the router's routes")
+          .in(HOST_ROUTES);
+    }
     return new Subnet.Dhcp(
-        it.get(DHCP),
-        List.copyOf(it.fields().getOr(DNS_SERVERS, List.of())),
-        RouterSchema.routes(it, HOST_ROUTES));
+        it.get(DHCP), List.copyOf(it.fields().getOr(DNS_SERVERS, List.of())), routes);
   }
 
   @Override
   List<Claim> claims(Subnet subnet, Resources others) {
-    return List.of(PortSchema.IPS.claim(subnet.tenant(), subnet.key(), subnet.gatewayIp()));
+    Claim gateway = PortSchema.IPS.claim(subnet.tenant(), subnet.key(), subnet.gatewayIp());
+    Cidr cidr6 = subnet.cidr6();
+    if (cidr6 == null) {
+      return List.of(gateway);
+    }
+    var claims =
+        new ArrayList<>(List.of(gateway, PREFIXES.claim(subnet.network(), cidr6.first().high())));
+    if (subnet.routed()) {
+      claims.add(PREFIXES.claim(subnet.router(), cidr6.first().high()));
+    }
+    if (subnet.outside() != null) {
+      claims.add(publicClaim(cidr6));
+    }
+    return claims;
+  }
+
+  public static Claim publicClaim(Cidr prefix) {
+    return PREFIXES.claim(Unique.CLUSTER, prefix.first().high());
   }
 
   @Override
   public String fieldOf(Claim claim) {
-    return GATEWAY_IP.name();
+    return (claim.unique() == PREFIXES ? CIDR6 : GATEWAY_IP).name();
   }
 
   @Override

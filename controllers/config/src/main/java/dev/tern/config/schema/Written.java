@@ -84,6 +84,12 @@ public interface Written {
    */
   Outlet outlet(Field<String> network, Field<Integer> address, boolean used, boolean sameUse);
 
+  /** The /64 that the subnet has from the pool behind this router, or else a free one. */
+  Cidr freePrefix(int router);
+
+  /** Where the subnet's prefix is routed, if it is from that pool. */
+  Subnet.@Nullable Outside outsideOf(Cidr prefix, int router);
+
   default String name() {
     return id().name();
   }

@@ -3,6 +3,7 @@ package dev.tern.config.store;
 import dev.tern.config.table.SharedTable;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.FloatingIp;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Network;
 import dev.tern.model.Outlet;
 import dev.tern.model.Port;
@@ -34,6 +35,10 @@ public final class RuleEstimate {
   private static final int LOCAL_PER_OUTLET = 8;
   private static final int SHARED_PER_MTU = 2;
   private static final int SHARED_PER_SERVICES = 4;
+  private static final int PER_GROUP6 = 5;
+  private static final int LOCAL_PER_IP6 = 2;
+  private static final int SHARED_PER_CIDR6 = 4;
+  private static final int LOCAL_PER_PUBLIC6 = 4;
 
   /** These stand in for a group or a switch in {@link #counts}; no key is below 1. */
   public static final int ANY_GROUP = 0;
@@ -67,6 +72,7 @@ public final class RuleEstimate {
   private int servingSubnets;
 
   private long seats;
+  private int ipv6Subnets;
 
   RuleEstimate() {
     edition = SharedTable.newEdition();
@@ -81,6 +87,7 @@ public final class RuleEstimate {
     local = other.local;
     servingSubnets = other.servingSubnets;
     seats = other.seats;
+    ipv6Subnets = other.ipv6Subnets;
     filters = other.filters;
     placedFilters = other.placedFilters;
   }
@@ -114,6 +121,10 @@ public final class RuleEstimate {
   /** Whether any of its subnets serves metadata or names. */
   public boolean serves() {
     return servingSubnets > 0;
+  }
+
+  public boolean hasIpv6() {
+    return ipv6Subnets > 0;
   }
 
   /** The part of {@link #inAll} that is security groups' rules. Each is a record of its own. */
@@ -178,19 +189,27 @@ public final class RuleEstimate {
 
   /** What a security group puts on each switch with a member. */
   public static int filters(SecurityGroup group) {
+    int forIpv6 = 0;
     int rules = 0;
     for (int i = 0; i < group.rules().size(); i++) {
       SecurityGroup.Rule rule = group.rules().get(i);
       rules += masks(rule);
+      forIpv6 += rule.family() == IpAddress.Family.IPV6 ? 2 : 0;
     }
-    return rules;
+    return rules + Math.min(forIpv6, PER_GROUP6);
   }
 
   /** What a resource puts on every switch of its tenant. */
   public static int sharedRules(Resource resource) {
     return switch (resource) {
-      case Port port -> port.binding() == null ? 0 : SHARED_PER_PORT * (1 + port.pairs().size());
-      case Subnet subnet -> SHARED_PER_SUBNET + (subnet.services().any() ? SHARED_PER_SERVICES : 0);
+      case Port port ->
+          port.binding() == null
+              ? 0
+              : SHARED_PER_PORT * (1 + port.pairs().size()) + (port.ip6() == null ? 0 : 1);
+      case Subnet subnet ->
+          SHARED_PER_SUBNET
+              + (subnet.services().any() ? SHARED_PER_SERVICES : 0)
+              + (subnet.cidr6() == null ? 0 : SHARED_PER_CIDR6);
       case Router router ->
           router.routes().size() + (router.outlet() == null ? 0 : SHARED_PER_OUTLET);
       case Network network -> network.mtuOrDefault() == Network.DEFAULT_MTU ? 0 : SHARED_PER_MTU;
@@ -200,6 +219,9 @@ public final class RuleEstimate {
 
   /** What a resource puts on its own switches alone, in all. */
   public static int localRules(Resource resource) {
+    if (resource instanceof Subnet subnet) {
+      return subnet.outside() == null ? 0 : LOCAL_PER_PUBLIC6;
+    }
     return resource.bindings().size()
         * (resource instanceof Port port ? localRules(port) : localRules(Outlet.of(resource)));
   }
@@ -210,7 +232,8 @@ public final class RuleEstimate {
 
   private static int localRules(Port port) {
     boolean moving = port.migratingTo() != null || port.migratedFrom() != null;
-    return LOCAL_PER_PORT * (1 + port.pairs().size() + (moving ? 1 : 0));
+    return LOCAL_PER_PORT * (1 + port.pairs().size() + (moving ? 1 : 0))
+        + (port.ip6() == null ? 0 : LOCAL_PER_IP6);
   }
 
   /** The security groups whose rules a resource may bring to each of its switches. */
@@ -227,8 +250,9 @@ public final class RuleEstimate {
       add(group.key(), RULES, rules);
       filters += rules;
       placedFilters += (long) rules * switchesOf(group.key());
-    } else if (resource instanceof Subnet subnet && subnet.services().any()) {
-      servingSubnets += sign;
+    } else if (resource instanceof Subnet subnet) {
+      servingSubnets += subnet.services().any() ? sign : 0;
+      ipv6Subnets += subnet.cidr6() == null ? 0 : sign;
     }
     List<Port.Binding> bindings = resource.bindings();
     seats += (long) sign * bindings.size();

@@ -7,9 +7,11 @@ import dev.tern.config.field.ValueType.Word;
 import dev.tern.config.schema.Schema;
 import dev.tern.model.Cidr;
 import dev.tern.model.ConfigRecord;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Quota;
 import dev.tern.model.Resource;
+import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup.Direction;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
@@ -139,6 +141,10 @@ class SchemaTest {
       return List.of(sample(list.getActualTypeArguments()[0]));
     }
     Class<?> of = (Class<?>) type;
+    if (of == Router.Route.class) {
+      return new Router.Route(
+          Cidr.of(IpAddress.v6(++samples, ++samples)), IpAddress.v6(++samples, ++samples));
+    }
     if (of == Quota.class) {
       Quota quota = Quota.NONE;
       for (Kind kind : Kind.values()) {
@@ -146,7 +152,7 @@ class SchemaTest {
       }
       return quota;
     }
-    if (of.isRecord() && of != Cidr.class) {
+    if (of.isRecord() && of != Cidr.class && of != IpAddress.class) {
       List<Object> values = new ArrayList<>();
       List<Class<?>> types = new ArrayList<>();
       for (RecordComponent component : of.getRecordComponents()) {
@@ -162,6 +168,7 @@ class SchemaTest {
           case "long", "Long" -> Long.valueOf(++samples);
           case "boolean", "Boolean" -> true;
           case "String" -> "text" + ++samples;
+          case "IpAddress" -> IpAddress.v6(++samples, ++samples);
           case "Cidr" -> new Cidr(++samples << 8, 24);
           default -> throw new AssertionError("add a sample of " + of);
         };

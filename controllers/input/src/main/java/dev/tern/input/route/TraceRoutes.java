@@ -1,6 +1,8 @@
 package dev.tern.input.route;
 
+import dev.tern.config.field.Ipv6Literals;
 import dev.tern.config.field.Literals;
+import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.store.Catalog;
 import dev.tern.input.health.SwitchHealth;
@@ -12,7 +14,8 @@ import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.InstallWaits.Standing;
-import dev.tern.model.Addresses;
+import dev.tern.model.IpAddress;
+import dev.tern.model.IpAddress.Family;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -56,7 +59,7 @@ public record TraceRoutes(
   public void addTo(Routes routes) {
     routes.forTenants(
         "GET /v1/tenants/{tenant}/ports/{name}/trace"
-            + "?to&from&protocol&dst_port&src_port&src_ip&src_mac&dst_mac&ttl",
+            + "?to&from&protocol&dst_port&src_port&src_ip&src_mac&dst_mac&ttl&family",
         this::trace);
   }
 
@@ -128,11 +131,11 @@ public record TraceRoutes(
     if (reached == null || reached.equals(to) || ADDRESS_LIKE.matcher(to).matches()) {
       return trace;
     }
-    int ip = port(call, catalog, to).ip();
+    Family family = family(call);
+    IpAddress ip = address(port(call, catalog, to), family);
     String reason =
-        "nothing reaches %s: from here, its address %s is that of %s"
-            .formatted(to, Addresses.ip(ip), reached);
-    return port(call, catalog, reached).ip() == ip
+        "nothing reaches %s: from here, its address %s is that of %s".formatted(to, ip, reached);
+    return ip.equals(port(call, catalog, reached).address(family))
         ? new Trace(Trace.DROPPED, null, reason, trace.steps(), null)
         : trace;
   }
@@ -153,7 +156,8 @@ public record TraceRoutes(
         throw Call.invalid(name, "none beside from", given);
       }
     }
-    Probe probe = probe(call, port, call.parameter("from", Literals::ip, 0), 0);
+    IpAddress own = address(port, family(call));
+    Probe probe = probe(call, port, address(call, "from", own), own);
     if (probe.protocol() == Probe.Protocol.ARP) {
       throw Call.invalid("protocol", "an IP protocol beside from", "arp");
     }
@@ -163,18 +167,49 @@ public record TraceRoutes(
   private static Probe outward(Call call, Catalog catalog, Port from) {
     String to = call.parameter("to", Literals::composed, "");
     if (to.isEmpty()) {
-      throw Call.invalid("to", "a port's name or an IPv4 address", to);
+      throw Call.invalid("to", "a port's name or an address", to);
     }
+    IpAddress own = address(from, family(call));
     return probe(
         call,
         from,
-        call.parameter("src_ip", Literals::ip, from.ip()),
+        address(call, "src_ip", own),
         ADDRESS_LIKE.matcher(to).matches()
-            ? call.parameter("to", Literals::ip, 0)
-            : port(call, catalog, to).ip());
+            ? address(call, "to", own)
+            : address(port(call, catalog, to), own.family()));
   }
 
-  private static Probe probe(Call call, Port from, int source, int destination) {
+  /** The one that the call names, or else that of its addresses. */
+  private static Family family(Call call) {
+    boolean ipv6 =
+        Stream.of("to", "from", "src_ip")
+            .anyMatch(name -> call.parameter(name, Ipv6Literals::isMeant, false));
+    String text = call.parameter("family", String::strip, ipv6 ? "ipv6" : "ipv4");
+    return Stream.of(Family.values())
+        .filter(family -> family.name().equalsIgnoreCase(text))
+        .findAny()
+        .orElseThrow(() -> Call.invalid("family", "ipv4 or ipv6", text));
+  }
+
+  private static IpAddress address(Call call, String parameter, IpAddress own) {
+    IpAddress given = call.parameter(parameter, Ipv6Literals::anyIp, own);
+    if (given.family() != own.family()) {
+      throw Call.invalid(
+          parameter, own.isV6() ? "an IPv6 address" : "an IPv4 address", given.toString());
+    }
+    return given;
+  }
+
+  private static IpAddress address(Port port, Family family) {
+    IpAddress address = port.address(family);
+    if (address == null) {
+      throw Refusal.invalid(
+          "port " + port.name() + " has no IPv6 address, since its subnet has no cidr6");
+    }
+    return address;
+  }
+
+  private static Probe probe(Call call, Port from, IpAddress source, IpAddress destination) {
     boolean hasPort = call.request().parameter("dst_port") != null;
     Probe.Protocol protocol = protocol(call, hasPort);
     boolean needsPort = protocol == Probe.Protocol.TCP || protocol == Probe.Protocol.UDP;

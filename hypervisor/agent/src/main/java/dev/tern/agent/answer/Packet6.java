@@ -28,7 +28,7 @@ record Packet6(
 
   private static final int HOP_BY_HOP = 0;
   private static final int ROUTING = 43;
-  private static final int FRAGMENT = 44;
+  static final int FRAGMENT = 44;
   private static final int AUTHENTICATION = 51;
   private static final int DESTINATION_OPTIONS = 60;
   private static final long FRAGMENT_OFFSET = 0xfff8L << Integer.SIZE;

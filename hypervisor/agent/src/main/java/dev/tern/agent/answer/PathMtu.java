@@ -15,6 +15,7 @@ final class PathMtu {
   private static final int QUOTED_BYTES = 520;
   private static final int DONT_FRAGMENT = 0x4000;
   private static final int UNIT = 8;
+  private static final int NEXT_HEADER = 6;
 
   private PathMtu() {}
 
@@ -47,13 +48,27 @@ final class PathMtu {
       out.resume(asked, Question.TOO_LARGE, frame);
     } else if (packet.offset() == 0 && !packet.isError()) {
       ByteBuf icmp = Unpooled.buffer().writeShort(PACKET_TOO_BIG).writeShort(0).writeInt(mtu);
-      icmp.writeBytes(
-          frame, Headers.IP, Packet6.LEAST_MTU - Packet6.HEADER_BYTES - icmp.readableBytes());
+      ByteBuf quote = quote(frame);
+      icmp.writeBytes(quote, Packet6.LEAST_MTU - Packet6.HEADER_BYTES - icmp.readableBytes());
       out.resume(
           asked,
           Question.ERROR,
           Packet6.frame(packet.to(), packet.from(), Headers.TTL, Packet6.ICMP, icmp));
     }
+  }
+
+  /**
+   * The user-space tracker calls an error invalid that quotes a fragment. So a first fragment is
+   * quoted without its fragment header, as the start of its datagram.
+   */
+  private static ByteBuf quote(byte[] frame) {
+    ByteBuf packet = Unpooled.wrappedBuffer(frame).skipBytes(Headers.IP).slice();
+    if (packet.getUnsignedByte(NEXT_HEADER) != Packet6.FRAGMENT) {
+      return packet;
+    }
+    ByteBuf header = packet.readSlice(Packet6.HEADER_BYTES).copy();
+    header.setByte(NEXT_HEADER, packet.readSlice(UNIT).readByte());
+    return Unpooled.wrappedBuffer(header, packet);
   }
 
   /** It comes from the packet's destination, so the tracker translates it back like any other. */

@@ -2,6 +2,7 @@ package dev.tern.pipeline.trace;
 
 import dev.tern.model.Resource;
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Bits;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
@@ -19,9 +20,11 @@ import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
 import dev.tern.universal.ServedPort;
 import dev.tern.universal.UniversalRule;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +61,7 @@ final class Interpreter {
   private final Map<Integer, Map<Integer, List<Entry>>> tablesOfSwitch = new HashMap<>();
   private final TrackedFlows tracker = new TrackedFlows();
   private final Map<Long, Integer> switchOfTunnelIp = new HashMap<>();
+  private final Deque<Bits> stack = new ArrayDeque<>();
   private List<Visit> visits = new ArrayList<>();
   private @Nullable Exit exit;
 
@@ -140,7 +144,9 @@ final class Interpreter {
   private void run(int switchKey, Action action, Packet packet) {
     switch (action) {
       case Action.SetField(Match.Term term) -> packet.set(term);
-      case Action.Move(Slice from, Slice to) -> packet.set(to, packet.get(from));
+      case Action.Move(Slice from, Slice to) -> packet.write(to, packet.read(from));
+      case Action.Push(Slice from) -> stack.push(packet.read(from));
+      case Action.Pop(Slice to) -> packet.write(to, stack.pop());
       case Action.Resubmit(int table) -> lookUp(switchKey, table, packet);
       case Action.DecTtl _ -> packet.set(MatchField.NW_TTL, packet.get(MatchField.NW_TTL) - 1);
       case Action.Output output when output.equals(Action.IN_PORT) ->
@@ -153,6 +159,10 @@ final class Interpreter {
         Packet copy = packet.copy();
         actions.forEach(each -> run(switchKey, each, copy));
       }
+      case Action.Controller _
+          when packet.isV6()
+              && packet.asks()
+              && packet.get(Question.MAC) == 0 -> {} // The agent has no answer.
       case Action.Controller _ -> exit = new Exit(switchKey, AGENT, packet.copy());
       case Action.Note _ -> {}
       case Action.CheckLength _ -> {} // A traced packet is small.

@@ -1,6 +1,7 @@
 package dev.tern.pipeline.trace;
 
 import dev.tern.model.FloatingIp;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Outlet;
 import dev.tern.model.Port;
@@ -54,7 +55,11 @@ record Names(Collection<? extends Resource> resources) {
 
   /** Such as {@code ingress tcp 80-89 from security group web}. */
   String describe(SecurityGroup.Rule rule) {
-    var text = new StringBuilder(rule.direction() + " " + rule.protocol());
+    var text =
+        new StringBuilder(
+            rule.direction()
+                + (rule.family() == IpAddress.Family.IPV6 ? " ipv6 " : " ")
+                + rule.protocol());
     if (rule.icmpType() != SecurityGroup.Rule.ALL) {
       text.append(" type ").append(rule.icmpType());
       text.append(rule.icmpCode() == SecurityGroup.Rule.ALL ? "" : " code " + rule.icmpCode());

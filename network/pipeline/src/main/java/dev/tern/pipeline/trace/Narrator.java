@@ -3,6 +3,7 @@ package dev.tern.pipeline.trace;
 import static dev.tern.model.Addresses.ip;
 import static dev.tern.model.Addresses.mac;
 
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Router;
@@ -22,8 +23,31 @@ import org.jspecify.annotations.Nullable;
  * Says what each look-up means for a packet from one port. Its sentences are shown to tenants, so
  * none tells where a port is, or whether two ports share a switch.
  */
-record Narrator(Names names, Port sender) {
+final class Narrator {
   private static final String NOBODY = "no enabled, plugged-in port has ";
+
+  private final Names names;
+  private final Port sender;
+
+  /** The IPv6 address that {@link Register#ADDRESS} stands for. */
+  private IpAddress aliased = IpAddress.v6(0, 0);
+
+  Narrator(Names names, Port sender) {
+    this.names = names;
+    this.sender = sender;
+  }
+
+  /** Call for each look-up in turn, before asking about it. */
+  void see(Visit visit) {
+    if (visit.table() == Table.PING) {
+      aliased = visit.packet().destination();
+    } else if (visit.table() == Table.ALIAS || visit.table() == Table.SUBNET6) {
+      aliased =
+          IpAddress.v6(
+              visit.packet().get(Register.LEFT.slice()),
+              visit.packet().get(Register.RIGHT.slice()));
+    }
+  }
 
   /** Why this look-up dooms the packet, or null if it does not. */
   @Nullable String failure(Visit visit) {
@@ -32,22 +56,29 @@ record Narrator(Names names, Port sender) {
     if (visit.table() == Table.DOUBT && packet.get(Register.ALLOWED) == 0) {
       return refusal(visit); // It might still have passed as a reply, and did not.
     }
-    if (visit.table() == Table.ADMIT
+    if ((visit.table() == Table.ADMIT
+            || visit.table() == Table.ADMIT6
+            || visit.table() == Table.LINK)
         && entry != null
         && entry.rule().priority() == 0
         && packet.get(MatchField.IN_PORT) != Interpreter.UPLINK) {
-      return notAdmitted();
+      return notAdmitted(packet);
     }
     if (entry != null) {
       return entry.rule().actions().isEmpty() ? dropRule(visit) : null;
     }
     return switch (visit.table()) {
       case ROUTER -> Names.of(names.subnetOf(sender)) + " has no router";
-      case ROUTE -> router(packet) + " has no route to " + ip((int) packet.get(MatchField.IP_DST));
+      case ROUTE -> router(packet) + " has no route to " + packet.destination();
       case DHCP ->
           sender.enabled() && packet.get(MatchField.ETH_SRC) == sender.mac()
               ? Names.of(names.subnetOf(sender)) + " has DHCP off"
-              : notAdmitted();
+              : notAdmitted(packet);
+      case LINK -> notAdmitted(packet);
+      case TRANSLATED ->
+          packet.isV6()
+              ? packet.source() + " is in no subnet that is routed outside, so it does not leave"
+              : null;
       case TO_SERVICES -> "metadata and names are served only to a port's own address";
       case GATEWAY, PING -> router(packet) + " answers only pings";
       case NEXT_HOP -> "the next hop " + address(packet) + " is on no subnet of " + router(packet);
@@ -62,7 +93,7 @@ record Narrator(Names names, Port sender) {
     };
   }
 
-  private String notAdmitted() {
+  private String notAdmitted(Packet packet) {
     if (!sender.enabled()) {
       return Names.of(sender) + " is disabled";
     }
@@ -70,17 +101,19 @@ record Narrator(Names names, Port sender) {
         .formatted(
             Names.of(sender),
             mac(sender.mac()),
-            ip(sender.ip()),
+            packet.isV6() ? sender.ip6() : ip(sender.ip()),
             sender.pairs().isEmpty() ? "" : ", or from its allowed address pairs");
   }
 
   private @Nullable String dropRule(Visit visit) {
     return switch (visit.table()) {
-      case NEXT_HOP -> ip((int) visit.packet().get(MatchField.IP_DST)) + " is never sent outside";
+      case NEXT_HOP -> visit.packet().destination() + " is never sent outside";
       case TRANSLATED ->
           visit.packet().get(MatchField.UDP_DST) == Packets.GENEVE
               ? "nothing is sent outside to UDP port " + Packets.GENEVE + ", which tunnels use"
               : null;
+      case ADMIT6 -> "link-local, multicast and loopback addresses reach no other port";
+      case TRANSLATE -> visit.packet().isV6() ? NOBODY + visit.packet().destination() : null;
       case ARP -> "probes from 0.0.0.0 are not answered";
       case HOP -> "its TTL runs out at " + router(visit.packet());
       case ROLE -> "its connection was opened the other way round";
@@ -104,13 +137,16 @@ record Narrator(Names names, Port sender) {
     return switch (visit.table()) {
       case FLOATING -> Names.of(sender) + " has " + name;
       case TRANSLATED ->
-          name + " translates the source to " + ip((int) packet.get(MatchField.IP_SRC));
-      case INWARD ->
-          name + " translates the destination to " + ip((int) packet.get(MatchField.IP_DST));
+          name
+              + (packet.isV6()
+                  ? " is routed outside"
+                  : " translates the source to " + packet.source());
+      case INWARD -> name + " translates the destination to " + packet.destination();
       case OUTSIDE -> address(packet) + " belongs to " + name;
-      case DHCP, ADMIT -> name + " sends " + describe(packet);
+      case PREFIXES -> packet.destination() + " belongs to " + name;
+      case DHCP, ADMIT, ADMIT6, LINK -> name + " sends " + describe(packet);
       case ROUTER -> name + " is on " + names.of(Kind.ROUTER, ((Subnet) cause.resource()).router());
-      case ROUTE -> route(cause, (int) packet.get(MatchField.IP_DST));
+      case ROUTE -> route(cause, packet.destination());
       case ADDRESSES -> {
         String role =
             cause.resource() instanceof Port port
@@ -144,23 +180,27 @@ record Narrator(Names names, Port sender) {
     };
   }
 
-  private static String route(Cause cause, int destination) {
+  private static String route(Cause cause, IpAddress destination) {
     if (cause.resource() instanceof Subnet subnet) {
-      String role = destination == subnet.gatewayIp() ? " is the gateway of " : " is routed to ";
-      return ip(destination) + role + Names.of(subnet);
+      boolean gateway =
+          destination.isV6()
+              ? destination.low() == Subnet.GATEWAY_ID
+              : destination.toInt() == subnet.gatewayIp();
+      String role = gateway ? " is the gateway of " : " is routed to ";
+      return destination + role + Names.of(subnet);
     }
     var router = (Router) cause.resource();
     if (cause.entry() == router.routes().size()) {
-      return ip(destination) + " is reached through the external network of " + Names.of(router);
+      return destination + " is reached through the external network of " + Names.of(router);
     }
     Router.Route route = router.routes().get(cause.entry());
     return "%s takes routes[%d] of %s: %s via %s"
         .formatted(
-            ip(destination),
+            destination,
             cause.entry(),
             Names.of(cause.resource()),
             route.destination(),
-            ip(route.nexthop()));
+            route.nexthop());
   }
 
   private String refusal(Visit visit) {
@@ -171,27 +211,31 @@ record Narrator(Names names, Port sender) {
     Packet packet = visit.packet();
     return "no %s rule of the groups of %s (%s) allows %s %s %s"
         .formatted(
-            direction(packet),
+            (packet.isV6() ? "IPv6 " : "") + direction(packet),
             Names.of(port),
             port.securityGroups().stream()
                 .map(key -> names.find(Kind.SECURITY_GROUP, key).name())
                 .collect(Collectors.joining(", ")),
-            service(packet.get(Register.PROTOCOL), packet.get(Register.SERVICE_PORT)),
+            service(packet, packet.get(Register.PROTOCOL), packet.get(Register.SERVICE_PORT)),
             packet.get(Register.INGRESS) == 1 ? "from" : "to",
             address(packet));
   }
 
   private static String describe(Packet packet) {
-    if (packet.get(MatchField.ETH_TYPE) == Packets.ETH_TYPE_ARP) {
-      return "an ARP request for " + ip((int) packet.get(MatchField.ARP_TPA));
+    if (packet.asks()) {
+      return (packet.isV6() ? "a neighbour solicitation for " : "an ARP request for ")
+          + packet.target();
     }
-    return service(packet.get(MatchField.IP_PROTO), packet.get(Packet.DESTINATION_PORT))
+    return service(packet, packet.get(MatchField.IP_PROTO), packet.get(Packet.DESTINATION_PORT))
         + " to "
-        + ip((int) packet.get(MatchField.IP_DST));
+        + packet.destination();
   }
 
-  private static String service(long protocol, long port) {
-    var named = new SecurityGroup.Protocol((int) protocol);
+  private static String service(Packet packet, long protocol, long port) {
+    var named =
+        protocol == packet.icmp()
+            ? SecurityGroup.Protocol.ICMP
+            : new SecurityGroup.Protocol((int) protocol);
     return named.hasPorts()
         ? named + " " + port
         : SecurityGroup.Protocol.NAMES.getOrDefault(named.number(), "protocol " + protocol);
@@ -201,8 +245,7 @@ record Narrator(Names names, Port sender) {
   private static boolean resolving(Packet packet) {
     return packet.get(Register.GROUP) == 0
         && (packet.get(MatchField.CT_STATE) == 0 || packet.get(Register.TRANSLATING) == 1)
-        && (packet.get(Register.ROUTER) != 0
-            || packet.get(MatchField.ETH_TYPE) == Packets.ETH_TYPE_ARP);
+        && (packet.get(Register.ROUTER) != 0 || packet.asks());
   }
 
   private Port filteredPort(Visit visit) {
@@ -217,8 +260,8 @@ record Narrator(Names names, Port sender) {
     return " on " + names.of(Kind.NETWORK, packet.get(Register.NETWORK));
   }
 
-  private static String address(Packet packet) {
-    return ip(packet.get(Register.ADDRESS));
+  private String address(Packet packet) {
+    return packet.isV6() ? aliased.toString() : ip(packet.get(Register.ADDRESS));
   }
 
   private static String direction(Packet packet) {

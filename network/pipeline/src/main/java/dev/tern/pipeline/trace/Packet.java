@@ -1,5 +1,7 @@
 package dev.tern.pipeline.trace;
 
+import dev.tern.model.IpAddress;
+import dev.tern.openflow.Bits;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Slice;
@@ -23,6 +25,8 @@ final class Packet {
           MatchField.ETH_TYPE,
           MatchField.IP_SRC,
           MatchField.IP_DST,
+          MatchField.IPV6_SRC,
+          MatchField.IPV6_DST,
           MatchField.IP_PROTO,
           MatchField.NW_TTL,
           MatchField.ICMP_TYPE,
@@ -35,7 +39,15 @@ final class Packet {
   /** The high halves of the fields of 128 bits. */
   private final Map<MatchField, Long> highValues = new EnumMap<>(MatchField.class);
 
-  static Packet arpRequest(long mac, int ip, int target) {
+  /** An ARP request or a neighbour solicitation. */
+  static Packet asking(long mac, IpAddress ip, IpAddress target) {
+    if (target.isV6()) {
+      IpAddress group = IpAddress.v6(0xff02L << 48, 0x1_ff00_0000L | (target.low() & 0xff_ffff));
+      return ip(mac, ip, multicastMac(group), group, Packets.ON_LINK_TTL)
+          .set(MatchField.IP_PROTO, Packets.ICMP6)
+          .set(MatchField.ICMP_TYPE, Packets.NEIGHBOUR_SOLICITATION)
+          .set(MatchField.ND_TARGET, target);
+    }
     return new Packet()
         .set(MatchField.ETH_SRC, mac)
         .set(MatchField.ETH_DST, Packets.BROADCAST)
@@ -46,19 +58,28 @@ final class Packet {
         .set(MatchField.ARP_TPA, target);
   }
 
+  static long multicastMac(IpAddress group) {
+    return group.isV6()
+        ? 0x3333_0000_0000L | (group.low() & 0xffff_ffffL)
+        : 0x0100_5e00_0000L | (group.low() & 0x7f_ffff);
+  }
+
+  private static Packet ip(long fromMac, IpAddress from, long toMac, IpAddress to, int ttl) {
+    return new Packet()
+        .set(MatchField.ETH_SRC, fromMac)
+        .set(MatchField.ETH_DST, toMac)
+        .set(MatchField.ETH_TYPE, to.isV6() ? Packets.ETH_TYPE_IP6 : Packets.ETH_TYPE_IP)
+        .between(from, to)
+        .set(MatchField.NW_TTL, ttl);
+  }
+
   static Packet ip(Probe probe, long destinationMac) {
     Packet packet =
-        new Packet()
-            .set(MatchField.ETH_SRC, probe.sourceMac())
-            .set(MatchField.ETH_DST, destinationMac)
-            .set(MatchField.ETH_TYPE, Packets.ETH_TYPE_IP)
-            .set(MatchField.IP_SRC, probe.sourceIp())
-            .set(MatchField.IP_DST, probe.destinationIp())
-            .set(MatchField.NW_TTL, probe.ttl());
+        ip(probe.sourceMac(), probe.sourceIp(), destinationMac, probe.destinationIp(), probe.ttl());
     if (probe.protocol() == Probe.Protocol.ICMP) {
       return packet
-          .set(MatchField.IP_PROTO, Packets.ICMP)
-          .set(MatchField.ICMP_TYPE, Packets.ECHO_REQUEST);
+          .set(MatchField.IP_PROTO, packet.icmp())
+          .set(MatchField.ICMP_TYPE, packet.echoRequest());
     }
     return packet
         .set(MatchField.IP_PROTO, probe.protocol().number)
@@ -71,26 +92,87 @@ final class Packet {
   Packet reply(int ttl) {
     return headers()
         .swap(MatchField.ETH_SRC, MatchField.ETH_DST)
-        .swap(MatchField.IP_SRC, MatchField.IP_DST)
+        .between(destination(), source())
         .swap(SOURCE_PORT, DESTINATION_PORT)
-        .set(MatchField.ICMP_TYPE, Packets.ECHO_REPLY)
+        .set(MatchField.ICMP_TYPE, echoReply())
         .set(MatchField.TCP_FLAGS, Packets.SYN | Packets.ACK)
         .set(MatchField.NW_TTL, ttl);
   }
 
   /** Whether it is an echo reply or a SYN-ACK, neither of which can begin a connection. */
   boolean needsConnection() {
-    return switch ((int) get(MatchField.IP_PROTO)) {
-      case Packets.ICMP -> get(MatchField.ICMP_TYPE) == Packets.ECHO_REPLY;
-      case Packets.TCP -> get(MatchField.TCP_FLAGS) != Packets.SYN;
-      default -> false;
-    };
+    long protocol = get(MatchField.IP_PROTO);
+    return protocol == icmp()
+        ? get(MatchField.ICMP_TYPE) == echoReply()
+        : protocol == Packets.TCP && get(MatchField.TCP_FLAGS) != Packets.SYN;
+  }
+
+  boolean isV6() {
+    return get(MatchField.ETH_TYPE) == Packets.ETH_TYPE_IP6;
+  }
+
+  /** Whether it is an ARP request or a neighbour solicitation. */
+  boolean asks() {
+    return get(MatchField.ETH_TYPE) == Packets.ETH_TYPE_ARP
+        || get(MatchField.ICMP_TYPE) == Packets.NEIGHBOUR_SOLICITATION;
+  }
+
+  int icmp() {
+    return isV6() ? Packets.ICMP6 : Packets.ICMP;
+  }
+
+  int echoRequest() {
+    return isV6() ? Packets.ECHO_REQUEST6 : Packets.ECHO_REQUEST;
+  }
+
+  int echoReply() {
+    return isV6() ? Packets.ECHO_REPLY6 : Packets.ECHO_REPLY;
+  }
+
+  IpAddress source() {
+    return address(MatchField.IP_SRC, MatchField.IPV6_SRC);
+  }
+
+  IpAddress destination() {
+    return address(MatchField.IP_DST, MatchField.IPV6_DST);
+  }
+
+  /** What it {@link #asks} for. */
+  IpAddress target() {
+    return address(MatchField.ARP_TPA, MatchField.ND_TARGET);
+  }
+
+  private IpAddress address(MatchField narrow, MatchField wide) {
+    return isV6() ? IpAddress.v6(high(wide), get(wide)) : IpAddress.v4((int) get(narrow));
+  }
+
+  Packet between(IpAddress from, IpAddress to) {
+    return set(isV6() ? MatchField.IPV6_SRC : MatchField.IP_SRC, from)
+        .set(isV6() ? MatchField.IPV6_DST : MatchField.IP_DST, to);
+  }
+
+  Packet set(MatchField field, IpAddress address) {
+    return write(field.all(), new Bits(address.high(), address.low()));
+  }
+
+  /** A slice is a whole field, or lies within one half of it. */
+  Bits read(Slice slice) {
+    return slice.bits() > Long.SIZE
+        ? new Bits(high(slice.field()), get(slice.field()))
+        : new Bits(0, get(slice));
+  }
+
+  Packet write(Slice slice, Bits value) {
+    return slice.bits() > Long.SIZE
+        ? set(new Match.Term(slice.field(), value, Bits.ALL))
+        : set(slice, value.low());
   }
 
   /** What of this IP packet goes over a wire. */
   Packet headers() {
     Packet copy = copy();
     copy.values.keySet().retainAll(IP_HEADERS);
+    copy.highValues.keySet().retainAll(IP_HEADERS);
     return copy;
   }
 
@@ -104,6 +186,9 @@ final class Packet {
   long get(MatchField field) {
     if (field == MatchField.UDP_DST) {
       return get(DESTINATION_PORT);
+    }
+    if (field == MatchField.ICMPV6_TYPE) {
+      return get(MatchField.ICMP_TYPE);
     }
     int high = field.firstOverlaidRegister();
     if (high >= 0) {

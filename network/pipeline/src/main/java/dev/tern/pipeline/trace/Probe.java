@@ -1,5 +1,6 @@
 package dev.tern.pipeline.trace;
 
+import dev.tern.model.IpAddress;
 import dev.tern.model.Port;
 import dev.tern.model.SecurityGroup;
 import dev.tern.pipeline.Packets;
@@ -10,22 +11,22 @@ import java.util.stream.IntStream;
 /**
  * A packet to trace, as the first of its connection.
  *
- * @param destinationMac if empty, the sender asks for it as a VM would: by ARP for the destination,
- *     or for the next hop that its lease gives it
+ * @param destinationMac if empty, the sender asks for it as a VM would: by ARP or a solicitation
+ *     for the destination, or for the next hop that its lease gives it
  */
 public record Probe(
     Port from,
     Protocol protocol,
     long sourceMac,
-    int sourceIp,
+    IpAddress sourceIp,
     int sourcePort,
     OptionalLong destinationMac,
-    int destinationIp,
+    IpAddress destinationIp,
     int destinationPort,
     int ttl) {
   /**
-   * What kind of packet it is. ARP is a request, and ICMP an echo request. There is one instance of
-   * each.
+   * What kind of packet it is. ARP is a request, or in IPv6 a neighbour solicitation, and ICMP an
+   * echo request. There is one instance of each.
    */
   public static final class Protocol {
     private static final List<Protocol> BY_NUMBER =

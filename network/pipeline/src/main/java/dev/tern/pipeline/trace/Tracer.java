@@ -2,10 +2,10 @@ package dev.tern.pipeline.trace;
 
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Outlet;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.model.Router;
 import dev.tern.model.Subnet;
 import dev.tern.openflow.MatchField;
 import dev.tern.pipeline.Packets;
@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,6 @@ public final class Tracer {
   private static final int REPLY_TTL = 64;
   private static final Set<Table> ARITHMETIC = Set.of(Table.COMPARE, Table.NARROWER, Table.UNARY);
   private static final Cidr MULTICAST = new Cidr(0xe000_0000, 4);
-  private static final long MULTICAST_MACS = 0x0100_5e00_0000L;
 
   private final Names names;
   private final Interpreter interpreter;
@@ -57,8 +57,8 @@ public final class Tracer {
   }
 
   /**
-   * The same for a probe that a host outside sends to the floating IP of the probe's port. Its MACs
-   * and its destination IP count for nothing.
+   * The same for a probe that a host outside sends to the probe's port: to its floating IP, or to
+   * its IPv6 address. Its MACs count for nothing.
    */
   public static Trace traceFromOutside(
       Collection<? extends Resource> resources, IntFunction<String> switchName, Probe probe) {
@@ -68,18 +68,26 @@ public final class Tracer {
   private Trace fromOutside(Probe probe) {
     Port port = probe.from();
     var story = new Story();
-    Outlet outlet = names.floatingIpOf(port);
+    boolean ipv6 = probe.sourceIp().isV6();
+    Subnet subnet = names.subnetOf(port);
+    Subnet.Outside outside = subnet.outside();
+    if (ipv6 && outside == null) {
+      story.fail("the cidr6 of " + Names.of(subnet) + " is not routed outside");
+      return story.dropped();
+    }
+    Outlet outlet = ipv6 && outside != null ? outside.outlet() : names.floatingIpOf(port);
     if (outlet == null) {
       story.fail(Names.of(port) + " has no floating IP, so only replies reach it from outside");
       return story.dropped();
     }
+    IpAddress called = ipv6 ? probe.destinationIp() : IpAddress.v4(outlet.ip());
     if (outlet.at() == null) {
-      story.fail("no gateway serves " + Addresses.ip(outlet.ip()));
+      story.fail("no gateway serves " + called);
       return story.dropped();
     }
     Packet packet =
         Packet.ip(probe, Packets.BROADCAST)
-            .set(MatchField.IP_DST, outlet.ip())
+            .between(probe.sourceIp(), called)
             .set(InterfaceMap.MARK, Seat.mark(outlet.label()));
     return story.end(
         port, packet, story.follow(port, outlet.at().switchKey(), Interpreter.UPLINK, packet));
@@ -88,29 +96,39 @@ public final class Tracer {
   private Trace trace(Probe probe) {
     Port from = probe.from();
     var story = new Story();
-    int target = probe.destinationIp();
+    IpAddress target = probe.destinationIp();
     if (probe.protocol() == Probe.Protocol.ARP) {
-      return story.end(from, Packet.arpRequest(probe.sourceMac(), probe.sourceIp(), target));
+      return story.end(from, Packet.asking(probe.sourceMac(), probe.sourceIp(), target));
     }
     if (probe.destinationMac().isPresent()) {
       return story.end(from, Packet.ip(probe, probe.destinationMac().getAsLong()));
     }
-    if (target == -1) {
+    if (target.equals(IpAddress.v4(-1))) {
       return story.end(from, Packet.ip(probe, Packets.BROADCAST));
     }
-    if (MULTICAST.contains(target)) {
-      return story.end(from, Packet.ip(probe, MULTICAST_MACS | (target & 0x7f_ffff)));
+    if (MULTICAST.contains(target) || Cidr.MULTICAST6.contains(target)) {
+      return story.end(from, Packet.ip(probe, Packet.multicastMac(target)));
     }
     Subnet subnet = names.subnetOf(from);
-    int nextHop = nextHop(subnet, target);
-    Exit answer = story.follow(from, Packet.arpRequest(from.mac(), from.ip(), nextHop));
+    IpAddress nextHop =
+        target.isV6() ? nextHop6(subnet, target) : IpAddress.v4(nextHop(subnet, target.toInt()));
+    IpAddress own = Objects.requireNonNull(from.address(target.family()));
+    Exit answer = story.follow(from, Packet.asking(from.mac(), own, nextHop));
     if (answer != null) {
-      return story.end(from, Packet.ip(probe, answer.packet().get(MatchField.ARP_SHA)));
+      return story.end(from, Packet.ip(probe, answer.packet().get(Question.MAC)));
     }
-    if (from.enabled() && from.binding() != null && nextHop == subnet.gatewayIp()) {
+    if (from.enabled()
+        && from.binding() != null
+        && nextHop.equals(IpAddress.v4(subnet.gatewayIp()))) {
       story.fail(Names.of(subnet) + " has no router");
     }
     return story.dropped();
+  }
+
+  private static IpAddress nextHop6(Subnet subnet, IpAddress target) {
+    boolean near =
+        Objects.requireNonNull(subnet.cidr6()).contains(target) || Cidr.LINK_LOCAL.contains(target);
+    return near ? target : Cidr.LINK_LOCAL.host(Subnet.GATEWAY_ID);
   }
 
   /** By the routes that a guest gets with its lease. */
@@ -127,7 +145,7 @@ public final class Tracer {
         .filter(route -> dhcp.on() && route.destination().contains(target))
         .filter(route -> !near || route.destination().prefix() > subnet.cidr().prefix())
         .max(Comparator.comparingInt(route -> route.destination().prefix()))
-        .map(Router.Route::nexthop)
+        .map(route -> route.nexthop().toInt())
         .orElse(near ? target : subnet.gatewayIp());
   }
 
@@ -152,6 +170,9 @@ public final class Tracer {
     Trace end(Port from, Packet packet, @Nullable Exit exit) {
       if (exit == null) {
         return dropped();
+      }
+      if (exit.packet().get(Register.QUESTION) == Question.SOLICITED.code()) {
+        return solicited(from, exit.packet());
       }
       if (exit.seat() == Interpreter.AGENT) {
         boolean dhcp = exit.packet().get(Register.QUESTION) == Question.DHCP.code();
@@ -184,6 +205,19 @@ public final class Tracer {
       return delivered(to, new Story().reply(to, exit.packet().reply(REPLY_TTL)));
     }
 
+    private Trace solicited(Port from, Packet packet) {
+      Subnet subnet = names.subnetOf(from);
+      if (!packet.asks() && !subnet.dhcpOrDefault().on()) {
+        fail(Names.of(subnet) + " has DHCP off");
+        return dropped();
+      }
+      String answer =
+          packet.asks()
+              ? "answers with " + Addresses.mac(packet.get(Question.MAC))
+              : "leases it " + from.ip6();
+      return new Trace(Trace.ANSWERED, null, "the hypervisor's agent " + answer, steps, null);
+    }
+
     private Trace reply(Port from, Packet packet) {
       Exit exit = follow(from, packet);
       return arrival(exit);
@@ -207,7 +241,7 @@ public final class Tracer {
     }
 
     private Trace left(Exit exit, @Nullable Trace reply) {
-      String source = Addresses.ip((int) exit.packet().get(MatchField.IP_SRC));
+      IpAddress source = exit.packet().source();
       return new Trace(
           Trace.DELIVERED, null, "it leaves for the outside, from " + source, steps, reply);
     }
@@ -233,6 +267,7 @@ public final class Tracer {
       var narrator = new Narrator(names, from);
       Walk walk = interpreter.send(switchKey, seat, packet);
       for (Visit visit : walk.visits()) {
+        narrator.see(visit);
         if (ARITHMETIC.contains(visit.table())
             || isEmptySlot(visit)
             || visit.packet().get(Register.LOOKING) == 1) {

@@ -1,10 +1,10 @@
 package dev.tern.pipeline.trace;
 
+import dev.tern.model.IpAddress;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Slice;
-import dev.tern.pipeline.Packets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -19,22 +19,24 @@ final class TrackedFlows {
       int switchKey,
       long zone,
       long protocol,
-      long source,
+      IpAddress source,
       long sourcePort,
-      long target,
+      IpAddress target,
       long port) {
     static Flow of(int switchKey, long zone, Packet packet) {
       long protocol = packet.get(MatchField.IP_PROTO);
-      boolean ping = protocol == Packets.ICMP;
+      boolean ping = protocol == packet.icmp();
       long type = packet.get(MatchField.ICMP_TYPE);
       return new Flow(
           switchKey,
           zone,
           protocol,
-          packet.get(MatchField.IP_SRC),
+          packet.source(),
           ping ? type : packet.get(Packet.SOURCE_PORT),
-          packet.get(MatchField.IP_DST),
-          ping ? type ^ Packets.ECHO_REQUEST : packet.get(Packet.DESTINATION_PORT));
+          packet.destination(),
+          ping
+              ? type ^ packet.echoRequest() ^ packet.echoReply()
+              : packet.get(Packet.DESTINATION_PORT));
     }
 
     Flow reversed() {
@@ -42,7 +44,7 @@ final class TrackedFlows {
     }
 
     Flow translated(Action.Nat nat) {
-      long address = Integer.toUnsignedLong(nat.address());
+      IpAddress address = IpAddress.v4(nat.address());
       return nat.source()
           ? new Flow(switchKey, zone, protocol, address, sourcePort, target, port)
           : new Flow(switchKey, zone, protocol, source, sourcePort, address, port);
@@ -72,8 +74,7 @@ final class TrackedFlows {
     Flow now = reply ? first.reversed() : known.translated();
     int unknown = packet.needsConnection() ? CtState.INVALID : CtState.NEW;
     packet
-        .set(MatchField.IP_SRC, now.source())
-        .set(MatchField.IP_DST, now.target())
+        .between(now.source(), now.target())
         .set(
             MatchField.CT_STATE,
             CtState.TRACKED | (reply ? CtState.ESTABLISHED | CtState.REPLY : unknown))
@@ -82,9 +83,9 @@ final class TrackedFlows {
         .set(MatchField.CT_LABEL, known.label())
         .set(HIGH_LABEL, known.highLabel())
         .set(MatchField.CT_NW_PROTO, first.protocol())
-        .set(MatchField.CT_NW_SRC, first.source())
+        .set(packet.isV6() ? MatchField.CT_IPV6_SRC : MatchField.CT_NW_SRC, first.source())
         .set(MatchField.CT_TP_SRC, first.sourcePort())
-        .set(MatchField.CT_NW_DST, first.target())
+        .set(packet.isV6() ? MatchField.CT_IPV6_DST : MatchField.CT_NW_DST, first.target())
         .set(MatchField.CT_TP_DST, first.port());
     if (ct.commit()) {
       ct.exec().stream().filter(action -> !(action instanceof Action.Nat)).forEach(run);

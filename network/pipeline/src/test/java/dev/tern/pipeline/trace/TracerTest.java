@@ -3,8 +3,8 @@ package dev.tern.pipeline.trace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.command.Caller;
-import dev.tern.config.field.Literals;
 import dev.tern.config.field.ResourceName;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.pipeline.Saved;
@@ -205,10 +205,10 @@ class TracerTest {
             port(target),
             Probe.Protocol.TCP,
             2,
-            Literals.ip(source),
+            IpAddress.parse(source),
             9,
             OptionalLong.empty(),
-            0,
+            IpAddress.v4(0),
             22,
             64);
 
@@ -242,10 +242,10 @@ class TracerTest {
             port,
             protocol,
             port.mac(),
-            port.ip(),
+            IpAddress.v4(port.ip()),
             9,
             OptionalLong.empty(),
-            Literals.ip(to),
+            IpAddress.parse(to),
             service,
             ttl));
   }

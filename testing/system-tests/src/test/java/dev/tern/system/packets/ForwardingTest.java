@@ -303,7 +303,7 @@ class ForwardingTest {
         .contains("hv-0 TUNNEL", "table=21,")
         .contains("dropped: no ingress rule of the groups of port server (server) allows udp 53");
     assertThat(cluster.cli("trace", "red/client", "servr").err()).contains("did you mean");
-    assertThat(cluster.cli("trace", "red/client", "fe80::1").err()).contains("only IPv4");
+    assertThat(cluster.cli("trace", "red/client", "fe80::1").err()).contains("has no IPv6 address");
 
     String token = client.call("POST", "/v1/tenants/red/tokens", null).get("token").asString();
     String[] asTenant = {"trace", "client", "server", "--tcp=80", "-o", "json", "--token", token};

@@ -1,0 +1,147 @@
+package dev.tern.config.change;
+
+import static dev.tern.config.field.Ipv6Literals.SUBNET_PREFIX;
+import static dev.tern.config.schema.SubnetSchema.CIDR6;
+
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
+import dev.tern.config.numbers.ReleasedAddresses;
+import dev.tern.config.schema.SubnetSchema;
+import dev.tern.config.schema.Written;
+import dev.tern.config.store.Draft;
+import dev.tern.config.store.Store;
+import dev.tern.config.table.FillingRing;
+import dev.tern.model.Cidr;
+import dev.tern.model.ExternalNetwork;
+import dev.tern.model.ExternalNetwork.Range6;
+import dev.tern.model.IpAddress;
+import dev.tern.model.Kind;
+import dev.tern.model.Outlet;
+import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
+import dev.tern.node.Digests;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settles which of a change's IPv6 prefixes are routed outside. Such a one goes wherever its
+ * router's address does, and passes to another tenant under the same guard.
+ */
+final class Prefixes {
+  private final Store store;
+  private final Drafts drafts;
+  private final Outlets outlets;
+  private final Map<Cidr, FillingRing> rings = new HashMap<>();
+
+  /** What the drafts have or ask for, since some of them are not yet in the store. */
+  private final Set<@Nullable Cidr> spokenFor = new HashSet<>();
+
+  Prefixes(Store store, Drafts drafts, Outlets outlets) {
+    this.store = store;
+    this.drafts = drafts;
+    this.outlets = outlets;
+    for (Draft draft : drafts.of(Kind.SUBNET)) {
+      if (draft.live) {
+        spokenFor.add(draft.fields().get(CIDR6));
+        spokenFor.add(draft.continued() instanceof Subnet old ? old.cidr6() : null);
+      }
+    }
+  }
+
+  /** See {@link Written#outsideOf}. */
+  Subnet.@Nullable Outside route(Writing it, Cidr prefix, int router) {
+    Outlet outlet = outletOf(router);
+    if (outlet == null) {
+      return null;
+    }
+    ExternalNetwork network = networkOf(it, router, outlet);
+    Range6 range = network.range6();
+    boolean had =
+        it.continued() instanceof Subnet old
+            && prefix.equals(old.cidr6())
+            && old.outside() != null
+            && old.outside().outlet().network() == network.key();
+    if (range == null || !range.serves(prefix)) {
+      if (had) {
+        throw new Refusal(
+            Problem.Code.IN_USE,
+            "the pool6 of "
+                + network.name()
+                + " would lose "
+                + prefix
+                + ", which "
+                + it.id()
+                + " still uses");
+      }
+      return null;
+    }
+    // One that is taken is left for the save, which names its holder.
+    if (!had && !store.isTaken(SubnetSchema.publicClaim(prefix))) {
+      boolean vouched =
+          drafts.byOperator() && it.isNamed() && prefix.equals(it.fields().get(CIDR6));
+      outlets.checkPassing(
+          network,
+          ReleasedAddresses.standIn(prefix),
+          prefix.toString(),
+          it.tenant(),
+          CIDR6,
+          vouched);
+    }
+    return new Subnet.Outside(outlet, range);
+  }
+
+  /**
+   * See {@link Written#freePrefix}. A replay of the accepted changes does not know what gateways
+   * still held, so the choice is written into the operation.
+   */
+  Cidr allocate(Writing it, int router) {
+    Outlet outlet = outletOf(router);
+    Range6 range = outlet == null ? null : networkOf(it, router, outlet).range6();
+    if (range == null) {
+      throw Refusal.invalid("auto needs a router whose external network has a pool6").in(CIDR6);
+    }
+    Cidr had = it.continued() instanceof Subnet old ? old.cidr6() : null;
+    Cidr prefix = had != null && range.serves(had) ? had : search(it, range);
+    drafts.spellOut(it.draft(), CIDR6, prefix);
+    return prefix;
+  }
+
+  /**
+   * It starts at a place that the change decides, so that a released prefix seldom returns soon.
+   */
+  private Cidr search(Writing it, Range6 range) {
+    long size = 1L << Math.min(Integer.SIZE, SUBNET_PREFIX - range.pool().prefix());
+    long start = Digests.HASH.hashLongLongToLong(it.revision(), it.key()) & (size - 1);
+    LongFunction<Cidr> at =
+        offset -> new Cidr(IpAddress.v6(range.pool().first().high() | offset, 0), SUBNET_PREFIX);
+    long offset =
+        rings
+            .computeIfAbsent(range.pool(), _ -> new FillingRing(size))
+            .firstFree(start, each -> isFree(range, at.apply(each)));
+    if (offset == FillingRing.FULL) {
+      throw new Refusal(Problem.Code.EXHAUSTED, "the external network has no free IPv6 prefix")
+          .in(CIDR6);
+    }
+    return at.apply(offset);
+  }
+
+  private boolean isFree(Range6 range, Cidr prefix) {
+    return range.serves(prefix)
+        && !spokenFor.contains(prefix)
+        && !store.isTaken(SubnetSchema.publicClaim(prefix))
+        && !outlets.isJustReleased(ReleasedAddresses.standIn(prefix));
+  }
+
+  private @Nullable Outlet outletOf(int router) {
+    return router == Resource.NO_KEY ? null : Outlet.of(store.get(Kind.ROUTER, router));
+  }
+
+  private ExternalNetwork networkOf(Written it, int router, Outlet outlet) {
+    return (ExternalNetwork)
+        it.referent(store.get(Kind.ROUTER, router), Kind.EXTERNAL_NETWORK, outlet.network());
+  }
+}

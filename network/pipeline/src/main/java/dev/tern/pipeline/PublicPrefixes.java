@@ -1,0 +1,204 @@
+package dev.tern.pipeline;
+
+import static dev.tern.openflow.MatchField.IPV6_DST;
+import static dev.tern.openflow.MatchField.IPV6_SRC;
+import static dev.tern.openflow.MatchField.ND_TARGET;
+import static dev.tern.pipeline.Packets.IP6;
+import static dev.tern.pipeline.Register.ADDRESS;
+import static dev.tern.pipeline.Register.IDENTITY;
+import static dev.tern.pipeline.Translations.NOTE_OPENING;
+import static dev.tern.pipeline.Translations.NOTE_OUTSIDE_OPENER;
+import static dev.tern.pipeline.Translations.NOTE_SENDER;
+import static dev.tern.pipeline.Translations.commit;
+import static dev.tern.pipeline.Translations.lookingUp;
+import static java.util.Objects.requireNonNull;
+
+import dev.tern.model.Cidr;
+import dev.tern.model.ExternalNetwork;
+import dev.tern.model.IpAddress;
+import dev.tern.model.Outlet;
+import dev.tern.model.Port;
+import dev.tern.model.Subnet;
+import dev.tern.node.Wire;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Rule;
+import dev.tern.openflow.Slice;
+import dev.tern.universal.Question;
+import dev.tern.universal.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * IPv6's way out. It is that of a floating IP, with no translation: the gateway tracks each
+ * connection in the router's zone, so that it can vouch for the outside. It answers solicitations
+ * for its ports' addresses with the router's outside MAC, so one announcement moves both families.
+ */
+final class PublicPrefixes {
+  /** Of a subnet. */
+  static final int MOST_LOCAL = 4;
+
+  private static final Match IN = IP6.and(Register.LEAVING.is(0));
+  private static final Match OUT = IP6.and(Register.LEAVING.is(1));
+  private static final Slice HOP_HIGH = Question.HOP6_HIGH.all();
+  private static final Slice HOP_LOW = Question.HOP6_LOW.all();
+  private static final int LAST_ICMP_ERROR = 4;
+
+  /** The link-local addresses of the outside MACs. */
+  private static final Cidr OWN_LINK_LOCAL =
+      Cidr.around(IpAddress.ofMac(Cidr.LINK_LOCAL, WayOut.OUTSIDE_MACS), 80);
+
+  private PublicPrefixes() {}
+
+  static List<Rule> base() {
+    Action find = Table.PREFIXES.call();
+    List<Rule> ways =
+        List.of(
+            Table.ADMIT6.rule(0, IP6, hop(IPV6_DST), find),
+            Table.OUTSIDE.rule(1, OUT, find),
+            WayOut.beyond(Table.PREFIXES),
+            Table.ENTRANCE.rule(
+                0,
+                IP6,
+                List.of(
+                    Register.beginTranslating(/* leaving= */ false),
+                    Register.QUESTION.set(0),
+                    Action.set(HOP_HIGH, 0)),
+                lookingUp(IPV6_DST, Table.TRANSLATE.call())),
+            Table.INWARD.rule(IP6, lookingUp(IPV6_SRC, Table.SOURCE.call())),
+            Table.RESUME.rule(
+                0,
+                OUT.and(Register.QUESTION.is(Question.ERROR.code())),
+                hop(IPV6_DST),
+                VouchedRole.EITHER.make(),
+                find));
+    return Stream.of(ways, tracking(), formerOwners(), neighbours()).flatMap(List::stream).toList();
+  }
+
+  private static List<Rule> tracking() {
+    var rules =
+        new ArrayList<>(
+            List.of(
+                Table.TRANSLATE.rule(OUT, commit(NOTE_OPENING, NOTE_SENDER)),
+                Table.TRANSLATE.rule(
+                    1, OUT.and(VouchedRole.REPLY.made()), commit(NOTE_OUTSIDE_OPENER, NOTE_SENDER)),
+                Table.TRANSLATE.rule(IN, commit()),
+                // A scan of the prefix leaves no entries.
+                Table.TRANSLATE.rule(1, IN.and(IDENTITY.is(Packets.GATEWAY_MAC)))));
+    for (int type = 1; type <= LAST_ICMP_ERROR; type++) {
+      rules.add(Table.TRANSLATE.rule(4, OUT.and(Packets.icmp6(type)), Connections.TRACK));
+    }
+    return rules;
+  }
+
+  /** An entry vouches for nothing once its address has passed to another port. */
+  private static List<Rule> formerOwners() {
+    int priority = 5;
+    Match unchecked = IN.and(Register.SURE.is(0));
+    Match stale = IN.and(Register.SURE.is(1)).and(Register.DIFFERENT.is(1));
+    Action[] again = {Register.SURE.set(1), Table.TRANSLATED.call()};
+    return List.of(
+        Table.TRANSLATED.rule(priority + 1, unchecked.with(Connections.LABEL, 0), again),
+        Table.TRANSLATED.rule(
+            priority,
+            unchecked,
+            List.of(
+                Register.LEFT.copyFrom(IDENTITY),
+                Register.RIGHT.copyFrom(Connections.LABEL),
+                Table.COMPARE.call()),
+            again),
+        Table.TRANSLATED.rule(
+            priority,
+            stale.and(VouchedRole.mayOpen()),
+            VouchedRole.EITHER.make(),
+            Table.INWARD.call()),
+        Table.TRANSLATED.rule(priority, stale.and(VouchedRole.onlyReplies())));
+  }
+
+  /** An outside MAC ends in its IPv4 address, by which {@link Table#OUTSIDE} finds its router. */
+  private static List<Rule> neighbours() {
+    Match solicitation = LinkMessages.NEIGHBOUR_SOLICITATION;
+    Match forRouter = Packets.within(solicitation, ND_TARGET, OWN_LINK_LOCAL);
+    Match served = Register.HUSHED.is(0);
+    Slice mark = Register.LABEL_MARK.slice();
+    return List.of(
+        Table.ADMIT6.rule(
+            LinkMessages.PRIORITY,
+            LinkMessages.NEIGHBOUR_ADVERTISEMENT.with(
+                MatchField.ETH_DST, WayOut.OUTSIDE_MACS, 0xffff_0000_0000L),
+            ADDRESS.copyFrom(MatchField.ETH_DST.slice(0, Integer.SIZE)),
+            Table.OUTSIDE.call()),
+        Table.ENTRANCE.rule(
+            2,
+            LinkMessages.NEIGHBOUR_ADVERTISEMENT.and(served),
+            Asking.ask(Question.NEIGHBOUR_FOUND)),
+        Table.LINK.rule(
+            1,
+            forRouter,
+            ADDRESS.copyFrom(ND_TARGET.slice(0, 24)),
+            Action.move(ND_TARGET.slice(40, Byte.SIZE), ADDRESS.bits(24, Byte.SIZE)),
+            Table.OUTSIDE.call()),
+        Table.ENTRANCE.rule(3, forRouter.and(served), Table.ASK.call()),
+        Table.LINK.rule(0, solicitation, hop(ND_TARGET), Table.PREFIXES.call()),
+        Table.ENTRANCE.rule(
+            2,
+            solicitation.and(served),
+            List.of(new Action.Push(mark), new Action.Push(IDENTITY.slice())),
+            lookingUp(
+                ND_TARGET,
+                Register.RIGHT.copyFrom(IDENTITY),
+                new Action.Pop(IDENTITY.slice()),
+                new Action.Pop(mark),
+                Table.ASK.call())),
+        // Nor does a scan fill the physical router's cache.
+        Table.ASK.rule(
+            2,
+            Register.QUESTION
+                .is(Question.SOLICITED.code())
+                .and(Register.RIGHT.is(Packets.GATEWAY_MAC))));
+  }
+
+  private static List<Action> hop(MatchField address) {
+    return List.of(
+        Action.move(Aliases.high(address), HOP_HIGH), Action.move(Aliases.low(address), HOP_LOW));
+  }
+
+  /**
+   * What a subnet that is routed outside has on its gateway. The zone is the priority, as in {@link
+   * WayOut}.
+   */
+  static List<Rule> subnet(Subnet subnet) {
+    Cidr prefix = requireNonNull(subnet.cidr6());
+    Outlet outlet = requireNonNull(subnet.outside()).outlet();
+    ExternalNetwork.Range6 range = subnet.outside().range();
+    Port.Binding at = requireNonNull(outlet.at());
+    long mark = Seat.mark(outlet.label());
+    long mac = WayOut.OUTSIDE_MACS | Packets.unsigned(outlet.ip());
+    Match leaving = Packets.within(OUT.and(WayOut.zone(at)), IPV6_SRC, prefix);
+    return List.of(
+        Table.PREFIXES.rule(
+            at.zone(),
+            Register.LABEL_MARK.is(mark).with(HOP_HIGH, prefix.first().high()),
+            Register.choose(subnet.router(), at),
+            Register.ROUTER.set(subnet.router()),
+            IDENTITY.set(mac),
+            Table.FLAGS.call(),
+            Table.ENTRANCE.call(),
+            Action.Note.of(Wire.toBytes(range.gatewayIp()::writeTo))),
+        Table.TRANSLATED.rule(
+            0,
+            leaving,
+            List.of(
+                ADDRESS.set(Question.HOP6),
+                Action.set(HOP_HIGH, range.gatewayIp().high()),
+                Action.set(HOP_LOW, range.gatewayIp().low()),
+                Table.ON_LINK.call(),
+                Action.set(MatchField.ETH_SRC, mac),
+                Register.LABEL_MARK.set(mark)),
+            Sizes.measure(outlet.mtu()).toArray(Action[]::new)),
+        Table.ON_LINK.rule(0, Packets.within(leaving, IPV6_DST, range.cidr()), hop(IPV6_DST)),
+        Table.ON_LINK.rule(0, Packets.within(leaving, IPV6_DST, range.pool()), hop(IPV6_DST)));
+  }
+}
