@@ -143,7 +143,7 @@ class SchemaTest {
     Class<?> of = (Class<?>) type;
     if (of == Router.Route.class) {
       return new Router.Route(
-          Cidr.of(IpAddress.v6(++samples, ++samples)), IpAddress.v6(++samples, ++samples));
+          Cidr.of((IpAddress) sample(IpAddress.class)), (IpAddress) sample(IpAddress.class));
     }
     if (of == Quota.class) {
       Quota quota = Quota.NONE;
@@ -168,7 +168,7 @@ class SchemaTest {
           case "long", "Long" -> Long.valueOf(++samples);
           case "boolean", "Boolean" -> true;
           case "String" -> "text" + ++samples;
-          case "IpAddress" -> IpAddress.v6(++samples, ++samples);
+          case "IpAddress" -> IpAddress.v6((Long) sample(long.class), ++samples);
           case "Cidr" -> new Cidr(++samples << 8, 24);
           default -> throw new AssertionError("add a sample of " + of);
         };
