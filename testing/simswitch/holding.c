@@ -90,20 +90,46 @@ void holding_remove(const struct rule *rule)
     rules_in_table[rule->table]--;
 }
 
+static uint32_t words_to_search(const struct filter *filter)
+{
+    return filter->table == ALL_TABLES || rules_in_table[filter->table] ? words_used : 0;
+}
+
+static struct numbers passing(const struct filter *filter, uint32_t word)
+{
+    struct numbers passed = {word, 0};
+    for (struct numbers left = {word, held[word]}; left.bits;) {
+        uint32_t number = numbers_take(&left);
+        const struct pool_entry *entry = &pool_entries[number];
+        bool passes = filter_admits(filter, entry->table, entry->cookie);
+        if (filter->match.count && passes) {
+            passes = filter_covers(filter, pool_rule(number));
+        }
+        passed.bits |= (uint64_t) passes << number % 64;
+    }
+    return passed;
+}
+
 void holding_select(const struct filter *filter, struct buffer *selected)
 {
-    if (filter->table != ALL_TABLES && !rules_in_table[filter->table]) {
-        return;
+    for (uint32_t word = 0; word < words_to_search(filter); word++) {
+        for (struct numbers left = passing(filter, word); left.bits;) {
+            struct rule *rule = pool_rule(numbers_take(&left));
+            put_bytes(selected, &rule, sizeof rule);
+        }
     }
-    for (uint32_t word = 0; word < words_used; word++) {
-        for (uint64_t bits = held[word]; bits; bits &= bits - 1) {
-            uint32_t number = word * 64 + (uint32_t) __builtin_ctzll(bits);
-            if (filter_admits(filter, pool_entries[number].table, pool_entries[number].cookie)) {
-                struct rule *rule = pool_rule(number);
-                if (filter_covers(filter, rule)) {
-                    put_bytes(selected, &rule, sizeof rule);
-                }
-            }
+}
+
+void holding_remove_all(const struct filter *filter, void (*removed)(struct numbers))
+{
+    for (uint32_t word = 0; word < words_to_search(filter); word++) {
+        struct numbers gone = passing(filter, word);
+        for (struct numbers left = gone; left.bits;) {
+            rules_in_table[pool_entries[numbers_take(&left)].table]--;
+        }
+        if (gone.bits) {
+            held[word] &= ~gone.bits;
+            removed(gone);
         }
     }
 }

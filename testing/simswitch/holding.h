@@ -12,4 +12,7 @@ void holding_insert(const struct rule *);
 void holding_remove(const struct rule *);
 void holding_select(const struct filter *, struct buffer *selected);
 
+/* Removes those that pass the filter, and tells of them. */
+void holding_remove_all(const struct filter *, void (*removed)(struct numbers));
+
 #endif

@@ -5,12 +5,17 @@
 #include <time.h>
 #include <unistd.h>
 
-/* Fewer numbers than this are not worth sorting into runs. */
-#define SORTED_FROM 64
+/* So many numbers of a list are spelt as they come. Any more are first put in order. */
+#define UNSORTED 128
+
+/* A longer gap between two numbers takes more digits than a new entry does. */
+#define LONGEST_GAP 48
 
 struct list {
     struct buffer text;
-    struct buffer numbers;
+    struct buffer bitmap;
+    size_t numbers;
+    uint32_t first, last; /* Of the text's last entry, if that has numbers. */
 };
 
 static int file;
@@ -76,6 +81,7 @@ static void begin_entry(struct list *list, const char *opening)
 {
     put_string(&list->text, list->text.size ? ", " : "");
     put_string(&list->text, opening);
+    list->last = 0;
 }
 
 void log_deleted(const struct rule *rule)
@@ -107,56 +113,58 @@ void log_added(struct rule *rule, const struct buffer *texts)
     }
 }
 
-void log_deleted_shared(uint32_t number)
+/* In the entry [FIRST,"DIGITS"], bit i of hex digit j stands for the number FIRST + 4j + i. */
+static void spell(struct list *list, uint32_t number)
 {
-    put_bytes(&deleted.numbers, &number, sizeof number);
-}
-
-void log_added_shared(uint32_t number)
-{
-    put_bytes(&added.numbers, &number, sizeof number);
-}
-
-/* By a bitmap, which also drops duplicates. */
-static void sort(struct buffer *numbers)
-{
-    struct buffer bitmap = {0};
-    for (size_t i = 0; i < COUNT(*numbers, uint32_t); i++) {
-        uint32_t number = *ITEM(*numbers, uint32_t, i);
-        if (COUNT(bitmap, uint64_t) <= number / 64) {
-            put_zeros(&bitmap, (number / 64 + 1) * sizeof(uint64_t) - bitmap.size);
-        }
-        *ITEM(bitmap, uint64_t, number / 64) |= UINT64_C(1) << number % 64;
+    struct buffer *text = &list->text;
+    if (!list->last || number < list->last || number - list->last > LONGEST_GAP) {
+        begin_entry(list, "[");
+        put_decimal(text, number);
+        put_string(text, ",\"0\"]");
+        list->first = list->last = number;
     }
-    numbers->size = 0;
-    for (uint32_t word = 0; word < COUNT(bitmap, uint64_t); word++) {
-        for (uint64_t bits = *ITEM(bitmap, uint64_t, word); bits; bits &= bits - 1) {
-            uint32_t number = word * 64 + (uint32_t) __builtin_ctzll(bits);
-            put_bytes(numbers, &number, sizeof number);
-        }
+    size_t digits = (number - list->first) / 4 - (list->last - list->first) / 4;
+    for (; digits > 0; digits--) {
+        text->size -= 2;
+        put_string(text, "0\"]");
     }
-    buffer_free(&bitmap);
+    uint8_t *digit = text->data + text->size - 3;
+    unsigned bits = *digit <= '9' ? *digit - '0' : *digit - 'a' + 10;
+    *digit = "0123456789abcdef"[bits | 1 << (number - list->first) % 4];
+    list->last = number;
 }
 
-/* Each run of consecutive numbers becomes [first, count]. */
+static void put_numbers(struct list *list, struct numbers numbers)
+{
+    while (numbers.bits && list->numbers++ < UNSORTED) {
+        spell(list, numbers_take(&numbers));
+    }
+    if (numbers.bits) {
+        if (COUNT(list->bitmap, uint64_t) <= numbers.word) {
+            put_zeros(&list->bitmap, (numbers.word + 1) * sizeof(uint64_t) - list->bitmap.size);
+        }
+        *ITEM(list->bitmap, uint64_t, numbers.word) |= numbers.bits;
+    }
+}
+
+void log_deleted_shared(struct numbers numbers)
+{
+    put_numbers(&deleted, numbers);
+}
+
+void log_added_shared(struct numbers numbers)
+{
+    put_numbers(&added, numbers);
+}
+
 static void spell_numbers(struct list *list)
 {
-    if (COUNT(list->numbers, uint32_t) >= SORTED_FROM) {
-        sort(&list->numbers);
-    }
-    for (size_t at = 0, count; at < COUNT(list->numbers, uint32_t); at += count) {
-        const uint32_t *run = ITEM(list->numbers, uint32_t, at);
-        count = 1;
-        while (at + count < COUNT(list->numbers, uint32_t) && run[count] == run[0] + count) {
-            count++;
+    for (uint32_t word = 0; word < COUNT(list->bitmap, uint64_t); word++) {
+        for (struct numbers left = {word, *ITEM(list->bitmap, uint64_t, word)}; left.bits;) {
+            spell(list, numbers_take(&left));
         }
-        begin_entry(list, "[");
-        put_decimal(&list->text, run[0]);
-        put_string(&list->text, ",");
-        put_decimal(&list->text, count);
-        put_string(&list->text, "]");
     }
-    buffer_consume(&list->numbers, list->numbers.size);
+    buffer_free(&list->bitmap);
 }
 
 static void put_list(const char *start, struct list *list)
@@ -165,6 +173,7 @@ static void put_list(const char *start, struct list *list)
     put_bytes(&line, list->text.data, list->text.size);
     put_string(&line, "]");
     buffer_consume(&list->text, list->text.size);
+    list->numbers = list->last = 0;
 }
 
 void log_write(void)

@@ -14,8 +14,8 @@ void log_format_key(struct buffer *, const struct rule *, const struct match *);
 /* These make one line. Deletions come first. Shared rules are named by number. */
 void log_deleted(const struct rule *);
 void log_added(struct rule *, const struct buffer *texts);
-void log_deleted_shared(uint32_t number);
-void log_added_shared(uint32_t number);
+void log_deleted_shared(struct numbers);
+void log_added_shared(struct numbers);
 void log_write(void);
 
 #endif

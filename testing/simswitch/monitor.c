@@ -108,16 +108,19 @@ static void put_event(struct monitor *monitor, enum event event, const struct ru
     put_bytes(out, rule->bytes, rule->match_length);
 }
 
-void monitor_event(enum event event, const struct rule *rule, const struct buffer *writer,
+bool monitor_event(enum event event, const struct rule *rule, const struct buffer *writer,
                    uint32_t xid)
 {
+    bool wanted = false;
     for (struct monitor *monitor = monitors; monitor; monitor = monitor->next) {
         if (!monitor->paused && monitor->out != writer) {
             put_event(monitor, event, rule);
+            wanted = true;
         } else if (!monitor->paused && !monitor->noticing) {
             put_short_notice(monitor, OWN, xid);
         }
     }
+    return wanted;
 }
 
 void monitor_flush(void)

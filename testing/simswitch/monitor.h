@@ -15,8 +15,9 @@ void monitor_close(const struct buffer *out);
 /* Resumes a paused monitor once everything is sent. */
 void monitor_drained(struct buffer *out);
 
-/* Each event of one commit, and then its end. The writer itself hears only that it wrote. */
-void monitor_event(enum event, const struct rule *, const struct buffer *writer, uint32_t xid);
+/* Each event of one commit, and then its end. The writer itself hears only that it wrote.
+ * Returns whether any monitor wants the commit's further events. */
+bool monitor_event(enum event, const struct rule *, const struct buffer *writer, uint32_t xid);
 void monitor_flush(void);
 
 #endif

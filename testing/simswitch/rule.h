@@ -32,6 +32,25 @@ struct rule {
     uint8_t bytes[]; /* The match as match_write() gives it, then the instructions. */
 };
 
+/* Some of the 64 shared rules from the number 64 * word on. */
+struct numbers {
+    uint32_t word;
+    uint64_t bits;
+};
+
+static inline struct numbers numbers_of(uint32_t number)
+{
+    return (struct numbers) {number / 64, UINT64_C(1) << number % 64};
+}
+
+/* Removes the lowest, and returns it. */
+static inline uint32_t numbers_take(struct numbers *numbers)
+{
+    uint32_t number = numbers->word * 64 + (uint32_t) __builtin_ctzll(numbers->bits);
+    numbers->bits &= numbers->bits - 1;
+    return number;
+}
+
 /* Which rules a dump or a loose flow-mod is about. */
 struct filter {
     unsigned table; /* Or ALL_TABLES. */
@@ -52,8 +71,8 @@ uint32_t hash_words(uint64_t seed, const uint8_t *bytes, size_t length);
 /* A rule passes a filter if both of these hold. */
 static inline bool filter_admits(const struct filter *filter, unsigned table, uint64_t cookie)
 {
-    return !((cookie ^ filter->cookie) & filter->cookie_mask)
-        && (filter->table == ALL_TABLES || filter->table == table);
+    unsigned other_table = filter->table == ALL_TABLES ? 0 : filter->table ^ table;
+    return !(((cookie ^ filter->cookie) & filter->cookie_mask) | other_table);
 }
 bool filter_covers(const struct filter *, const struct rule *);
 

@@ -15,7 +15,7 @@
 
 #define FLOW_MOD_BYTES 48
 #define FETCHED_AHEAD 12
-#define MANY_STEPS 8192
+#define MANY_STEPS 4096
 #define MAX_STEPS (4 * 1000 * 1000)
 
 /* Leaves room for the headers of a dump. */
@@ -38,11 +38,15 @@ struct step {
 
 /* One rule put in the table or taken out. A modification puts in a rule that no step owns. */
 struct edit {
-    struct rule *rule;
+    union {
+        struct rule *rule;
+        uint64_t bits;
+    };
     uint32_t number; /* If the rule is shared. It spares the log a visit to the pool. */
     unsigned step : 24;
-    unsigned event : 7;
+    unsigned event : 6;
     bool replaced : 1;
+    bool several : 1; /* Shared rules were removed: the bits of the word that is in "number". */
 };
 
 volatile sig_atomic_t refusing_rules;
@@ -177,9 +181,23 @@ void transaction_expect(const uint8_t *message, size_t length)
     }
 }
 
+static void note_removed(struct numbers gone)
+{
+    struct edit edit = {{.bits = gone.bits}, gone.word, current_step, REMOVED, false, true};
+    put_bytes(&edits, &edit, sizeof edit);
+}
+
+/* The shared rules of an edit, if any. */
+static struct numbers shared_in(const struct edit *edit)
+{
+    return edit->several ? (struct numbers) {edit->number, edit->bits}
+        : edit->number ? numbers_of(edit->number) : (struct numbers) {0, 0};
+}
+
 static void note_edit(struct rule *rule, enum event event, bool replaced)
 {
-    struct edit edit = {rule, pool_has(rule) ? rule->number : 0, current_step, event, replaced};
+    uint32_t number = pool_has(rule) ? rule->number : 0;
+    struct edit edit = {{rule}, number, current_step, event, replaced, false};
     put_bytes(&edits, &edit, sizeof edit);
 }
 
@@ -258,7 +276,8 @@ static enum error modify(struct step *step, struct rule *old, struct buffer *tex
     return OK;
 }
 
-/* Lists the rules that a modification or deletion is about. */
+/* Lists the rules that a modification or deletion is about. Shared ones that a mask deletes may be
+ * too many to list on a thousand switches at once, and are removed here. */
 static void select_rules(const struct step *step, struct buffer *selected)
 {
     const struct rule *given = step->rule;
@@ -271,6 +290,9 @@ static void select_rules(const struct step *step, struct buffer *selected)
     }
     struct filter filter = {given->table, given->cookie, given->cookie_mask, {0}};
     rule_match(given, &filter.match);
+    if (step->command == DELETE) {
+        holding_remove_all(&filter, note_removed);
+    }
     table_select(&filter, selected);
 }
 
@@ -301,6 +323,12 @@ static void roll_back(void)
 {
     for (size_t i = COUNT(edits, struct edit); i-- > 0;) {
         struct edit *edit = ITEM(edits, struct edit, i);
+        if (edit->several) {
+            for (struct numbers left = shared_in(edit); left.bits;) {
+                table_insert(pool_rule(numbers_take(&left)));
+            }
+            continue;
+        }
         (edit->event == REMOVED ? table_insert : table_remove)(edit->rule);
         if (edit->event == MODIFIED) {
             free(edit->rule);
@@ -314,8 +342,8 @@ static void log_edits(const struct buffer *texts)
     for (size_t i = 0; i < COUNT(edits, struct edit); i++) {
         struct edit *edit = ITEM(edits, struct edit, i);
         bool deleted = edit->event == REMOVED && !edit->replaced;
-        if (deleted && edit->number) {
-            log_deleted_shared(edit->number);
+        if (deleted && shared_in(edit).bits) {
+            log_deleted_shared(shared_in(edit));
         } else if (deleted && edit->rule->logged) {
             log_deleted(edit->rule);
         }
@@ -323,7 +351,7 @@ static void log_edits(const struct buffer *texts)
     for (size_t i = 0; i < COUNT(edits, struct edit); i++) {
         struct edit *edit = ITEM(edits, struct edit, i);
         if (edit->event != REMOVED && holding_has(edit->number)) {
-            log_added_shared(edit->number);
+            log_added_shared(shared_in(edit));
         } else if (edit->event != REMOVED && edit->rule->installed) {
             log_added(edit->rule, texts);
         }
@@ -337,6 +365,13 @@ static void settle_edits(const struct buffer *steps, const struct buffer *writer
     for (size_t i = 0; i < COUNT(edits, struct edit); i++) {
         struct edit *edit = ITEM(edits, struct edit, i);
         struct step *step = ITEM(*steps, struct step, edit->step);
+        if (edit->several) {
+            struct numbers left = shared_in(edit);
+            while (left.bits
+                   && monitor_event(REMOVED, pool_rule(numbers_take(&left)), writer, step->xid)) {
+            }
+            continue;
+        }
         if (!edit->replaced) {
             monitor_event(edit->event, edit->rule, writer, step->xid);
         }

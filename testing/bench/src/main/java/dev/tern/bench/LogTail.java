@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -28,6 +29,10 @@ record LogTail(Path file, long offset) {
     return file.toFile().length() > offset + BOOT_LINE_BYTES;
   }
 
+  private static long bitsIn(String hex) {
+    return hex.chars().map(HexFormat::fromHexDigit).map(Integer::bitCount).sum();
+  }
+
   /** How many rules were added or deleted. */
   long rules() {
     try (InputStream log = Files.newInputStream(file)) {
@@ -38,7 +43,7 @@ record LogTail(Path file, long offset) {
           .map(Json.MAPPER::readTree)
           .flatMap(line -> Stream.of(line.path("add"), line.path("del")))
           .flatMap(JsonNode::valueStream)
-          .mapToLong(entry -> entry.isArray() ? entry.path(1).asLong() : 1)
+          .mapToLong(entry -> entry.isArray() ? bitsIn(entry.path(1).asString()) : 1)
           .sum();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -6,6 +6,7 @@ import dev.tern.node.Digests;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /**
  * One line of a switch's log, with each rule reduced to hashes. It is reused from line to line and
@@ -95,7 +96,7 @@ final class LogEntry {
     }
     do {
       if (take('[')) {
-        run(numbers);
+        bitmap(numbers);
       } else {
         int start = string();
         handler.accept(start, at - 1);
@@ -104,14 +105,18 @@ final class LogEntry {
     expect(']');
   }
 
-  private void run(IntArrayList numbers) {
+  /** In {@code [FIRST,"DIGITS"]}, bit i of hex digit j stands for the number FIRST + 4j + i. */
+  private void bitmap(IntArrayList numbers) {
     long next = number();
     expect(',');
-    for (long left = number(); left != 0; left--, next++) {
-      if (!shared.has(next)) {
-        throw new IllegalArgumentException("no shared rule has the number " + next);
+    for (int digit = string(); digit < at - 1; digit++, next += 4) {
+      for (int bits = HexFormat.fromHexDigit(line[digit]); bits != 0; bits &= bits - 1) {
+        long number = next + Integer.numberOfTrailingZeros(bits);
+        if (!shared.has(number)) {
+          throw new IllegalArgumentException("no shared rule has the number " + number);
+        }
+        numbers.add((int) number);
       }
-      numbers.add((int) next);
     }
     expect(']');
   }

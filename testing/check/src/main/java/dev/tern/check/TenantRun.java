@@ -24,8 +24,8 @@ import java.util.Objects;
  * A run of groups that changed one tenant. It compiles the tenant from scratch after each, and
  * tells the switches what to expect. Runs share nothing, so even one tenant's go in parallel.
  *
- * <p>Of a large tenant, a group that only changes ports is compiled by {@link Excerpts}. Their sum
- * must equal the whole tenant's difference, before any other group and at the run's end.
+ * <p>Of a large tenant, a group that only changes ports is compiled by {@link TenantExcerpts}.
+ * Their sum must equal the whole tenant's difference, before any other group and at the run's end.
  */
 final class TenantRun implements Runnable {
   private static final int GROUPS = 64;
@@ -87,7 +87,7 @@ final class TenantRun implements Runnable {
   }
 
   private void runByExcerpts() {
-    var excerpts = new Excerpts(resources);
+    var excerpts = new TenantExcerpts(resources);
     for (Version version : versions) {
       LongSet ids = excerpts.around(version.records());
       if (ids == null) {
@@ -111,7 +111,9 @@ final class TenantRun implements Runnable {
     now.compareWith(whole, (key, change, _, _) -> sinceWhole.addTo(key, -change));
     if (sinceWhole.values().longStream().anyMatch(rest -> rest != 0)) {
       throw new IllegalStateException(
-          "cannot judge: tenant " + tenant + " has rules that depend on more than Excerpts knows");
+          "cannot judge: tenant "
+              + tenant
+              + " has rules that depend on more than TenantExcerpts knows");
     }
     whole = now;
   }

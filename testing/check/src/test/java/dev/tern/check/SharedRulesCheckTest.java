@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.check.IdealRun.Bundle;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,7 +58,7 @@ class SharedRulesCheckTest extends CheckTest {
             it ->
                 ++spelt % 3 == 0 || !among.contains(it)
                     ? it
-                    : List.of(among.lastIndexOf(it) + 1, 1))
+                    : List.of(among.lastIndexOf(it) + 1, "1"))
         .toList();
   }
 
@@ -86,13 +87,15 @@ class SharedRulesCheckTest extends CheckTest {
   }
 
   @Test
-  void aRunThatIsOneTooShortOrTooLongIsFound() throws IOException {
+  void oneWrongBitIsFound() throws IOException {
     int base = run.tables.getFirst().get(1).size();
-    for (int count = base - 1; count <= base + 1; count++) {
-      var fill =
-          Map.of("time_us", 1_002_000, "from", 0, "to", 1, "add", List.of(List.of(1, count)));
-      run.logs.getFirst().set(1, fill);
-      assertThat(broken()).isEqualTo(count == base ? Set.of() : Set.of(Promise.PREFIX));
+    BigInteger right = BigInteger.TWO.pow(base).subtract(BigInteger.ONE);
+    for (BigInteger bits : List.of(right, right.flipBit(6), right.flipBit(base))) {
+      var entry = List.of(1, new StringBuilder(bits.toString(16)).reverse().toString());
+      run.logs
+          .getFirst()
+          .set(1, Map.of("time_us", 1_002_000, "from", 0, "to", 1, "add", List.of(entry)));
+      assertThat(broken()).isEqualTo(bits.equals(right) ? Set.of() : Set.of(Promise.PREFIX));
     }
   }
 

@@ -119,8 +119,7 @@ class SharedRulesTest {
     Function<JsonNode, Stream<String>> spell =
         entry ->
             entry.isArray()
-                ? IntStream.range(0, entry.get(1).asInt())
-                    .mapToObj(i -> texts.get(entry.get(0).asInt() + i))
+                ? numbers(entry.get(0).asInt(), entry.get(1).asString()).mapToObj(texts::get)
                 : Stream.of(entry.asString());
     var table = new HashMap<String, String>();
     var hashes = new ArrayList<Integer>();
@@ -131,6 +130,12 @@ class SharedRulesTest {
       hashes.add(table.hashCode());
     }
     return hashes;
+  }
+
+  private static IntStream numbers(int first, String hex) {
+    return IntStream.range(0, 4 * hex.length())
+        .filter(bit -> ((Character.digit(hex.charAt(bit / 4), 16) >> (bit % 4)) & 1) == 1)
+        .map(bit -> first + bit);
   }
 
   private static String key(String rule) {

@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  * That is those ports, all that is no port, the ports that this reads, and on each switch concerned
  * an unchanged port for each set of security groups, which keeps their rules there.
  */
-final class Excerpts {
+final class TenantExcerpts {
   private final Long2ObjectMap<Resource> resources;
   private final LongSet notPorts = new LongOpenHashSet();
   private final Map<Integer, Map<Site, LongSet>> portsBySwitch = new HashMap<>();
 
   /** From now on, change the resources only by {@link #apply}. */
-  Excerpts(Long2ObjectMap<Resource> resources) {
+  TenantExcerpts(Long2ObjectMap<Resource> resources) {
     this.resources = resources;
     resources.keySet().forEach(this::index);
   }

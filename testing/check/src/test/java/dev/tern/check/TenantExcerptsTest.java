@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Excerpts tell each switch just what compiling the whole tenant does, after every group. */
-class ExcerptsTest {
+class TenantExcerptsTest {
   private static final int SWITCHES = 6;
 
   private final ConfigMachine machine = new ConfigMachine();
@@ -54,7 +54,7 @@ class ExcerptsTest {
     }
     assertThat(told(true)).isEqualTo(told(false));
 
-    var excerpts = new Excerpts(new Long2ObjectOpenHashMap<>());
+    var excerpts = new TenantExcerpts(new Long2ObjectOpenHashMap<>());
     int excerpted = 0;
     for (List<ConfigRecord> records : groups) {
       excerpted += excerpts.around(records) == null ? 0 : 1;
