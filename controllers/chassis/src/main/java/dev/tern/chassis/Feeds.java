@@ -48,6 +48,9 @@ final class Feeds implements Intake.Owner {
    */
   private static final int SPARE_TICKS = 500;
 
+  /** With few to spare, a load costs more than they do in all this time. */
+  private static final int FEW_SPARE_TICKS = 60 * SPARE_TICKS;
+
   /** A sender that gives nothing for this long, while others get groups, is of no use. */
   private static final int STARVED_TICKS = 200;
 
@@ -64,6 +67,7 @@ final class Feeds implements Intake.Owner {
   private @Nullable Fleets fleets;
   private int ticksLeftBehind;
   private long progress;
+  private boolean urgent;
   private volatile boolean starved;
 
   Feeds(Fleets.Context context, Loop background, Tuning tuning, Listener listener) {
@@ -90,10 +94,19 @@ final class Feeds implements Intake.Owner {
     eachIntake(intake -> intake.receiver.sendersAre(sendersByStream));
     if (!shards.equals(wanted)) {
       wanted = shards;
-      ticksToShrink =
-          SPARE_TICKS + Math.floorMod(HashCommon.mix(context.name().hashCode()), SPARE_TICKS);
+      Intake current = serving;
+      boolean few = current != null && 4 * size(shards) >= 3 * size(current.shards);
+      ticksToShrink = staggered(few ? FEW_SPARE_TICKS : SPARE_TICKS);
     }
     plan();
+  }
+
+  private static int size(Shards shards) {
+    return shards.indexes().cardinality();
+  }
+
+  private int staggered(int ticks) {
+    return ticks + Math.floorMod(HashCommon.mix(context.name().hashCode()), ticks);
   }
 
   private void eachIntake(Consumer<Intake> action) {
@@ -175,6 +188,11 @@ final class Feeds implements Intake.Owner {
   }
 
   @Override
+  public boolean urgent() {
+    return urgent;
+  }
+
+  @Override
   public void paused(Intake intake) {
     if (intake.equals(serving)) {
       if (!intake.loaded()) {
@@ -218,6 +236,7 @@ final class Feeds implements Intake.Owner {
    * @param urgent whether a replica that has yet to start has no twin at work
    */
   void tick(boolean wantsLull, boolean urgent) {
+    this.urgent = urgent;
     ticksToShrink = Math.max(0, ticksToShrink - 1);
     plan();
     Intake current = serving;

@@ -24,6 +24,9 @@ final class Intake implements BulkConsumer {
     /** Whether the feed may take another group with records. */
     boolean admits(Intake intake);
 
+    /** Whether some switches have no driver until a feed has loaded. */
+    boolean urgent();
+
     /** It has loaded, started over or moved on, and stands between two groups. */
     void paused(Intake intake);
   }
@@ -33,6 +36,9 @@ final class Intake implements BulkConsumer {
 
   /** A slice that has waited no longer than this has the loop nearly to itself. */
   private static final long IDLE_NANOS = 1_000_000;
+
+  /** For how long a feed that serves no switch may take groups, if the loop has little else. */
+  private static final long TURN_NANOS = 300_000;
 
   final Shards shards;
   final StreamReceiver receiver;
@@ -49,6 +55,7 @@ final class Intake implements BulkConsumer {
   private @Nullable Fleets fleets;
   private boolean sliceQueued;
   private long sliceQueuedAt;
+  private long turnNanosLeft = TURN_NANOS;
 
   Intake(
       Loop loop,
@@ -103,6 +110,11 @@ final class Intake implements BulkConsumer {
   }
 
   @Override
+  public boolean urgent() {
+    return owner.urgent();
+  }
+
+  @Override
   public void reset() {
     forget();
     owner.paused(this);
@@ -138,15 +150,32 @@ final class Intake implements BulkConsumer {
   @Override
   public void group(Position at, List<byte[]> records) {
     position = at;
+    long began = loop.nanoTime();
     if (fleets != null) {
-      long began = loop.nanoTime();
       fleets.apply(at, records);
       if (!records.isEmpty()) {
         Stage.COMPUTE.observe(loop.nanoTime() - began);
       }
     } else if (!records.isEmpty()) {
       store.apply(at, records, RuleStore.Listener.NOBODY);
+      turnNanosLeft -= loop.nanoTime() - began;
+      if (turnNanosLeft <= 0) {
+        awaitNextTurn(loop.nanoTime());
+      }
     }
+  }
+
+  /**
+   * The groups that came while it loaded would hold up the feed that serves. A turn lasts as long
+   * as the wait for it, so that it catches up on a busy loop too.
+   */
+  private void awaitNextTurn(long since) {
+    loop.schedule(
+        1,
+        () -> {
+          turnNanosLeft = Math.max(loop.nanoTime() - since, TURN_NANOS);
+          receiver.queueDrain();
+        });
   }
 
   @Override
@@ -162,7 +191,10 @@ final class Intake implements BulkConsumer {
 
   @Override
   public boolean takesGroups() {
-    return loaded && store.waiting().takesGroups() && owner.admits(this);
+    return loaded
+        && (fleets != null || turnNanosLeft > 0)
+        && store.waiting().takesGroups()
+        && owner.admits(this);
   }
 
   /** As a timer, since the loop would run a plain task before it looked at its sockets again. */

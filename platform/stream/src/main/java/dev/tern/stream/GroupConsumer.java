@@ -43,4 +43,9 @@ public interface GroupConsumer {
   default @Nullable Endpoint listedAddress(String name) {
     return null;
   }
+
+  /** Whether changes wait for it to load. If not, it spares the sender that they come from. */
+  default boolean urgent() {
+    return true;
+  }
 }

@@ -29,8 +29,17 @@ final class Standby {
     sampledNanos = neededUntilNanos = nowNanos;
   }
 
+  boolean judges(SenderLink one) {
+    return first.equals(one);
+  }
+
   boolean judges(SenderLink one, SenderLink other) {
-    return first.equals(one) && second.equals(other);
+    return judges(one) && second.equals(other);
+  }
+
+  /** The first sender is new to its place. */
+  void awaitWarmUp(long nowNanos) {
+    need(nowNanos + WARM_UP_NANOS);
   }
 
   /** Call when either sender has said something or has gone, and now and then. */
@@ -44,7 +53,7 @@ final class Standby {
     }
     boolean serves = first.said(Message.Verdict.ACCEPTED);
     if (firstHasServed && !serves) {
-      need(nowNanos + WARM_UP_NANOS);
+      awaitWarmUp(nowNanos);
     }
     firstHasServed |= serves;
     second.relax(serves && nowNanos - neededUntilNanos >= 0);

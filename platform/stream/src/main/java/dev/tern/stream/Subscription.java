@@ -57,6 +57,7 @@ final class Subscription {
   private @Nullable WholeGroup snapshot;
   private @Nullable Assembler assembler;
   private int nextSnapshotSender;
+  private boolean everFetched;
 
   /** The sender to ask for the next snapshot, out of turn. */
   private @Nullable SenderLink furthest;
@@ -147,7 +148,11 @@ final class Subscription {
       standby = null;
     } else if (standby == null || !standby.judges(senders.get(0), senders.get(1))) {
       senders.forEach(sender -> sender.relax(false));
+      boolean newcomer = standby != null && !standby.judges(senders.get(0));
       standby = new Standby(senders.get(0), senders.get(1), loop.nanoTime());
+      if (newcomer) {
+        standby.awaitWarmUp(loop.nanoTime());
+      }
     }
   }
 
@@ -264,6 +269,8 @@ final class Subscription {
       }
       nextSnapshotSender = senders.indexOf(furthest) - 1;
       furthest = null;
+    } else if (!everFetched && !consumer.urgent()) {
+      nextSnapshotSender = 0;
     }
     quietTicks = 0;
     long notAfter = oldestAwaited();
@@ -272,6 +279,7 @@ final class Subscription {
       SenderLink sender = senders.get(nextSnapshotSender);
       if (sender.connected() && sender.oldest() <= notAfter) {
         fetch = new IncomingSnapshot(sender);
+        everFetched = true;
         sender.send(new Message.SnapshotRequest(feed, notAfter));
         if (notAfter != Message.ANY_GROUP) {
           sender.oldest(Message.ANY_GROUP); // Unless it answers, the next turn is another's.
