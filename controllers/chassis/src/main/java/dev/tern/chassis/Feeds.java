@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The feed that serves a node's switches, and the one that is to replace it when the node's shards
- * change. The second loads beside the first. Once both stand at one group with no part held, each
+ * change, or the count of logical shards. The second loads beside the first. Once both stand at one group with no part held, each
  * switch has the same table in both, so the stores change places under the live {@link Fleets}.
  */
 final class Feeds implements Intake.Owner {
@@ -51,6 +51,9 @@ final class Feeds implements Intake.Owner {
   /** With few to spare, a load costs more than they do in all this time. */
   private static final int FEW_SPARE_TICKS = 60 * SPARE_TICKS;
 
+  /** The same for a feed from logical shards that the map no longer has. */
+  private static final int CHANGE_OVER_TICKS = 150;
+
   /** A sender that gives nothing for this long, while others get groups, is of no use. */
   private static final int STARVED_TICKS = 200;
 
@@ -59,9 +62,12 @@ final class Feeds implements Intake.Owner {
   private final Tuning tuning;
   private final Listener listener;
   private final Lulls lulls = new Lulls();
-  private volatile List<List<Endpoint>> senders = List.of();
+  private List<List<Endpoint>> senders = List.of();
   private Shards wanted = Shards.NONE;
   private int ticksToShrink;
+  private int ticksToChangeOver;
+  private int ticksForsaken;
+  private long headWhenForsaken;
   private volatile @Nullable Intake serving;
   private @Nullable Intake next;
   private @Nullable Fleets fleets;
@@ -90,8 +96,11 @@ final class Feeds implements Intake.Owner {
   }
 
   void want(Shards shards, List<List<Endpoint>> sendersByStream) {
+    if (sendersByStream.size() != senders.size()) {
+      ticksToChangeOver = staggered(CHANGE_OVER_TICKS);
+    }
     senders = sendersByStream;
-    eachIntake(intake -> intake.receiver.sendersAre(sendersByStream));
+    eachIntake(intake -> intake.sendersAre(sendersByStream));
     if (!shards.equals(wanted)) {
       wanted = shards;
       Intake current = serving;
@@ -115,14 +124,16 @@ final class Feeds implements Intake.Owner {
 
   /** Stops the feeds that are of no use, and starts the one that is missing. */
   private void plan() {
-    if (next != null && !next.shards.equals(wanted) && (suffices(serving) || !suffices(next))) {
+    if (next != null
+        && (outdated(next)
+            || (!next.shards.equals(wanted) && (suffices(serving) || !suffices(next))))) {
       next.stop();
       next = null;
     }
     Intake current = serving;
     if (current != null
         && (!current.shards.meet(wanted)
-            || (fleets == null && (next != null || !suffices(current))))) {
+            || (fleets == null && (next != null || !suffices(current) || outdated(current))))) {
       unload();
       promote(current);
     }
@@ -131,9 +142,42 @@ final class Feeds implements Intake.Owner {
       serving = wanted.isEmpty() ? null : open();
     } else if (next == null
         && fleets != null
-        && !current.shards.equals(wanted)
-        && (ticksToShrink == 0 || !suffices(current))) {
+        && (!suffices(current)
+            || (ticksToShrink == 0 && !current.shards.equals(wanted))
+            || (ticksToChangeOver == 0 && outdated(current)))) {
       next = open();
+    }
+  }
+
+  private boolean outdated(@Nullable Intake intake) {
+    return intake != null && intake.senders.size() != senders.size();
+  }
+
+  /** Whether it has yet to change over to the map's logical shards. */
+  boolean servesFromFormerShards() {
+    return outdated(serving);
+  }
+
+  /**
+   * Nothing heals a former logical shard. So its feed is dropped once it has stood behind the next
+   * for a while, and the tables are then read as after a restart.
+   */
+  private void dropIfForsaken() {
+    Intake current = serving;
+    if (current == null
+        || fleets == null
+        || !outdated(current)
+        || next == null
+        || !next.loaded()
+        || next.position().group() <= fleets.whole()
+        || current.store().waiting().hasWork()
+        || fleets.whole() != headWhenForsaken) {
+      ticksForsaken = 0;
+      headWhenForsaken = fleets == null ? 0 : fleets.whole();
+    } else if (++ticksForsaken >= STARVED_TICKS) {
+      LOG.warn("the former logical shards send nothing; going on from the new ones");
+      unload();
+      promote(current);
     }
   }
 
@@ -238,6 +282,8 @@ final class Feeds implements Intake.Owner {
   void tick(boolean wantsLull, boolean urgent) {
     this.urgent = urgent;
     ticksToShrink = Math.max(0, ticksToShrink - 1);
+    ticksToChangeOver = Math.max(0, ticksToChangeOver - 1);
+    dropIfForsaken();
     plan();
     Intake current = serving;
     Intake ripe = next != null && next.loaded() ? next : wantsLull ? current : null;
@@ -279,9 +325,13 @@ final class Feeds implements Intake.Owner {
    * and a twin does. Those may be cut off themselves. Any thread may call this.
    */
   OptionalInt starvedStream() {
-    List<Integer> links = starved ? links() : List.of();
+    Intake current = serving;
+    if (!starved || current == null) {
+      return OptionalInt.empty();
+    }
+    List<Integer> links = current.receiver.status().sendersConnected();
     return IntStream.range(0, links.size())
-        .filter(stream -> links.get(stream) < senders.get(stream).size())
+        .filter(stream -> links.get(stream) < current.senders.get(stream).size())
         .findFirst();
   }
 

@@ -42,6 +42,10 @@ final class Intake implements BulkConsumer {
 
   final Shards shards;
   final StreamReceiver receiver;
+
+  /** By logical shard. Any thread may read it. */
+  volatile List<List<Endpoint>> senders;
+
   private final Loop loop;
   private final Loop background;
   private final Owner owner;
@@ -69,10 +73,19 @@ final class Intake implements BulkConsumer {
     this.loop = loop;
     this.background = background;
     this.shards = shards;
+    this.senders = senders;
     this.owner = owner;
     store = new RuleStore(shards::own);
     receiver = new StreamReceiver(loop, shards, senders, this, tuning);
     receiver.start();
+  }
+
+  /** It keeps the senders that it has, if these divide the tenants in another way. */
+  void sendersAre(List<List<Endpoint>> next) {
+    if (next.size() == senders.size()) {
+      senders = next;
+      receiver.sendersAre(next);
+    }
   }
 
   void stop() {

@@ -3,6 +3,10 @@ package dev.tern.consensus;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
+import dev.tern.node.Member;
+import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * How long the leader rests after forming an entry. Every group costs a sync on each disk and a
@@ -24,6 +28,7 @@ final class GroupPace {
   private static final double BUSY_RATE = 1200;
   private static final long BUSY_MICROS = 500;
 
+  private static final int ENTRIES_PER_COUNT = 256;
   private static final int FREE_SHARDS = 6;
   private static final long MICROS_PER_SHARD = 125;
   private static final long MOST_FOR_SHARDS_MICROS = 20_000;
@@ -36,20 +41,28 @@ final class GroupPace {
   private static final double MEMORY_SECONDS = 0.5;
 
   private final Tuning tuning;
-  private final long shardMicros;
+  private final IntSupplier nodes;
+  private long entries;
+  private long shardMicros;
   private double rate;
   private long lastNanos;
 
-  /** {@code shards} counts both lower layers. */
-  GroupPace(Tuning tuning, int shards, long nowNanos) {
+  /** {@code nodes} counts both lower layers. */
+  GroupPace(Tuning tuning, IntSupplier nodes, long nowNanos) {
     this.tuning = tuning;
-    shardMicros = Math.clamp(MICROS_PER_SHARD * (shards - FREE_SHARDS), 0, MOST_FOR_SHARDS_MICROS);
+    this.nodes = nodes;
     lastNanos = nowNanos;
   }
 
-  static GroupPace of(ClusterFile cluster, long nowNanos) {
-    int shards = cluster.logical().size() + cluster.chassis().size();
-    return new GroupPace(cluster.tuning(), shards, nowNanos);
+  /** It goes by the cluster file only while the log names no lower nodes. */
+  static GroupPace of(ClusterFile cluster, Supplier<List<Member>> logged, long nowNanos) {
+    int filed = cluster.logical().size() + cluster.chassis().size();
+    IntSupplier nodes =
+        () -> {
+          int mapped = logged.get().size();
+          return mapped == 0 ? filed : mapped;
+        };
+    return new GroupPace(cluster.tuning(), nodes, nowNanos);
   }
 
   /**
@@ -61,6 +74,10 @@ final class GroupPace {
     lastNanos = nowNanos;
     long loadMicros =
         Math.min((long) ((rate - FREE_RATE) * MICROS_PER_CHANGE_A_SECOND), MOST_FOR_LOAD_MICROS);
+    if (entries++ % ENTRIES_PER_COUNT == 0) {
+      shardMicros =
+          Math.clamp(MICROS_PER_SHARD * (nodes.getAsInt() - FREE_SHARDS), 0, MOST_FOR_SHARDS_MICROS);
+    }
     long least = Math.max(shardMicros, loadMicros);
     double busy = Math.clamp((rate - IDLE_RATE) / (BUSY_RATE - IDLE_RATE), 0, 1);
     return new Rest(nanos(full ? 0 : least + (long) (busy * BUSY_MICROS)), nanos(full ? 0 : least));

@@ -124,7 +124,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       refuseIfGrown(cluster.endpoint(member, Member.Service.RAFT));
     }
     loop.execute(built::join);
-    pace = GroupPace.of(cluster, loop.nanoTime());
+    pace = GroupPace.of(cluster, machine::lowerNodes, loop.nanoTime());
     roundTrips = new RoundTrips(self);
     handover = new Handover(settings.tickNanos(), roundTrips::nearer, loop.nanoTime());
     stall = new Stall(settings.tickNanos());

@@ -23,7 +23,7 @@ class GroupPaceTest {
 
   @Test
   void aSmallClusterRestsOnlyUnderLoad() {
-    var pace = new GroupPace(Tuning.DEFAULTS, 6, 0);
+    var pace = new GroupPace(Tuning.DEFAULTS, () -> 6, 0);
     assertThat(restAt(200, pace)).isEqualTo(new Rest(0, 0));
     assertThat(restAt(2000, pace)).isEqualTo(new Rest(500_000, 0));
     assertThat(restAt(10_000, pace).urgentNanos()).isBetween(4 * MILLI, 6 * MILLI);
@@ -34,13 +34,22 @@ class GroupPaceTest {
 
   @Test
   void manyShardsRestAtAnyLoad() {
-    assertThat(restAt(200, new GroupPace(Tuning.DEFAULTS, 38, 0)))
+    assertThat(restAt(200, new GroupPace(Tuning.DEFAULTS, () -> 38, 0)))
         .isEqualTo(new Rest(4 * MILLI, 4 * MILLI));
+  }
+
+  @Test
+  void theRestFollowsNodesThatJoin() {
+    int[] nodes = {6};
+    var pace = new GroupPace(Tuning.DEFAULTS, () -> nodes[0], 0);
+    assertThat(restAt(200, pace).nanos()).isZero();
+    nodes[0] = 38;
+    assertThat(restAt(200, pace).nanos()).isEqualTo(4 * MILLI);
   }
 
   @Test
   void aNumberInTheClusterFileIsTakenAsItIs() {
     var tuning = new Tuning(Map.of("min_group_interval_us", 1000L));
-    assertThat(restAt(50_000, new GroupPace(tuning, 100, 0))).isEqualTo(new Rest(MILLI, MILLI));
+    assertThat(restAt(50_000, new GroupPace(tuning, () -> 100, 0))).isEqualTo(new Rest(MILLI, MILLI));
   }
 }

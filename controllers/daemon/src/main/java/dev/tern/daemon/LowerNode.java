@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The process around a logical or chassis controller. It keeps the receipts, and starts the
- * controller with the first map, and anew for one with other counts of shards.
+ * controller with the first map, and anew for one with another count of chassis shards.
  */
 final class LowerNode {
   private final NettyHost host;

@@ -11,6 +11,7 @@ import dev.tern.node.map.MapPost;
 import dev.tern.node.map.Readiness;
 import dev.tern.node.map.ShardMap;
 import dev.tern.stream.StreamPort;
+import dev.tern.universal.ChassisRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +116,9 @@ public final class LogicalController {
             .toList();
     replicas.forEach(
         (replica, running) -> {
-          if (!wanted.contains(replica)) {
+          if (replica.shard().count() != map.logical().size()) {
+            running.retire();
+          } else if (!wanted.contains(replica)) {
             LOG.info("map {} takes shard {} from this node", map.number(), replica.shard());
             running.stop();
           }
@@ -143,7 +146,8 @@ public final class LogicalController {
             .filter(shard -> shard.loaded() && shard.inputsConnected() > 0)
             .map(ShardStatus::shard)
             .collect(Collectors.toSet()),
-        Set.of());
+        Set.of(),
+        ChassisRecord.RULES_VERSION);
   }
 
   private Map<Integer, Float> busy() {

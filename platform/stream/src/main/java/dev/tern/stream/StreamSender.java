@@ -263,6 +263,10 @@ public final class StreamSender {
     demandChanged();
   }
 
+  public boolean hasReceivers() {
+    return subscribers.stream().anyMatch(Subscriber::welcome);
+  }
+
   /** How many shards have no receiver here, in the tier that lacks fewest; 1 if there is none. */
   public int unheardShards() {
     List<Shard> heard =

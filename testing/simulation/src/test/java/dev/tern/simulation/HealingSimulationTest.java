@@ -38,6 +38,11 @@ class HealingSimulationTest {
     Seeds.play(6, seed -> new MovingStory(seed).withAZoneAwayUntilItIsReplaced());
   }
 
+  @Test
+  void logicalShardsDoubleUnderLiveSwitches() {
+    Seeds.play(6, seed -> new MovingStory(seed).withLogicalShardsDoubling((int) (seed % 3)));
+  }
+
   /** The seeds go through every layer, step and victim in turn. */
   @Test
   void aMoveSurvivesAnyDeathAtEachStep() {

@@ -46,6 +46,7 @@ final class MovingStory {
   private final CommittedLog log;
   private final SimWorld world;
   private final Random random;
+  private boolean mayReload;
 
   MovingStory(long seed) {
     story = Story.planned(seed);
@@ -172,6 +173,32 @@ final class MovingStory {
     }
   }
 
+  /**
+   * Logical nodes join until the shards double. Then so many replicas of one former shard die,
+   * which nothing will replace. Only if both do may a chassis node load again.
+   */
+  void withLogicalShardsDoubling(int deaths) {
+    begin();
+    mayReload = deaths == 2;
+    List<Copies> former = log.map.logical();
+    while (log.map.nodes(Layer.LOGICAL).size() <= 2 * former.size()) {
+      add(Layer.LOGICAL);
+    }
+    until("more shards", () -> log.map.logical().size() > former.size());
+    Copies doomed = copies(Layer.LOGICAL, random.nextInt(former.size()));
+    world.run(ofMillis(random.nextInt(2500)));
+    doomed.holders().stream().limit(deaths).forEach(this::kill);
+    for (int step = 0; step < 10; step++) {
+      expectChangesWithin(mayReload ? ofSeconds(8) : ofMillis(500));
+      world.run(ofMillis(400));
+    }
+    for (ShardMap.Node node : log.map.nodes(Layer.CHASSIS)) {
+      assertThat(cluster.posts.get(node.name()).readiness().loaded())
+          .as("%s has changed over", node.name())
+          .containsAll(log.map.held(Layer.CHASSIS, node.name()));
+    }
+  }
+
   private void replaceLeader() {
     kill(log.leader);
     story.away.add(log.leader);
@@ -225,7 +252,7 @@ final class MovingStory {
               return;
             } else if (shard.loaded()) {
               loaded.add(replica);
-            } else {
+            } else if (!mayReload) {
               assertThat(loadedBefore.contains(replica)).as("%s loads again", replica).isFalse();
             }
           }

@@ -13,6 +13,11 @@ final class WildMaps {
 
   static ShardMap next(ShardMap map, Layer layer, Random random) {
     ShardMap next = map.numbered(map.number() + 1);
+    if (layer == Layer.LOGICAL && random.nextInt(3) == 0) {
+      var shards = new ArrayList<>(map.logical());
+      shards.addAll(map.logical());
+      return next.with(layer, shards.subList(0, 1 + random.nextInt(Math.min(shards.size(), 6))));
+    }
     for (int edits = 1 + random.nextInt(4); edits > 0; edits--) {
       int shard = random.nextInt(map.shards(layer).size());
       next = next.with(layer, shard, edited(map, layer, next.shards(layer).get(shard), random));

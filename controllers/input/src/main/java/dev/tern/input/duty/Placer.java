@@ -42,9 +42,6 @@ public final class Placer {
   private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
   private static final int CALM_TICKS = 10;
 
-  /** In cores. What a logical replica costs beside its compiling, so that idle ones weigh alike. */
-  private static final double IDLE_COST = 0.1;
-
   private final ClusterHealth health;
   private final Controllers controllers;
   private final MapDesk desk;
@@ -170,7 +167,7 @@ public final class Placer {
   }
 
   private double cost(ShardMap map, int shard) {
-    return IDLE_COST
+    return Planner.IDLE_COST
         + map.logical().get(shard).holders().stream()
             .mapToDouble(name -> desk.busy(name, shard))
             .max()

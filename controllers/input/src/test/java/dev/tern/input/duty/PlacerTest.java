@@ -110,7 +110,7 @@ class PlacerTest {
               map ->
                   post.tell(
                       new Readiness(
-                          map.number(), map.wanted(layer, name), map.yielding(layer, name))));
+                          map.number(), map.wanted(layer, name), map.yielding(layer, name), 6)));
         });
   }
 

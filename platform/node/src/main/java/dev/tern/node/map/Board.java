@@ -1,5 +1,8 @@
 package dev.tern.node.map;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.tern.node.Member;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
@@ -64,6 +68,7 @@ final class Board {
   private final List<Copies> shards;
   private final Map<String, Hand> hands = new LinkedHashMap<>();
   private final int fairShare;
+  private final int rules;
 
   Board(
       ShardMap map,
@@ -81,6 +86,21 @@ final class Board {
     }
     long staying = hands().stream().filter(hand -> !hand.node.draining()).count();
     fairShare = Math.ceilDiv(2 * shards.size(), (int) Math.max(1, staying));
+    rules = prevailingRules(map, attendances);
+  }
+
+  /** The rules version of most places, in both layers, whose nodes are heard; or 0. */
+  private static int prevailingRules(ShardMap map, Function<String, Attendance> attendances) {
+    return Stream.concat(map.logical().stream(), map.chassis().stream())
+        .flatMap(copies -> copies.holders().stream())
+        .map(attendances)
+        .filter(seen -> seen.heard() && seen.readiness().rules() != 0)
+        .collect(groupingBy(seen -> seen.readiness().rules(), TreeMap::new, counting()))
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse(0);
   }
 
   private void count(int shard, int sign) {
@@ -139,11 +159,21 @@ final class Board {
     return hand != null && readiness(hand).loaded().contains(shard);
   }
 
+  boolean runsOnAllHolders(int shard) {
+    return shards.get(shard).holders().stream().allMatch(name -> runs(hand(name), shard));
+  }
+
+  /** A node of other rules could load nothing from this tier, or serve nothing to it. */
+  boolean eligible(Hand hand) {
+    int own = hand.seen.readiness().rules();
+    return !hand.node.draining() && !hand.lost() && (own == 0 || rules == 0 || own == rules);
+  }
+
   /** The nodes that could take a place in the shard, now or when they are back. */
   Stream<Hand> outsiders(int shard) {
     List<String> holders = shards.get(shard).holders();
     return hands().stream()
-        .filter(hand -> !hand.node.draining() && !hand.lost() && !holders.contains(hand.name()));
+        .filter(hand -> eligible(hand) && !holders.contains(hand.name()));
   }
 
   /**

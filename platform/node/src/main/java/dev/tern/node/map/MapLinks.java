@@ -52,7 +52,7 @@ public final class MapLinks {
    * Dials at once.
    *
    * @param starter starts the controller with this post, in place of any earlier one. It is called
-   *     again only if the counts of shards change, as they can by a restore
+   *     again only if the count of chassis shards changes, as it can by a restore
    */
   public MapLinks(Loop loop, ClusterFile file, String name, Consumer<MapPost> starter) {
     this.loop = loop;
@@ -125,7 +125,7 @@ public final class MapLinks {
       LOG.warn("{} gets no shards: {}", self.name(), why);
     }
     misfit = why;
-    if (post != null && post.map().hasShardsOf(map)) {
+    if (post != null && post.map().hasChassisShardsOf(map)) {
       post.deliver(map);
     } else {
       post = new MapPost(map);

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 
 /**
  * Where a logical or chassis controller gets its maps, and leaves its {@link Readiness}. All maps
- * of one post have the same counts of shards. Thread-safe.
+ * of one post have the same count of chassis shards. Thread-safe.
  */
 public final class MapPost {
   private final List<Consumer<ShardMap>> followers = new ArrayList<>();
@@ -31,8 +31,8 @@ public final class MapPost {
   }
 
   public synchronized void deliver(ShardMap next) {
-    if (!next.hasShardsOf(map)) {
-      throw new IllegalArgumentException("a controller's counts of shards cannot change");
+    if (!next.hasChassisShardsOf(map)) {
+      throw new IllegalArgumentException("a controller's count of chassis shards cannot change");
     }
     if (!next.equals(map)) {
       map = next;

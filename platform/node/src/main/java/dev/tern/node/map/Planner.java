@@ -2,6 +2,8 @@ package dev.tern.node.map;
 
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Makes the next map. In order, it wants a replica for each shard, two, in different zones, on
@@ -9,19 +11,22 @@ import java.util.function.IntToDoubleFunction;
  * go on where another left off.
  */
 public final class Planner {
+  /** In cores. What a logical replica costs beside its compiling, so that idle ones weigh alike. */
+  public static final double IDLE_COST = 0.1;
+
   private Planner() {}
 
   /** The same for shards that all cost alike. */
   public static ShardMap next(
       ShardMap map, long ageNanos, Function<String, Attendance> attendances) {
-    return next(map, ageNanos, attendances, _ -> 1);
+    return next(map, ageNanos, attendances, _ -> IDLE_COST);
   }
 
   /**
    * Gives the map itself if there is nothing to do now, or else the one to follow it.
    *
    * @param ageNanos how long the map has been in force
-   * @param logicalCosts what each logical shard costs a node. Chassis shards cost alike, since they
+   * @param logicalCosts the cores that each logical shard costs a node. Chassis shards cost alike, since they
    *     get their switches in turn
    */
   public static ShardMap next(
@@ -40,6 +45,23 @@ public final class Planner {
       }
       next = next.with(layer, board.shards());
     }
+    if (next.equals(map) && Stream.of(Layer.values()).noneMatch(map::moving)) {
+      next = doubledIfDue(map, attendances, logicalCosts);
+    }
     return next.equals(map) ? map : next.numbered(map.number() + 1);
+  }
+
+  /** Every chassis node must then load a feed, so none may be loading one already. */
+  private static ShardMap doubledIfDue(
+      ShardMap map, Function<String, Attendance> attendances, IntToDoubleFunction costs) {
+    var chassis = new Board(map, Layer.CHASSIS, attendances, _ -> 1);
+    if (!new Doubling(new Board(map, Layer.LOGICAL, attendances, costs)).due()
+        || !IntStream.range(0, map.chassis().size()).allMatch(chassis::runsOnAllHolders)) {
+      return map;
+    }
+    ShardMap doubled = map.with(Layer.LOGICAL, Doubling.halves(map.logical()));
+    var board = new Board(doubled, Layer.LOGICAL, attendances, _ -> 1);
+    new Doubling(board).spread();
+    return map.with(Layer.LOGICAL, board.shards());
   }
 }

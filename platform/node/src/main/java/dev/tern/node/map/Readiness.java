@@ -10,9 +10,10 @@ import java.util.Set;
  * @param map the number of the map that it acts on
  * @param loaded the shards that it has loaded and follows, as a holder or as an heir
  * @param yielded the shards that it was asked to yield, and can now drop at no cost
+ * @param rules the rules version of its release, or 0 until it has said
  */
-public record Readiness(long map, Set<Integer> loaded, Set<Integer> yielded) {
-  public static final Readiness COLD = new Readiness(-1, Set.of(), Set.of());
+public record Readiness(long map, Set<Integer> loaded, Set<Integer> yielded, int rules) {
+  public static final Readiness COLD = new Readiness(-1, Set.of(), Set.of(), 0);
 
   public Readiness {
     loaded = Set.copyOf(loaded);
@@ -23,10 +24,11 @@ public record Readiness(long map, Set<Integer> loaded, Set<Integer> yielded) {
     out.writeLong(map);
     Wire.<Integer>writeList(out, loaded, Wire::writeVarLong);
     Wire.<Integer>writeList(out, yielded, Wire::writeVarLong);
+    out.writeInt(rules);
   }
 
   static Readiness read(ByteBuf in) {
-    return new Readiness(in.readLong(), readShards(in), readShards(in));
+    return new Readiness(in.readLong(), readShards(in), readShards(in), in.readInt());
   }
 
   private static Set<Integer> readShards(ByteBuf in) {

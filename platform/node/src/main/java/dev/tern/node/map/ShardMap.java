@@ -124,8 +124,8 @@ public record ShardMap(
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }
 
-  public boolean hasShardsOf(ShardMap other) {
-    return logical.size() == other.logical.size() && chassis.size() == other.chassis.size();
+  public boolean hasChassisShardsOf(ShardMap other) {
+    return chassis.size() == other.chassis.size();
   }
 
   /** Whether a file has one of these nodes, or only former ones. If not, it is a second tier's. */

@@ -27,10 +27,11 @@ class PlannerTest {
       boolean up = true;
       long since = -1000 * STEP_NANOS;
       int absences;
+      int rules = 6;
     }
 
     final Map<String, Life> lives = new HashMap<>();
-    IntToDoubleFunction costs = _ -> 1;
+    IntToDoubleFunction costs = _ -> Planner.IDLE_COST;
     ShardMap map;
     long now;
     long changedAt;
@@ -94,7 +95,7 @@ class PlannerTest {
               0,
               now - life.since,
               life.absences,
-              new Readiness(map.number(), map.wanted(layer, name), map.yielding(layer, name)))
+              new Readiness(map.number(), map.wanted(layer, name), map.yielding(layer, name), life.rules))
           : new Attendance(now - life.since, 0, life.absences, Readiness.COLD);
     }
 
@@ -300,6 +301,37 @@ class PlannerTest {
     }
     assertThat(farm.map.logical().getFirst().holders())
         .allMatch(name -> farm.map.held(Layer.LOGICAL, name).size() == 1);
+  }
+
+  @Test
+  void logicalShardsDoubleOnceANodeWouldHaveNoneOrCannotRelieveABusyOne() {
+    var small = new Farm("abc", "abc");
+    for (int node = 3; node < 7; node++) {
+      assertThat(small.map.logical()).hasSize(3);
+      small.add(Layer.LOGICAL, "new-" + node, "" + "abc".charAt(node % 3));
+      small.run(10);
+    }
+    assertThat(small.map.logical()).hasSize(6);
+    assertThat(small.unevenness(Layer.LOGICAL)).isOne();
+
+    small.costs = shard -> shard == 0 ? 0.9 : 0.2;
+    small.run(100);
+    assertThat(small.map.logical()).as("one hot tenant doubles them only once").hasSize(12);
+    small.assertWhole();
+  }
+
+  @Test
+  void aNodeOfOtherRulesInheritsNothing() {
+    for (Layer layer : Layer.values()) {
+      farm.add(layer, "newer-" + layer, "a");
+      farm.life("newer-" + layer).rules++;
+    }
+    farm.run(10);
+    farm.set(false, farm.zone("b"));
+    farm.set(false, farm.zone("c"));
+    farm.run(40);
+    assertThat(farm.living()).noneMatch(List::isEmpty);
+    assertThat(Layer.values()).allMatch(it -> farm.map.wanted(it, "newer-" + it).isEmpty());
   }
 
   @Test
