@@ -149,6 +149,8 @@ final class Intake implements BulkConsumer {
   public void loaded(Position at) {
     position = at;
     RuleStore filling = store;
+    // The comparison before a swap runs too seldom to be compiled, and holds up every switch.
+    background.execute(() -> filling.differenceFrom(filling));
     background.execute(() -> loop.execute(() -> filled(filling)));
   }
 
