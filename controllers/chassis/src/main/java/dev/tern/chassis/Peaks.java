@@ -13,6 +13,7 @@ final class Peaks {
   private final long[] peaks = new long[PERIODS];
   private int ticks;
   private long often;
+  private long repeatedly;
 
   void add(long value) {
     int period = ticks / TICKS_PER_PERIOD;
@@ -25,8 +26,14 @@ final class Peaks {
       long[] sorted = peaks.clone();
       Arrays.sort(sorted);
       often = sorted[PERIODS - PERIODS / 4];
+      repeatedly = sorted[PERIODS - 2];
       peaks[ticks / TICKS_PER_PERIOD] = 0;
     }
+  }
+
+  /** The second highest peak. It shows the tail sooner, and one stall still does not raise it. */
+  long repeatedly() {
+    return repeatedly;
   }
 
   long often() {

@@ -127,12 +127,12 @@ final class Pulse {
    * How long the twin may be silent or behind. A node that is itself slow, or that its own switches
    * do not answer, has no cure to offer.
    *
-   * @param oftenLateTicks how late the twin often is, and then catches up
+   * @param lateTicks how late the twin has been, and then caught up
    */
-  int twinTicks(long oftenLateTicks) {
+  int twinTicks(Peaks lateTicks) {
     long slow = 5 * Math.max(pathNanos + seldomLateNanos, busyNanos()) / Pace.TICK_NANOS;
-    long ticks =
-        unanswered > UNSTEADY ? MOST_PATIENCE_TICKS : Math.max(slow, 4 * oftenLateTicks - 2);
+    long jitter = Math.max(4 * lateTicks.often(), 3 * lateTicks.repeatedly()) - 2;
+    long ticks = unanswered > UNSTEADY ? MOST_PATIENCE_TICKS : Math.max(slow, jitter);
     return (int) Math.max(takeoverTicks, Math.min(ticks, MOST_PATIENCE_TICKS));
   }
 

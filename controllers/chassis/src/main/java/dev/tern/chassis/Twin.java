@@ -45,6 +45,8 @@ final class Twin {
   /** A twin that loads this soon after this replica is not counted absent. */
   private static final int LOADING_TICKS = 4;
 
+  private static final int NEAR_MISS_TICKS = 7;
+
   /** A group that this replica had reached, at each of the last ticks. */
   private static final class Past {
     private final long[] groups = new long[MOST_BULK_TICKS];
@@ -144,9 +146,12 @@ final class Twin {
     return yields && (own.driven == 0 || flaw == Flaw.ABSENT);
   }
 
-  /** Whether this replica would do no better than the twin. */
+  /**
+   * False if the twin is absent, or has switches that this replica should take at once. That a
+   * standby is late changes nothing, and under jitter it often is.
+   */
   boolean fit() {
-    return flaw == Flaw.NONE;
+    return flaw == Flaw.NONE || (flaw != Flaw.ABSENT && !(lead.ours() && drives()));
   }
 
   /** Whether the twin leaves to this replica every switch that it can serve. */
@@ -249,7 +254,7 @@ final class Twin {
   void judge(long cluster, long head, long whole, Pulse pulse) {
     ownDelayNanos = pulse.delayNanos();
     ownSwamped = pulse.swamped();
-    int patience = pulse.twinTicks(lateness.often());
+    int patience = pulse.twinTicks(lateness);
     switchTicks = pulse.switchTicks(lateness.often());
     noteLateness(patience);
     long headBefore = Math.min(head, ownHeads.ago(patience));
@@ -279,7 +284,10 @@ final class Twin {
     }
   }
 
-  /** Delays that pass are jitter, and lengthen the patience. One that ran it out is an outage. */
+  /**
+   * Delays that pass are jitter, and lengthen the patience. So does one that only just ran it out.
+   * A longer one is an outage.
+   */
   private void noteLateness(int patience) {
     int late =
         connection == null
@@ -291,7 +299,7 @@ final class Twin {
       lateness.add(gaveUp ? 0 : lateTicks);
       gaveUp &= late > patience / 2;
     }
-    gaveUp |= late >= patience;
+    gaveUp |= late >= Math.min(patience + NEAR_MISS_TICKS, Pulse.MOST_PATIENCE_TICKS);
     lateTicks = late;
     lateness.tick();
   }
