@@ -42,6 +42,11 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
       int rulesVersion,
       Runnable afterNews) {}
 
+  /** A driver with nothing going on wakes this seldom, and more seldom if the node is idle. */
+  private static final int TICKS_PER_WAKING = 5;
+
+  private static final int IDLE_TICKS_PER_PING = 10;
+
   private final Context context;
 
   private final Pulse pulse;
@@ -56,6 +61,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   private RuleStore store;
   private Position position;
   private int pinger;
+  private long idleTicks;
   private boolean queuedWrites;
 
   Fleets(Context context, int shardCount, RuleStore store, Position loaded) {
@@ -112,6 +118,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   void apply(Position position, List<byte[]> records) {
     this.position = position;
+    pulse.tookGroup();
     chains.add(position.group(), position.chain());
     all.forEach(fleet -> fleet.beginGroup(position));
     compute(() -> store.apply(position, records, this));
@@ -173,13 +180,15 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
     long mostLack = mostLack();
     all.forEach(fleet -> fleet.tick(pulse, mostLack, context.loop.nanoTime()));
     long whole = whole();
-    pinger = (pinger + 1) % drivers.size();
+    boolean pings = !pulse.idle() || ++idleTicks % IDLE_TICKS_PER_PING == 0;
+    int mostRest = (pulse.idle() ? IDLE_TICKS_PER_PING : TICKS_PER_WAKING) - 1;
+    pinger = pings ? (pinger + 1) % drivers.size() : pinger;
     boolean quiet = whole == head();
     for (int i = 0; i < drivers.size(); i++) {
       Driver driver = drivers.get(i);
       quiet &= driver.quiet(whole);
       if (!driver.tick(
-          new Driver.Tick(whole, pulse.pathNanos(), commitPoints.overdue(), i == pinger))) {
+          new Driver.Tick(whole, pulse.pathNanos(), commitPoints.overdue(), pings && i == pinger), mostRest)) {
         all.forEach(Fleet::excuseSurvey);
       }
     }

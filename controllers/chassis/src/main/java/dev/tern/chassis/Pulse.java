@@ -18,6 +18,7 @@ final class Pulse {
   private static final int UNANSWERED = 10;
 
   private static final int UNSTEADY = 4;
+  private static final int IDLE_TICKS = 100;
 
   private static final long ON_TIME_NANOS = MILLISECONDS.toNanos(2);
   static final int MOST_PATIENCE_TICKS = 100;
@@ -39,6 +40,7 @@ final class Pulse {
   private long ticks;
   private int unanswered;
   private long tickedAt;
+  private long tickOfLastGroup;
 
   private boolean swamped;
   private long pathNanos;
@@ -73,6 +75,15 @@ final class Pulse {
     pathNanos = unanswered < UNANSWERED ? best : Math.max(best, unanswered * Pace.TICK_NANOS);
     latelyNanos += (usualNanos - latelyNanos) / 256;
     slowTrips.tick();
+  }
+
+  void tookGroup() {
+    tickOfLastGroup = ticks;
+  }
+
+  /** Whether no group has come for a second. */
+  boolean idle() {
+    return ticks - tickOfLastGroup > IDLE_TICKS;
   }
 
   void pinged() {

@@ -47,6 +47,9 @@ final class Twin {
 
   private static final int NEAR_MISS_TICKS = 7;
 
+  /** While no groups come, a report says that so many may be left out after it. */
+  private static final int RESTING_TICKS = 4;
+
   /** A group that this replica had reached, at each of the last ticks. */
   private static final class Past {
     private final long[] groups = new long[MOST_BULK_TICKS];
@@ -100,6 +103,7 @@ final class Twin {
   private long ownDelayNanos;
   private boolean ownSwamped;
   private int loadedTicks;
+  private boolean idle;
 
   // What has changed since it was last taken.
   private IntSet changedSwitches = new IntOpenHashSet();
@@ -221,6 +225,7 @@ final class Twin {
     LaggingSwitch before = told ? lagging.put(switchKey, entry) : lagging.remove(switchKey);
     if (connection != null && (told || before != null)) {
       connection.writer.changed(switchKey);
+      connection.reportsToSkip = 0;
     }
   }
 
@@ -252,6 +257,10 @@ final class Twin {
    * @param whole the group through which no part is held here
    */
   void judge(long cluster, long head, long whole, Pulse pulse) {
+    idle = pulse.idle();
+    if (connection != null && connection.view.head() < head) {
+      connection.silentTicks = Math.max(0, connection.silentTicks);
+    }
     ownDelayNanos = pulse.delayNanos();
     ownSwamped = pulse.swamped();
     int patience = pulse.twinTicks(lateness);
@@ -351,7 +360,12 @@ final class Twin {
     boolean yields;
     boolean first;
     boolean judged;
+
+    /** Negative while the twin rests. */
     int silentTicks;
+
+    int reportsToSkip;
+    private long termTold;
 
     @Override
     public void opened(Link opened) {
@@ -361,9 +375,12 @@ final class Twin {
     }
 
     void report(Progress progress, long ownWhole, long ownDrivenThrough) {
-      if (!link.writable()) {
+      boolean rests = idle && progress.cluster() != 0 && untold.isEmpty() && lead.term() == termTold;
+      if (!link.writable() || (rests && reportsToSkip-- > 0)) {
         return;
       }
+      reportsToSkip = rests ? RESTING_TICKS : 0;
+      termTold = lead.term();
       ByteBuf out = writer.write(link.buffer(256), progress);
       link.send(Wire.frame(out, VERDICT, body -> writeVerdict(body, ownWhole, ownDrivenThrough)));
     }
@@ -373,7 +390,7 @@ final class Twin {
       out.writeLong(lead.term()).writeBoolean(lead.relieves());
       out.writeBoolean(Twin.this.first).writeBoolean(Twin.this.yields);
       out.writeBoolean(behind).writeBoolean(ownSwamped).writeLong(ownDelayNanos);
-      out.writeLong(ownDrivenThrough).writeLong(ownWhole);
+      out.writeLong(ownDrivenThrough).writeLong(ownWhole).writeByte(reportsToSkip);
       if (!untold.isEmpty()) {
         untold.forEach(key -> own.of(key).write(out.writeInt(key)));
         untold = new IntOpenHashSet();
@@ -405,6 +422,7 @@ final class Twin {
       delayNanos = in.readLong();
       drivenThrough = in.readLong();
       whole = in.readLong();
+      silentTicks = -in.readUnsignedByte();
       boolean news = in.isReadable() || led != lead.ours();
       while (in.isReadable()) {
         int key = in.readInt();

@@ -77,8 +77,6 @@ public final class Driver {
   /** With fewer switches than this on the node, not every tick has a ping. */
   private static final int FEW_SWITCHES = 10;
 
-  private static final int MOST_TICKS_RESTED = 4;
-
   private final Listener listener;
   private final List<Sector> sectors = new ArrayList<>();
   private final Outlet outlet;
@@ -182,10 +180,11 @@ public final class Driver {
    * Skipped while the last is unanswered, so a driver that was held up blames no switch. A driver
    * with nothing going on sleeps until its turn to ping, and makes up for the ticks then.
    *
+   * @param mostRest for how many ticks in a row it may sleep
    * @return false if it sleeps, and so owes no survey
    */
-  public boolean tick(Tick next) {
-    if (quiet(next.whole) && !next.pings && outlet.ticksRested < MOST_TICKS_RESTED) {
+  public boolean tick(Tick next, int mostRest) {
+    if (quiet(next.whole) && !next.pings && outlet.ticksRested < mostRest) {
       outlet.ticksRested++;
       return false;
     }
