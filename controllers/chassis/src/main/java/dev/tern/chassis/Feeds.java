@@ -17,8 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The feed that serves a node's switches, and the one that is to replace it when the node's shards
- * change, or the count of logical shards. The second loads beside the first. Once both stand at one group with no part held, each
- * switch has the same table in both, so the stores change places under the live {@link Fleets}.
+ * change, or the count of logical shards. The second loads beside the first. Once both stand at one
+ * group with no part held, each switch has the same table in both, so the stores change places
+ * under the live {@link Fleets}.
  */
 final class Feeds implements Intake.Owner {
   /** The node. */

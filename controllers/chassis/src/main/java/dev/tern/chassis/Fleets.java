@@ -188,7 +188,8 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
       Driver driver = drivers.get(i);
       quiet &= driver.quiet(whole);
       if (!driver.tick(
-          new Driver.Tick(whole, pulse.pathNanos(), commitPoints.overdue(), pings && i == pinger), mostRest)) {
+          new Driver.Tick(whole, pulse.pathNanos(), commitPoints.overdue(), pings && i == pinger),
+          mostRest)) {
         all.forEach(Fleet::excuseSurvey);
       }
     }

@@ -375,7 +375,8 @@ final class Twin {
     }
 
     void report(Progress progress, long ownWhole, long ownDrivenThrough) {
-      boolean rests = idle && progress.cluster() != 0 && untold.isEmpty() && lead.term() == termTold;
+      boolean rests =
+          idle && progress.cluster() != 0 && untold.isEmpty() && lead.term() == termTold;
       if (!link.writable() || (rests && reportsToSkip-- > 0)) {
         return;
       }

@@ -1,9 +1,9 @@
 package dev.tern.consensus;
 
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Member;
 import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
-import dev.tern.node.Member;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -76,7 +76,8 @@ final class GroupPace {
         Math.min((long) ((rate - FREE_RATE) * MICROS_PER_CHANGE_A_SECOND), MOST_FOR_LOAD_MICROS);
     if (entries++ % ENTRIES_PER_COUNT == 0) {
       shardMicros =
-          Math.clamp(MICROS_PER_SHARD * (nodes.getAsInt() - FREE_SHARDS), 0, MOST_FOR_SHARDS_MICROS);
+          Math.clamp(
+              MICROS_PER_SHARD * (nodes.getAsInt() - FREE_SHARDS), 0, MOST_FOR_SHARDS_MICROS);
     }
     long least = Math.max(shardMicros, loadMicros);
     double busy = Math.clamp((rate - IDLE_RATE) / (BUSY_RATE - IDLE_RATE), 0, 1);

@@ -50,6 +50,7 @@ class GroupPaceTest {
   @Test
   void aNumberInTheClusterFileIsTakenAsItIs() {
     var tuning = new Tuning(Map.of("min_group_interval_us", 1000L));
-    assertThat(restAt(50_000, new GroupPace(tuning, () -> 100, 0))).isEqualTo(new Rest(MILLI, MILLI));
+    assertThat(restAt(50_000, new GroupPace(tuning, () -> 100, 0)))
+        .isEqualTo(new Rest(MILLI, MILLI));
   }
 }

@@ -25,7 +25,12 @@ class SequencerTest {
   private RaftError answer = RaftError.SUCCESS;
   private final Sequencer sequencer =
       new Sequencer(
-          loop, this::apply, announced::add, Settings.of(tuning), new GroupPace(tuning, () -> 2, 0), 1);
+          loop,
+          this::apply,
+          announced::add,
+          Settings.of(tuning),
+          new GroupPace(tuning, () -> 2, 0),
+          1);
 
   private void apply(Task task) {
     if (answer == RaftError.SUCCESS) {

@@ -58,6 +58,7 @@ public record Bench(
       @Nullable HonestTimes honest,
       @Nullable Rush rush,
       ComputeAgents.@Nullable Report followers,
+      @Nullable Aftermath aftermath,
       @Nullable GiantRun giant) {}
 
   /** Runs in the scratch folders, which are kept if the run fails, or if asked. */
@@ -115,6 +116,7 @@ public record Bench(
         played.honest,
         played.rush,
         played.followers,
+        played.aftermath,
         played.giant,
         check.maxDelay.toMillis(),
         verdict);
@@ -158,6 +160,9 @@ public record Bench(
           meter.thenApplyAsync(
               _ -> heavy == null ? null : heavy.play(progress),
               Thread.ofPlatform().daemon()::start);
+      var watched =
+          meter.thenApplyAsync(
+              _ -> disturbance.watch(cluster, load.duration), Thread.ofPlatform().daemon()::start);
       var rushed =
           meter.thenApplyAsync(
               _ -> load.peak.lasts().isZero() ? null : Rush.watch(generator, load.peak),
@@ -193,6 +198,7 @@ public record Bench(
           honest,
           await(rushed),
           agents == null ? null : agents.finish(),
+          await(watched),
           steps);
     }
   }

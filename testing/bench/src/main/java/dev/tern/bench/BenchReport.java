@@ -38,6 +38,7 @@ public record BenchReport(
     @Nullable HonestTimes honest,
     @Nullable Rush rush,
     ComputeAgents.@Nullable Report followers,
+    @Nullable Aftermath aftermath,
     @Nullable GiantRun giant,
     long boundMs,
     CheckReport check) {
@@ -96,15 +97,17 @@ public record BenchReport(
     return text.append('\n').append(summary()).append('\n').toString();
   }
 
+  static long controllerMb(Map<Role, Usage> usage) {
+    return Role.CONTROLLERS.stream()
+        .filter(usage::containsKey)
+        .map(usage::get)
+        .mapToLong(Usage::memoryMb)
+        .sum();
+  }
+
   /** The run in one line. */
   public String summary() {
     Latency install = check.install();
-    long controllerMb =
-        Role.CONTROLLERS.stream()
-            .filter(usage::containsKey)
-            .map(usage::get)
-            .mapToLong(Usage::memoryMb)
-            .sum();
     return format(
             "%s: %d simulated switches, %.0f changes/s, %d not saved; install p50 %.2f ms, p99 %.2f ms,"
                 + " p99.9 %.2f ms, worst %.2f ms; controllers %d MB; ",
@@ -116,7 +119,7 @@ public record BenchReport(
             install.p99Ms(),
             install.p999Ms(),
             install.worstMs(),
-            controllerMb)
+            controllerMb(usage))
         + (scenario == Scenario.WIDE
             ? format("other tenants p99 %.2f ms; ", check.otherTenants().p99Ms())
             : "")
@@ -147,6 +150,7 @@ public record BenchReport(
                 .contains(scenario)
             ? format("%d 429s, %d reloads; ", load.statuses().getOrDefault("429", 0L), reloads)
             : "")
+        + (aftermath == null ? "" : aftermath.summary(check))
         + (check.afterReturn().count() == 0
             ? ""
             : format(

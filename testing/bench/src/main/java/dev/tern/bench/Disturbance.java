@@ -15,12 +15,14 @@ import dev.tern.launcher.Role;
 import dev.tern.launcher.Severity;
 import dev.tern.launcher.Targets;
 import dev.tern.node.Pause;
+import dev.tern.node.map.Attendance;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scenario's part while the load is measured. A fault begins a quarter of the way in, so that the
@@ -77,6 +79,14 @@ public record Disturbance(
     Duration calm = hold.dividedBy(6);
     hit(cluster, chaos, besides, calm);
     Pause.sleep(calm);
+  }
+
+  /** Null unless nodes stay away until they are replaced. Call it together with {@link #play}. */
+  @Nullable Aftermath watch(LocalCluster cluster, Duration measured) {
+    boolean replaced =
+        (scenario == Scenario.ZONE || scenario == Scenario.PAIR)
+            && hold.toNanos() > Attendance.LOST_NANOS;
+    return replaced ? Aftermath.watch(cluster, measured.dividedBy(4), hold) : null;
   }
 
   private void hit(LocalCluster cluster, Chaos chaos, Fault fault, Duration after) {

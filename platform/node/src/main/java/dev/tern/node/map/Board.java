@@ -172,8 +172,7 @@ final class Board {
   /** The nodes that could take a place in the shard, now or when they are back. */
   Stream<Hand> outsiders(int shard) {
     List<String> holders = shards.get(shard).holders();
-    return hands().stream()
-        .filter(hand -> eligible(hand) && !holders.contains(hand.name()));
+    return hands().stream().filter(hand -> eligible(hand) && !holders.contains(hand.name()));
   }
 
   /**

@@ -26,8 +26,8 @@ public final class Planner {
    * Gives the map itself if there is nothing to do now, or else the one to follow it.
    *
    * @param ageNanos how long the map has been in force
-   * @param logicalCosts the cores that each logical shard costs a node. Chassis shards cost alike, since they
-   *     get their switches in turn
+   * @param logicalCosts the cores that each logical shard costs a node. Chassis shards cost alike,
+   *     since they get their switches in turn
    */
   public static ShardMap next(
       ShardMap map,

@@ -95,7 +95,8 @@ class PlannerTest {
               0,
               now - life.since,
               life.absences,
-              new Readiness(map.number(), map.wanted(layer, name), map.yielding(layer, name), life.rules))
+              new Readiness(
+                  map.number(), map.wanted(layer, name), map.yielding(layer, name), life.rules))
           : new Attendance(now - life.since, 0, life.absences, Readiness.COLD);
     }
 
