@@ -168,6 +168,10 @@ final class Allowance {
     lines.values().forEach(line -> inLine -= line.remove(control) ? 1 : 0);
   }
 
+  boolean anyInLine() {
+    return inLine > 0;
+  }
+
   /** A switch that waits for room, if there is some for it now. */
   @Nullable SwitchControl nextInLine() {
     if (inLine > 0) {

@@ -343,7 +343,7 @@ public final class Driver {
     if (ended != null) {
       sectors.forEach(sector -> sector.survey(ended.whole));
       long usualNanos = allowance.usualNanos();
-      boolean quiet = sectors.stream().allMatch(Sector::quiet);
+      boolean quiet = !allowance.anyInLine() && sectors.stream().allMatch(Sector::quiet);
       news.add(
           () -> {
             outlet.ticking = false;
