@@ -20,6 +20,9 @@ final class Pulse {
   private static final int UNSTEADY = 4;
   private static final int IDLE_TICKS = 100;
 
+  /** If the twin is often this late too, slow pings are the network's doing and not a switch's. */
+  private static final int JITTERY_TICKS = 2;
+
   private static final long ON_TIME_NANOS = MILLISECONDS.toNanos(2);
   static final int MOST_PATIENCE_TICKS = 100;
 
@@ -143,6 +146,9 @@ final class Pulse {
   int twinTicks(Peaks lateTicks) {
     long slow = 5 * Math.max(pathNanos + seldomLateNanos, busyNanos()) / Pace.TICK_NANOS;
     long jitter = Math.max(4 * lateTicks.often(), 3 * lateTicks.repeatedly()) - 2;
+    if (lateTicks.often() >= JITTERY_TICKS) {
+      jitter = Math.max(jitter, 3 * slowTrips.often() / 2 / Pace.TICK_NANOS);
+    }
     long ticks = unanswered > UNSTEADY ? MOST_PATIENCE_TICKS : Math.max(slow, jitter);
     return (int) Math.max(takeoverTicks, Math.min(ticks, MOST_PATIENCE_TICKS));
   }

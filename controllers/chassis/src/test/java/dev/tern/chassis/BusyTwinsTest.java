@@ -140,6 +140,20 @@ class BusyTwinsTest {
         });
   }
 
+  @Test
+  void stallsThatKeepOutlastingThePatienceLengthenIt() {
+    var story = new TwinStory(1, 8, 4);
+    int dumps = 0;
+    for (int stall = 0; stall < 6; stall++) {
+      dumps = stall == 3 ? story.dumps() : dumps;
+      story.bed.world.cut("chassis-0", "chassis-1");
+      story.bed.world.after(ofMillis(100), story.bed.world::heal);
+      story.play(ofSeconds(2), ofMillis(50));
+    }
+    story.expectEachToServeItsOwn();
+    assertThat(story.dumps()).isEqualTo(dumps);
+  }
+
   private static Duration jitter(Random random) {
     return ofMillis(random.nextInt(12) == 0 ? random.nextInt(20, 100) : random.nextInt(1, 5));
   }
