@@ -41,7 +41,7 @@ At 2,000 changes a second and two replicas, 10 µs more are 0.04 of the controll
 The node loads a second feed beside the first, and stores its snapshot on the background loop. When both stand at one group and hold no part, it compares each
 kept switch's digest, record and tenants, and puts the new store under the live fleets. The drivers hold only digests and edits that never change, so they notice nothing.
 
-- **Giving a shard up needs no load.** The replica hangs up at once, and the store computes its tables for nobody. The node swaps to a smaller feed 5 to 10 s later, so that several losses cost one load.
+- **Giving a shard up needs no load.** The replica hangs up at once, and the store computes its tables for nobody. The node swaps to a smaller feed 5 to 10 s later, so that several losses cost one load. If it keeps three quarters of its shards, it waits 5 to 10 minutes.
 - **Feeds that differ.** The plan was to call the move off. But if the old store is the wrong one, that never heals. The node now takes the newer store as after a restart, and reads its tables.
 - **Parts that are always held.** Under a stream of large changes the moment for a swap never comes, so the node stops taking groups until it does. It waits 0.2 s first if a shard has no driver, and else 5 s.
   The first version held lulls that doubled from 20 ms, half a second apart. In `LargeChangeTest` it had not healed after 3 s, and one lull that ends with the moment takes 0.5 s.

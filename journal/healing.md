@@ -71,8 +71,6 @@ One run each of `tern bench --zones 3 --logical 6 --chassis 9`. The checker pass
 
 ## What is left
 
-- The counts of shards are those of the founding. Doubling them by overlapping pairs is not built, so `tern resize` keeps the second tier for that, and so does a new rules version.
-- The map has no rules version. The first release after this one must keep a node of other rules from being chosen as an heir.
-- The leader's pace of groups still counts the nodes of its cluster file.
+- The count of chassis shards is that of the founding, so `tern resize` keeps the second tier for more, and so does a new rules version. The logical shards [double](doubling.md).
 - A chassis node that starts while it reaches no input controller goes by its file, and does not ask its peers for a map. That is safe, since the switch fences every writer.
 - A node that is heard but does no work, such as one cut off from the layer above, is not replaced.
