@@ -85,6 +85,8 @@ public final class ConfigMachine {
 
   private volatile Map<Integer, Integer> shares = Map.of();
 
+  private volatile Map<String, Resource> switchesByName = Map.of();
+
   /** Null until it is asked for, since writes must copy whatever a catalog shares. */
   private volatile @Nullable Catalog catalog;
 
@@ -233,12 +235,29 @@ public final class ConfigMachine {
     return () -> whole.view(access, whole.resource(access, name));
   }
 
+  /** The same for an operator, who gets null for a missing resource and so needs no hint. */
+  public @Nullable View lookUpIfPresent(Access operator, ResourceName name) {
+    Supplier<View> found;
+    synchronized (this) {
+      found = state.store.keyOf(name) == Resource.NO_KEY ? null : lookUp(operator, name);
+    }
+    return found == null ? null : found.get();
+  }
+
   /** The switches as of the last whole entry, by name. Later writes copy no table for this. */
   public synchronized Stream<Resource> switches() {
     return state.store.switches.inOrder().values().stream();
   }
 
-  /** The same for the external networks. */
+  /** One of them, without the lock. It throws a {@link Refusal} if there is none. */
+  public Switch switchCalled(String name) {
+    if (switchesByName.get(name) instanceof Switch node) {
+      return node;
+    }
+    throw Refusal.missing(ResourceName.ofSwitch(name));
+  }
+
+  /** As {@link #switches}, for the external networks. */
   public synchronized List<ExternalNetwork> externalNetworks() {
     return state
         .store
@@ -278,6 +297,7 @@ public final class ConfigMachine {
 
   private void showApplied() {
     catalog = null;
+    switchesByName = state.store.switches.inOrder();
     shares = state.store.shares();
     appliedLog =
         new AppliedLog(

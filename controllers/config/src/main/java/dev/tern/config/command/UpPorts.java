@@ -141,9 +141,14 @@ public final class UpPorts {
     return count;
   }
 
+  /** The number of the first event that is kept. */
+  public synchronized long oldest() {
+    return Math.max(loaded, count - KEPT_EVENTS);
+  }
+
   /** Up to {@code limit} events from a number on, or null if that one is no longer kept. */
   public synchronized @Nullable List<Event> from(long first, int limit) {
-    if (first < Math.max(loaded, count - KEPT_EVENTS)) {
+    if (first < oldest()) {
       return null;
     }
     List<Event> found = new ArrayList<>();
@@ -155,8 +160,7 @@ public final class UpPorts {
 
   /** All the events that are kept from a number on. */
   public synchronized List<Event> since(long first) {
-    long oldest = Math.max(loaded, count - KEPT_EVENTS);
-    return Objects.requireNonNull(from(Math.max(first, oldest), KEPT_EVENTS));
+    return Objects.requireNonNull(from(Math.max(first, oldest()), KEPT_EVENTS));
   }
 
   /** Just after a snapshot was loaded, takes back the last events before it, as far as they go. */

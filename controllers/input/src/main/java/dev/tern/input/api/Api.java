@@ -182,7 +182,7 @@ public final class Api implements RequestHandler {
     }
     CompletableFuture<Void> barrier =
         route.check() == Routes.Check.BARRIER && (revocable || !request.reads())
-            ? configuration.caughtUp()
+            ? configuration.caughtUp(request)
             : null;
     var call = new Call(request, who.caller, who.access, match.variables(), barrier);
     if (request.reads()) {

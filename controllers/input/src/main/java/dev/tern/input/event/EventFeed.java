@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class EventFeed {
   /**
    * What the feed is made from.
    *
+   * @param nextGroup gives the first group from one on that may have a change for this follower
    * @param wanted which changes this follower may see
    * @param installed says whether a change is installed just now
    * @param installedThrough the group through which every change is, whoever follows
@@ -47,6 +49,7 @@ final class EventFeed {
    */
   record Source(
       GroupHistory history,
+      LongUnaryOperator nextGroup,
       Predicate<SavedChange> wanted,
       Function<Reach, CompletableFuture<Boolean>> installed,
       LongSupplier installedThrough,
@@ -147,7 +150,15 @@ final class EventFeed {
   /** Adds candidates until there are enough, and returns the place after the last one seen. */
   private Place scan(Place from, int enough, List<Candidate> candidates) {
     Place next = from;
-    for (Entry entry : source.history.from(from.group(), Long.MAX_VALUE, SCANNED_BYTES)) {
+    for (long bytes = 0; bytes < SCANNED_BYTES; ) {
+      long group = source.nextGroup.applyAsLong(next.group());
+      next = group > next.group() ? new Place(group, 0) : next;
+      List<Entry> kept = source.history.from(group, 1, SCANNED_BYTES);
+      if (kept.isEmpty()) {
+        break;
+      }
+      Entry entry = kept.getFirst();
+      bytes += entry.encoded().length;
       for (SavedChange change : entry.changes()) {
         if (change.index() >= next.index()) {
           if (candidates.size() == enough) {

@@ -1,10 +1,8 @@
 package dev.tern.input.event;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.command.Altered;
-import dev.tern.config.command.Caller;
 import dev.tern.config.field.Literals;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
@@ -54,6 +52,7 @@ public record EventRoutes(
     PortStates ports,
     Workers workers) {
   private static final int LONGEST_PAGE = 1000;
+  private static final int FEW_RESOURCES = 8;
 
   /** Past this size, a page only names resources. */
   private static final int RESOURCE_BYTES = 8 << 20;
@@ -96,17 +95,11 @@ public record EventRoutes(
             (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE)),
             call.duration("wait", Duration.ZERO),
             call.flag("resources"));
-    CompletableFuture<Void> caughtUp = configuration.caughtUp(call);
-    return name.isEmpty()
-        ? caughtUp.thenComposeAsync(_ -> follow(call, asked, null), workers.bulk(call))
-        : caughtUp
-            .thenCompose(_ -> find(name))
-            .thenComposeAsync(node -> follow(call, asked, node), workers.bulk(call));
-  }
-
-  private CompletableFuture<Switch> find(String name) {
-    return configuration.peek(
-        machine -> (Switch) machine.resource(Caller.OPERATOR, ResourceName.ofSwitch(name)));
+    return configuration
+        .caughtUp(call)
+        .thenComposeAsync(
+            _ -> follow(call, asked, name.isEmpty() ? null : configuration.switchCalled(name)),
+            workers.following(call));
   }
 
   /**
@@ -123,25 +116,19 @@ public record EventRoutes(
               && change.reach().switches().contains(node.key())) {
             written.set(true);
           }
-          return interest.wants(change);
+          return interest.wants(change, followers.decoded);
         };
     return poll(call, asked, interest, wanted, start, written::get)
         .thenCompose(
-            news ->
-                node == null || !written.get()
-                    ? completedFuture(news)
-                    : find(node.name())
-                        .thenApply(
-                            now -> {
-                              if (now.key() != node.key()) {
-                                throw registeredSince(node);
-                              }
-                              return news;
-                            }))
-        .thenCompose(
-            news ->
-                Workers.ifWanted(
-                    call, workers.bulk(call), () -> print(news, interest, asked.resources)));
+            news -> {
+              if (node != null
+                  && written.get()
+                  && configuration.switchCalled(node.name()).key() != node.key()) {
+                throw registeredSince(node);
+              }
+              return Workers.ifWanted(
+                  call, workers.following(call), () -> print(news, interest, asked.resources));
+            });
   }
 
   private CompletableFuture<News> poll(
@@ -155,12 +142,13 @@ public record EventRoutes(
         new EventFeed(
             new EventFeed.Source(
                 history,
+                group -> followers.index.nextGroup(interest, group),
                 wanted,
-                reach -> waits.installed(reach, workers.bulk(call)),
+                reach -> waits.installed(reach, workers.following(call)),
                 waits.recorder()::through,
-                workers.bulk(call)),
+                workers.following(call)),
             configuration.levels().current());
-    var poll = new LongPoll(call, configuration, asked.longest, workers.bulk(call));
+    var poll = new LongPoll(call, configuration, asked.longest, workers.following(call));
     BooleanSupplier over = () -> poll.over() || feed.isDue(System.nanoTime());
     var watch = new AtomicReference<>(followers.watch(interest, over));
     return poll.until(
@@ -169,7 +157,8 @@ public record EventRoutes(
           if (requireNonNull(watch.get()).woken().isDone()) {
             watch.set(followers.watch(interest, over));
           }
-          PortFeed ports = last.ports().look(configuration.upPorts(), interest, asked.limit);
+          PortFeed ports =
+              last.ports().look(configuration.upPorts(), followers.index, interest, asked.limit);
           return feed.look(last.changes().cursor(), asked.limit, System.nanoTime())
               .thenApply(page -> new News(page, ports));
         },
@@ -230,16 +219,23 @@ public record EventRoutes(
   }
 
   /**
-   * Gives resources as they are now. Thousands follow a switch, and must not each take a catalog.
+   * Gives resources as they are now. Thousands follow a switch, and must neither each take a
+   * catalog for a port, nor the machine's lock for each of many.
    */
   private Function<ResourceName, @Nullable View> reader(Interest interest) {
-    if (interest.hasSwitch()) {
-      return name -> configuration.lookUp(interest.reader(), name);
-    }
-    Catalog catalog = configuration.current();
-    return name -> {
-      Resource resource = catalog.find(name);
-      return resource == null ? null : catalog.view(interest.reader(), resource);
+    return new Function<>() {
+      private int singles = interest.hasSwitch() ? FEW_RESOURCES : 0;
+      private @Nullable Catalog catalog;
+
+      @Override
+      public @Nullable View apply(ResourceName name) {
+        if (singles-- > 0) {
+          return configuration.lookUp(interest.reader(), name);
+        }
+        catalog = catalog == null ? configuration.current() : catalog;
+        Resource resource = catalog.find(name);
+        return resource == null ? null : catalog.view(interest.reader(), resource);
+      }
     };
   }
 
@@ -254,12 +250,12 @@ public record EventRoutes(
     SavedChange change = event.change();
     List<Altered.Step> steps = List.of();
     if (change != null) {
-      Altered altered = change.altered();
-      if (altered.revision() != 0) {
-        json.writeNumberProperty("revision", altered.revision());
+      DecodedChanges.Decoded decoded = followers.decoded.of(change);
+      if (decoded.revision() != 0) {
+        json.writeNumberProperty("revision", decoded.revision());
       }
-      change.origin().writeTo(json, reader);
-      steps = interest.steps(change);
+      decoded.origin().writeTo(json, reader);
+      steps = interest.steps(change, decoded.steps());
     }
     json.writeArrayPropertyStart("ops");
     for (Altered.Step step : steps) {

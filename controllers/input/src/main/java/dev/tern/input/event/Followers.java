@@ -29,6 +29,8 @@ public final class Followers {
    */
   record Watch(Interest interest, BooleanSupplier over, Mark from, CompletableFuture<Mark> woken) {}
 
+  final EventIndex index;
+  final DecodedChanges decoded = new DecodedChanges();
   private final GroupHistory history;
   private final Supplier<UpPorts> ports;
   private final BooleanSupplier ready;
@@ -49,6 +51,7 @@ public final class Followers {
     this.history = history;
     this.ports = ports;
     this.ready = ready;
+    index = new EventIndex(history, ports);
     later = CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS, worker);
   }
 

@@ -9,6 +9,7 @@ import dev.tern.model.Resource;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * The part of the feed that a follower gets. A tenant is matched by key, so it sees nothing of an
@@ -17,48 +18,68 @@ import java.util.List;
  * @param switchKey the switch whose ports it follows, or {@link Resource#NO_KEY}
  */
 record Interest(Access reader, int switchKey) {
+  /** The topic of a change whose ports' switches are not known. */
+  static final int ANY_SWITCH = Integer.MIN_VALUE;
+
   /** Whom a stretch of the feed may concern. */
   static final class Concerned {
-    private final IntSet tenants = new IntOpenHashSet();
-    private final IntSet switches = new IntOpenHashSet();
+    private final IntSet topics = new IntOpenHashSet();
     private boolean any;
-    private boolean allSwitches;
 
     void add(SavedChange change) {
       any = true;
-      tenants.addAll(change.reach().tenants());
-      switches.addAll(change.reach().switches());
-      if (change.placed() == null) {
-        allSwitches = true;
-      } else {
-        change.placed().forEach(at -> switches.add(at.switchKey()));
-      }
+      topicsOf(change, topics::add);
     }
 
     void add(UpPorts.Event event) {
       any = true;
-      tenants.add(event.tenantKey());
-      switches.add(event.switchKey());
+      topicsOf(event, topics::add);
     }
 
     boolean includes(Interest interest) {
-      return interest.hasSwitch()
-          ? allSwitches || switches.contains(interest.switchKey)
-          : interest.reader.isOperator() ? any : tenants.contains(interest.reader.key());
+      return interest.wantsAll()
+          ? any
+          : topics.contains(interest.topic())
+              || (interest.hasSwitch() && topics.contains(ANY_SWITCH));
     }
+  }
+
+  /** A topic is a switch's key, or a tenant's negated. */
+  static void topicsOf(SavedChange change, IntConsumer topics) {
+    change.reach().tenants().forEach(key -> topics.accept(-key));
+    change.reach().switches().forEach(topics::accept);
+    if (change.placed() == null) {
+      topics.accept(ANY_SWITCH);
+    } else {
+      change.placed().forEachSwitch(topics);
+    }
+  }
+
+  static void topicsOf(UpPorts.Event event, IntConsumer topics) {
+    topics.accept(-event.tenantKey());
+    topics.accept(event.switchKey());
+  }
+
+  boolean wantsAll() {
+    return !hasSwitch() && reader.isOperator();
+  }
+
+  int topic() {
+    return hasSwitch() ? switchKey : -reader.key();
   }
 
   boolean hasSwitch() {
     return switchKey != Resource.NO_KEY;
   }
 
-  boolean wants(SavedChange change) {
-    if (!hasSwitch()) {
-      return reader.isOperator() || change.altersFor(reader);
+  /** A change's reach also has the tenants that it only touched. */
+  boolean wants(SavedChange change, DecodedChanges decoded) {
+    if (hasSwitch() && change.placed() != null) {
+      return !change.placed().on(switchKey).isEmpty();
     }
-    return change.placed() == null
-        ? !steps(change).isEmpty()
-        : change.placed().stream().anyMatch(at -> at.switchKey() == switchKey);
+    return wantsAll()
+        || ((hasSwitch() || change.reach().tenants().contains(reader.key()))
+            && !steps(change, decoded.of(change).steps()).isEmpty());
   }
 
   boolean wants(UpPorts.Event event) {
@@ -68,14 +89,9 @@ record Interest(Access reader, int switchKey) {
   }
 
   /** What it is told of a change. If the ports' switches are not known, it hears of every port. */
-  List<Altered.Step> steps(SavedChange change) {
-    List<Altered.Step> all = change.altered().steps(change.change().ops());
+  List<Altered.Step> steps(SavedChange change, List<Altered.Step> all) {
     if (hasSwitch() && change.placed() != null) {
-      return change.placed().stream()
-          .filter(at -> at.switchKey() == switchKey)
-          .distinct()
-          .map(at -> all.get(at.step()))
-          .toList();
+      return change.placed().on(switchKey).intStream().mapToObj(all::get).toList();
     }
     return all.stream()
         .filter(step -> !hasSwitch() || step.target().kind() == Kind.PORT)

@@ -16,7 +16,8 @@ public record PortFeed(List<UpPorts.Event> events, long next) {
   /** Comes before {@code next} at the end of an {@link EventCursor}. */
   public static final char MARK = '~';
 
-  private static final int SCANNED = 8192;
+  private static final int ROUNDS = 1024;
+  private static final int AT_ONCE = 8;
 
   /** Where a cursor left off; or from now on, if it is empty or of release 0.2.0. */
   static PortFeed at(String cursor, UpPorts ports) {
@@ -29,20 +30,19 @@ public record PortFeed(List<UpPorts.Event> events, long next) {
   }
 
   /** Up to {@code limit} further events that are of interest. */
-  PortFeed look(UpPorts ports, Interest interest, int limit) {
-    List<UpPorts.Event> scanned = ports.from(next, SCANNED);
-    if (scanned == null) {
-      throw new ApiException(410, "the cursor's port events have left this controller's history");
-    }
+  PortFeed look(UpPorts ports, EventIndex index, Interest interest, int limit) {
     List<UpPorts.Event> found = new ArrayList<>();
-    int seen = 0;
-    while (seen < scanned.size() && found.size() < limit) {
-      UpPorts.Event event = scanned.get(seen++);
-      if (interest.wants(event)) {
-        found.add(event);
+    long at = next;
+    for (int round = 0; round < ROUNDS && found.size() < limit && at < ports.next(); round++) {
+      at = index.nextPortEvent(interest, at);
+      List<UpPorts.Event> some = ports.from(at, Math.min(AT_ONCE, limit - found.size()));
+      if (some == null) {
+        throw new ApiException(410, "the cursor's port events have left this controller's history");
       }
+      some.stream().filter(interest::wants).forEach(found::add);
+      at += some.size();
     }
-    return new PortFeed(found, next + seen);
+    return new PortFeed(found, at);
   }
 
   void writeTo(JsonGenerator json) {

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RecentGroups {
   private static final Logger LOG = LoggerFactory.getLogger(RecentGroups.class);
-  private static final int FORMAT = 6;
+  private static final int FORMAT = 7;
 
   /** That of release 0.5.0, which this one only adds to. */
   private static final int FORMER_FORMAT = 5;

@@ -24,7 +24,7 @@ import tools.jackson.core.JsonGenerator;
  * @param encoded the {@code AuditTrail} stores these bytes, so their form cannot change
  */
 public record SavedChange(
-    int index, Reach reach, boolean idle, @Nullable List<Altered.Placed> placed, ByteBuf encoded) {
+    int index, Reach reach, boolean idle, @Nullable PlacedSteps placed, ByteBuf encoded) {
   private static final int IDLE = 1;
   private static final int PLACED = 2;
 
@@ -52,13 +52,6 @@ public record SavedChange(
   public Altered altered() {
     ByteBuf in = encoded.duplicate();
     return Altered.read(in.skipBytes(in.readInt()));
-  }
-
-  /** Whether it altered something of a tenant's. Its reach also has those that it only touched. */
-  public boolean altersFor(Access tenant) {
-    return reach.tenants().contains(tenant.key())
-        && altered().steps(change().ops()).stream()
-            .anyMatch(step -> step.target().owner().equals(tenant.tenant()));
   }
 
   /** What it records, if it is no change. */
@@ -94,13 +87,7 @@ public record SavedChange(
     Wire.writeList(out, answer.tenants(), (to, key) -> Wire.writeVarLong(to, key));
     Wire.writeList(out, answer.switches(), (to, key) -> Wire.writeVarLong(to, key));
     out.writeByte(PLACED | (altered.isNothing(group.changes().get(index).ops().size()) ? IDLE : 0));
-    Wire.writeList(
-        out,
-        altered.placed(),
-        (to, at) -> {
-          Wire.writeVarLong(to, at.step());
-          Wire.writeVarLong(to, at.switchKey());
-        });
+    PlacedSteps.write(out, altered.placed());
     out.writeInt(0);
     int start = out.writerIndex();
     altered.write(out.writeInt(change.length).writeBytes(change));
@@ -114,11 +101,7 @@ public record SavedChange(
     List<Integer> switches = Wire.readList(in, Wire::readVarInt);
     int flags = in.readByte();
     var reach = new Reach(group, tenants, switches, group, (flags & IDLE) == 0);
-    List<Altered.Placed> placed =
-        (flags & PLACED) == 0
-            ? null
-            : Wire.readList(
-                in, from -> new Altered.Placed(Wire.readVarInt(from), Wire.readVarInt(from)));
+    PlacedSteps placed = (flags & PLACED) == 0 ? null : PlacedSteps.read(in);
     return new SavedChange(index, reach, (flags & IDLE) != 0, placed, in.readSlice(in.readInt()));
   }
 }

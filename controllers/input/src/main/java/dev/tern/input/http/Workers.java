@@ -23,6 +23,7 @@ public final class Workers implements AutoCloseable {
 
   private static final int BULK_THREADS = 4;
   private static final int HOUSEKEEPING = -1;
+  private static final int FOLLOWERS = -2;
 
   private final FairPool bulk;
   private final FairPool compilers;
@@ -60,6 +61,13 @@ public final class Workers implements AutoCloseable {
             job.run();
           });
     };
+  }
+
+  /**
+   * For following events, which thousands of hypervisors do. No operator's work waits behind it.
+   */
+  public Executor following(Call call) {
+    return call.access().isOperator() ? lane(bulk, FOLLOWERS, BULK_THREADS - 1, call) : bulk(call);
   }
 
   /** For the controller's own periodic work. */

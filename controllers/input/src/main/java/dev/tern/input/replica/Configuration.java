@@ -25,8 +25,10 @@ import dev.tern.input.http.Call;
 import dev.tern.input.http.Etags;
 import dev.tern.input.http.Workers;
 import dev.tern.model.Resource;
+import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Conditions;
+import dev.tern.node.http.Request;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,12 +46,20 @@ import org.jspecify.annotations.Nullable;
  * thread, which every change waits for: move anything slow to another.
  */
 public final class Configuration {
+  private static final long FOLLOWERS_PAUSE_MILLIS = 10;
+
+  private final PacedBarrier followers;
   private final ConfigMachine machine;
   private final ReplicatedLog<Result> log;
 
   public Configuration(ConfigMachine machine, ReplicatedLog<Result> log) {
     this.machine = machine;
     this.log = log;
+    followers =
+        new PacedBarrier(
+            this::caughtUp,
+            CompletableFuture.delayedExecutor(
+                FOLLOWERS_PAUSE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run));
   }
 
   /** Who the caller is as far as this node has applied the log, or null. */
@@ -102,9 +112,14 @@ public final class Configuration {
     return log.readBarrier();
   }
 
+  /** The same for a request. Those that follow one switch come in thousands, and share it. */
+  public CompletableFuture<Void> caughtUp(Request request) {
+    return request.reads() && request.parameter("switch") != null ? followers.pass() : caughtUp();
+  }
+
   /** The same for a call, which may have asked for that already. */
   public CompletableFuture<Void> caughtUp(Call call) {
-    return Objects.requireNonNullElseGet(call.barrier(), this::caughtUp);
+    return Objects.requireNonNullElseGet(call.barrier(), () -> caughtUp(call.request()));
   }
 
   /** Runs a query on a worker. It sees every change that was acknowledged before the call. */
@@ -139,11 +154,12 @@ public final class Configuration {
 
   /** One resource as this node has applied it, at no cost to the changes that follow; or null. */
   public @Nullable View lookUp(Access reader, ResourceName name) {
-    try {
-      return machine.lookUp(reader, name).get();
-    } catch (Refusal _) {
-      return null;
-    }
+    return machine.lookUpIfPresent(reader, name);
+  }
+
+  /** As this node has applied it, with no wait. It throws a {@link Refusal} if there is none. */
+  public Switch switchCalled(String name) {
+    return machine.switchCalled(name);
   }
 
   /** As {@link #current}, for the switches alone, at no cost to the changes that follow. */

@@ -36,6 +36,7 @@ class EventFeedTest {
   private final EventFeed.Source source =
       new EventFeed.Source(
           groups.history,
+          group -> group,
           _ -> true,
           reach ->
               completedFuture(
