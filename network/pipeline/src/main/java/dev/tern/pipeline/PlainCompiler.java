@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Compiles one tenant from scratch, and keeps no state. It is the reference that the incremental
@@ -33,6 +34,14 @@ public final class PlainCompiler {
   /** Hands over each rule once, with its cause, and returns the span. */
   public static SortedSet<Integer> compile(
       Collection<? extends Resource> resources, BiConsumer<UniversalRule, Cause> out) {
+    return compile(resources, _ -> true, out);
+  }
+
+  /** The same, with only the rules of some of the resources. */
+  public static SortedSet<Integer> compile(
+      Collection<? extends Resource> resources,
+      Predicate<Resource> wanted,
+      BiConsumer<UniversalRule, Cause> out) {
     SortedSet<Integer> span = new TreeSet<>();
     Map<Integer, SortedSet<Integer>> hostsOfGroup = new HashMap<>();
     for (Resource resource : resources) {
@@ -45,6 +54,9 @@ public final class PlainCompiler {
     }
     Facts facts = Facts.among(resources);
     for (Resource resource : resources) {
+      if (!wanted.test(resource)) {
+        continue;
+      }
       Recipe recipe = Pipeline.recipe(resource);
       List<Recipe.Fact> read = facts.readBy(recipe);
       var whole = new Cause(resource, 0);

@@ -10,8 +10,10 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.field.Resources;
 import dev.tern.config.schema.Access;
+import dev.tern.config.schema.Claim;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.Operation.Verb;
+import dev.tern.config.schema.PortSchema;
 import dev.tern.config.schema.Schema;
 import dev.tern.config.schema.View;
 import dev.tern.config.schema.Views;
@@ -22,6 +24,7 @@ import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
 import dev.tern.node.Suggestions;
 import dev.tern.stream.Position;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -97,7 +100,7 @@ public final class Catalog implements Resources {
     Resource owner = find(Kind.TENANT, tenant);
     return owner == null
         ? List.of()
-        : Stream.concat(Stream.of(owner), store.holdings(tenant).all().stream()).toList();
+        : Stream.concat(Stream.of(owner), store.holdings(tenant).all(false).stream()).toList();
   }
 
   /** Passes on the key of each switch on which the tenant has a seat. It reads no resource. */
@@ -200,6 +203,29 @@ public final class Catalog implements Resources {
             ? resource(access, ResourceName.ofTenant(tenant)).key()
             : Resource.SYSTEM_TENANT;
     return store.after(holder, kind, after == null ? "" : after).iterator();
+  }
+
+  /** The tenant's ports with an address, by name. Each subnet may have one. */
+  public List<Resource> portsWithIp(int tenant, int ip) {
+    return ports(all(tenant, Kind.SUBNET).map(in -> PortSchema.IPS.claim(tenant, in.key(), ip)));
+  }
+
+  /** The same for a MAC, of which each network may have one. */
+  public List<Resource> portsWithMac(int tenant, long mac) {
+    return ports(all(tenant, Kind.NETWORK).map(in -> PortSchema.MACS.claim(tenant, in.key(), mac)));
+  }
+
+  /** The port of any tenant that may have the id, or none. */
+  public List<Resource> portsWithId(String ifaceId) {
+    return ports(Stream.of(PortSchema.claimOf(ifaceId)));
+  }
+
+  private List<Resource> ports(Stream<Claim> claims) {
+    return claims
+        .flatMap(claim -> Stream.ofNullable(store.owner(claim)))
+        .filter(Port.class::isInstance)
+        .sorted(Comparator.comparing(Resource::name))
+        .toList();
   }
 
   /**

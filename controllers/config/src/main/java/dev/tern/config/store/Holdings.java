@@ -149,13 +149,14 @@ public final class Holdings extends Holder {
     return names;
   }
 
-  /** Ordered by kind and then name. */
-  List<Resource> all() {
+  /** Ordered by kind and then name. If it is urgent, several threads may share the work. */
+  List<Resource> all(boolean urgent) {
     record Named(Kind kind, String name, int row) {}
     var rows = new IntArrayList(records.size());
     records.forEach(rows::add);
     // Decoded in order, they lie in memory as they will be read.
-    return StreamSupport.intStream(rows.spliterator(), rows.size() > Clearance.RESOURCES_PER_TASK)
+    return StreamSupport.intStream(
+            rows.spliterator(), urgent && rows.size() > Clearance.RESOURCES_PER_TASK)
         .mapToObj(row -> new Named(records.kind(row), records.name(row), row))
         .sorted(Comparator.comparing(Named::kind).thenComparing(Named::name))
         .map(each -> records.resource(each.row))

@@ -377,7 +377,7 @@ public final class Store implements Resources {
   /** What refers to the resource, by kind and then key. For a tenant, all that it owns. */
   public List<Resource> referrers(Resource resource) {
     if (resource instanceof Tenant) {
-      return holdings(resource.key()).all();
+      return holdings(resource.key()).all(true);
     }
     return referrerIdsInOrder(resource).mapToObj(this::get).toList();
   }
@@ -402,7 +402,10 @@ public final class Store implements Resources {
   /** The first of the {@link #referrers}, found without sorting or fetching the rest. */
   public Optional<Resource> firstReferrer(Resource resource) {
     if (resource instanceof Tenant) {
-      return referrers(resource).stream().findFirst();
+      return Operation.KINDS.stream()
+          .filter(Kind::inTenant)
+          .flatMap(kind -> after(resource.key(), kind, ""))
+          .findFirst();
     }
     LongList ids = referrerIds(resource);
     return ids.isEmpty()

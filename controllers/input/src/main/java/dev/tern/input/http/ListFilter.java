@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The query parameters that narrow a list. Each is null if it was not given; all must hold. */
@@ -59,6 +60,16 @@ public record ListFilter(
 
   private static <T> @Nullable T given(Call call, String name, Function<String, T> parse) {
     return call.parameter(name, parse.andThen(Optional::of), Optional.<T>empty()).orElse(null);
+  }
+
+  /** By name, the only ports of a tenant that can be wanted, or null if no index tells. */
+  public @Nullable Stream<Resource> candidates(Catalog catalog, int tenant) {
+    if (ifaceId != null) {
+      return catalog.portsWithId(ifaceId).stream().filter(port -> port.tenant() == tenant);
+    }
+    return ip != null
+        ? catalog.portsWithIp(tenant, ip).stream()
+        : mac != null ? catalog.portsWithMac(tenant, mac).stream() : null;
   }
 
   /** Takes items up to the next one that is wanted, and gives that or null. */

@@ -102,6 +102,12 @@ public record ResourceRoutes(
         workers.bulk(call),
         catalog -> {
           var items = catalog.list(call.access(), kind, call.variable("tenant"), after);
+          Resource tenant = catalog.find(ResourceName.ofTenant(call.variable("tenant")));
+          var few =
+              tenant == null ? null : ListFilter.of(call, kind).candidates(catalog, tenant.key());
+          if (few != null) {
+            items = few.filter(port -> port.name().compareTo(after) > 0).iterator();
+          }
           return page(call, catalog, kind, items, limit, PAGE_BYTES, Resource::name);
         });
   }

@@ -6,18 +6,26 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.pipeline.CompiledTenant;
+import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
+import dev.tern.pipeline.Recipe;
+import dev.tern.universal.UniversalRule;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * What a change would do to the switches' tables, found by compiling its tenants before and after.
- * A rule counts once on each switch, and a rule whose actions change counts as removed and added.
+ * What a change would do to the switches' tables, found by compiling what it affects, before and
+ * after. A rule counts once on each switch, and a rule whose actions change counts as removed and
+ * added.
  */
 final class RuleImpact {
   private record Identity(Kind kind, int key) {}
@@ -69,15 +77,27 @@ final class RuleImpact {
   private void countTenant(List<Resource> saved, List<ConfigRecord> records) {
     Map<Identity, Resource> resources = new HashMap<>();
     saved.forEach(each -> resources.put(new Identity(each.kind(), each.key()), each));
-    CompiledTenant before = PlainCompiler.compile(resources.values());
+    Set<Identity> written = new HashSet<>();
     for (ConfigRecord record : records) {
       var identity = new Identity(record.kind(), record.key());
+      written.add(identity);
       switch (record) {
         case ConfigRecord.Put(Resource resource) -> resources.put(identity, resource);
         case ConfigRecord.Delete _ -> resources.remove(identity);
       }
     }
-    CompiledTenant after = PlainCompiler.compile(resources.values());
+    Facts were = Facts.among(saved);
+    Facts are = Facts.among(resources.values());
+    Predicate<Resource> changes =
+        each -> {
+          Recipe recipe = Pipeline.recipe(each);
+          return each.kind() == Kind.SECURITY_GROUP // Its rules go where its members are.
+              || written.contains(new Identity(each.kind(), each.key()))
+              || !were.readBy(recipe).equals(are.readBy(recipe));
+        };
+    CompiledTenant before = compile(saved, changes);
+    CompiledTenant after = compile(resources.values(), changes);
+    long unchanged = before.span().equals(after.span()) ? 0 : shared(saved, changes.negate());
     var change = new RuleTally().add(before, -1).add(after, 1);
     var held = new RuleTally().add(before, 1);
     var wanted = new RuleTally().add(after, 1);
@@ -85,14 +105,28 @@ final class RuleImpact {
       if (after.span().contains(key)) {
         count(key, change.total(key, 1), change.total(key, -1));
       } else {
-        count(key, 0, held.total(key, 1));
+        count(key, 0, unchanged + held.total(key, 1));
       }
     }
     for (int key : after.span()) {
       if (!before.span().contains(key)) {
-        count(key, wanted.total(key, 1), 0);
+        count(key, unchanged + wanted.total(key, 1), 0);
       }
     }
+  }
+
+  private static CompiledTenant compile(Collection<Resource> all, Predicate<Resource> some) {
+    List<UniversalRule> rules = new ArrayList<>();
+    return new CompiledTenant(
+        PlainCompiler.compile(all, some, (rule, _) -> rules.add(rule)), rules);
+  }
+
+  /** How many rules some of the resources have on a switch that is none of theirs. */
+  private static long shared(List<Resource> all, Predicate<Resource> some) {
+    var rules = new LongAdder();
+    PlainCompiler.compile(
+        all, some, (rule, _) -> rules.add(rule.on(Resource.NO_KEY) == null ? 0 : 1));
+    return rules.sum();
   }
 
   void count(int switchKey, long adds, long removals) {

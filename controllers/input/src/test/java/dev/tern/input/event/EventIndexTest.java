@@ -10,6 +10,7 @@ import dev.tern.config.schema.Access;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.Place;
 import dev.tern.input.history.SavedChange;
+import dev.tern.input.http.ApiException;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -69,9 +70,10 @@ class EventIndexTest {
         compare(random.nextBoolean() ? second : bolt, random);
       }
     }
-    long gone = history.oldest() - 100;
+    long gone = history.oldest() - 1;
     assertThatThrownBy(() -> look(second, gone, group -> index.nextGroup(second, group)))
-        .hasMessageContaining("has left this controller's history");
+        .isInstanceOfSatisfying(
+            ApiException.class, it -> assertThat(it.response().status()).isEqualTo(410));
   }
 
   private void compare(Interest interest, Random random) {

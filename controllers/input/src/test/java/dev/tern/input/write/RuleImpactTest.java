@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RuleImpactTest {
   private record Placed(int tenant, int switchKey, EncodedRule rule) {}
@@ -28,9 +30,10 @@ class RuleImpactTest {
     return machine.dryRun(Caller.OPERATOR, change.ops(), null);
   }
 
-  @Test
-  void aDryRunCountsWhatTheChangeThenDoesToEveryTable() {
-    var changes = new RandomChanges(1, new Shape(5, 2, 12, false));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDryRunCountsWhatTheChangeThenDoesToEveryTable(boolean guests) {
+    var changes = new RandomChanges(1, new Shape(5, 2, 12, false, guests));
     var machine = new ConfigMachine();
     machine.found(1);
     machine.replay(changes.nextGroup(1).changes());
