@@ -54,7 +54,8 @@ def watch(node, ready, bench):
 
 def main(step, options, folder):
     tern = os.environ.get("TERN", "./tern")
-    bench = subprocess.Popen([tern, "bench", "--keep", "--dir", folder, "--json", f"{folder}/out.json", *options],
+    bench = subprocess.Popen([tern, "bench", "--keep", "--dir", folder, "--json", f"{folder}/out.json",
+                              f"--jvm=-Xlog:safepoint:file={folder}/%p.pauses", *options],
                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     lines = []
     reader = threading.Thread(target=lambda: lines.extend((time.time(), line) for line in bench.stdout))
@@ -82,13 +83,25 @@ def main(step, options, folder):
         for us, status in re.findall(r'"answered_us":(\d+),"status":(\d+)', read(file)):
             answers[(int(us) / 1e6 - at) // step, status == "200"] += 1
     print("s", *COLUMNS, "k200 kOther")
-    for row in range(min(14, int((end - at) / step))):
-        (t0, a), (t1, b) = (min(samples, key=lambda s: abs(s[0] - at - i * step)) for i in (row, row + 1))
-        print(f"{row * step:g}", *(f"{(b[c] - a[c]) / max(t1 - t0, 1e-3):.1f}".lstrip("0") for c in COLUMNS),
+
+    def cores(*span):
+        (t0, a), (t1, b) = (min(samples, key=lambda s: abs(s[0] - when)) for when in span)
+        return [f"{(b[c] - a[c]) / max(t1 - t0, 1e-3):.1f}".strip("0") for c in COLUMNS]
+
+    for killed in [when for when, line in lines if line.startswith("kill")][:1]:
+        print("before", *cores(killed - 7, killed - 2))
+    for row in range(min(int(os.environ.get("ROWS", 14)), int((end - at) / step))):
+        print(f"{row * step:g}", *cores(at + row * step, at + (row + 1) * step),
               *(round(answers[row, ok] / step / 1000) for ok in (True, False)))
     print("ready", *(f"{name[0]}{when - at:.1f}" for (name, _), when in ready.items() if when > at))
     report = json.loads(read(f"{folder}/out.json"))
-    print("p99 by second", *(round(second["p99_ms"]) for second in report["check"]["per_second"] if second["count"]))
+    seconds = [second for second in report["check"]["per_second"] if second["count"]]
+    print("p50/p99 in turn", *(f"{s['p50_ms']:.2g}/{s['p99_ms']:.0f}" if s["p50_ms"] < 99 else f"/{s['p99_ms']:.0f}"
+                               for s in seconds[::1 + len(seconds) // 10]))
+    pauses = sorted(int(ns) / 1e6 for file in Path(folder).glob("*.pauses")
+                    for ns in re.findall(r"Total: (\d+) ns", read(file)))
+    if pauses:
+        print(len(pauses), "pauses: p50, p90, worst", *(f"{pauses[int(q * (len(pauses) - 1))]:.1f}" for q in (.5, .9, 1)))
     print(report["load"]["statuses"], "lag p99", report["load"]["send_lag"]["p99_ms"],
           "switches", report["usage"]["switch"]["cores"], "bundles", report["check"]["switches"]["bundles"])
     print([line for _, line in lines if "simulated switches" in line][-1].partition(", ")[2])
