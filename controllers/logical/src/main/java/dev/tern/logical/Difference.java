@@ -100,6 +100,11 @@ final class Difference implements Part {
     return reached.meet(feed);
   }
 
+  /** The same as a test that keeps little alive. */
+  Predicate<Shards> audience() {
+    return reached::meet;
+  }
+
   @Override
   public long cost() {
     return cost;
@@ -169,7 +174,10 @@ final class Difference implements Part {
 
   /** What follows the rewrites. Memberships come last, since a node applies them all at once. */
   private void writeRest(Routed out, CompiledGroups groups) {
-    introductions.forEach(each -> out.add(each.audience, groups.of(each.group)));
+    for (Introduction each : introductions) {
+      Routed cached = groups.of(each.group); // Packing must not copy it.
+      out.addUnbuilt(each.audience, () -> cached, cached.bytes());
+    }
     edits.forEach(edit -> out.add(edit.audience, recordsOf(edit, groups)));
     memberships.forEach(out::add);
   }

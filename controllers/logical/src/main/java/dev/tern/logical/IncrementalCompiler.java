@@ -85,7 +85,7 @@ final class IncrementalCompiler {
         });
     var held = new ArrayList<Part>();
     for (Difference part : cheapest(differences, held)) {
-      out.add(part::concerns, part.build(groups));
+      out.add(part.audience(), part.build(groups).packed());
     }
     for (WholeTenant part : cheapest(catchUps, held)) {
       out.addUnbuilt(part::concerns, () -> recordsOf(part), part.bytes());

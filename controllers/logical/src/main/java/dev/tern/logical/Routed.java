@@ -6,7 +6,9 @@ import dev.tern.node.Shards;
 import dev.tern.stream.Feed;
 import dev.tern.stream.GroupOutput;
 import dev.tern.universal.ChassisRecord;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -28,6 +30,12 @@ final class Routed implements GroupOutput {
 
   private record Section(Predicate<Shards> audience, Supplier<Routed> records) implements Piece {}
 
+  private record Built(Predicate<Shards> audience, Routed records) implements Piece {}
+
+  /** Singles in a row: each one's switch key, length and bytes. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Run(byte[] singles) implements Piece {}
+
   private final List<Piece> pieces = new ArrayList<>();
   private long bytes = SECTION_BYTES;
 
@@ -44,7 +52,8 @@ final class Routed implements GroupOutput {
   /** Only for the feeds whose shards pass the test. */
   void add(Predicate<Shards> audience, Routed records) {
     if (!records.pieces.isEmpty()) {
-      addUnbuilt(audience, () -> records, records.bytes);
+      pieces.add(new Built(audience, records));
+      bytes += records.bytes;
     }
   }
 
@@ -62,6 +71,37 @@ final class Routed implements GroupOutput {
   /** Counts other memory that lasts as long as these records. */
   void charge(long more) {
     bytes += more;
+  }
+
+  /**
+   * The same records in a few arrays. A history holds millions, and the collector would visit and
+   * move each of them again and again.
+   */
+  Routed packed() {
+    var packed = new Routed();
+    packed.bytes = bytes;
+    for (int from = 0; from < pieces.size(); ) {
+      int to = from;
+      int length = 0;
+      for (; to < pieces.size() && pieces.get(to) instanceof Single single; to++) {
+        length += 2 * Integer.BYTES + single.record.length;
+      }
+      if (to > from) {
+        var run = ByteBuffer.allocate(length);
+        while (from < to) {
+          var single = (Single) pieces.get(from++);
+          run.putInt(single.switchKey).putInt(single.record.length).put(single.record);
+        }
+        packed.pieces.add(new Run(run.array()));
+      } else {
+        Piece piece = pieces.get(from++);
+        packed.pieces.add(
+            piece instanceof Built built
+                ? new Built(built.audience, built.records.packed())
+                : piece);
+      }
+    }
+    return packed;
   }
 
   @Override
@@ -84,9 +124,25 @@ final class Routed implements GroupOutput {
         if (single.switchKey == WHOLE_SPAN || switches.own(single.switchKey)) {
           found.add(single.record);
         }
+      } else if (piece instanceof Run run) {
+        unpack(run.singles, switches, found);
+      } else if (piece instanceof Built built && built.audience.test(switches)) {
+        built.records.collect(switches, found);
       } else if (piece instanceof Section section && section.audience.test(switches)) {
         section.records.get().collect(switches, found);
       }
+    }
+  }
+
+  private static void unpack(byte[] run, Shards switches, List<byte[]> found) {
+    var singles = ByteBuffer.wrap(run);
+    while (singles.hasRemaining()) {
+      int switchKey = singles.getInt();
+      int end = singles.getInt() + singles.position();
+      if (switchKey == WHOLE_SPAN || switches.own(switchKey)) {
+        found.add(Arrays.copyOfRange(run, singles.position(), end));
+      }
+      singles.position(end);
     }
   }
 
