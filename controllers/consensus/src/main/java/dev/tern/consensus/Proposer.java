@@ -1,6 +1,7 @@
 package dev.tern.consensus;
 
 import dev.tern.consensus.Rejection.Kind;
+import dev.tern.node.Loop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,7 +10,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,6 +46,15 @@ final class Proposer<R> {
       "a majority of input controllers did not answer in time";
   private static final int LEAST_WINDOW = 1024;
   private static final long WINDOW_NANOS = 500_000_000L;
+
+  /**
+   * Above this rate of its own commands, a member rests after it has sent some. The leader then
+   * gathers for longer anyway, and each sending wakes two threads.
+   */
+  private static final long FREE_RATE = 2000;
+
+  private static final long REST_NANOS_PER_COMMAND_A_SECOND = 200;
+  private static final long LONGEST_REST_NANOS = 1_000_000;
   private static final Rejection FULL =
       new Rejection(Kind.OVERLOADED, "too many changes are waiting to be saved");
 
@@ -66,7 +75,7 @@ final class Proposer<R> {
     }
   }
 
-  private final Executor loop;
+  private final Loop loop;
   private final LongSupplier clockNanos;
   private final long process;
   private final int maxPending;
@@ -83,6 +92,7 @@ final class Proposer<R> {
   private final AtomicInteger inWindow = new AtomicInteger();
   private final AtomicInteger appliedLately = new AtomicInteger();
   private int window = LEAST_WINDOW;
+  private long restNanos;
   private long windowSetNanos;
   private long followedNanos;
 
@@ -91,7 +101,7 @@ final class Proposer<R> {
   private long lastNumber;
   private long lastSent;
 
-  Proposer(Executor loop, LongSupplier clockNanos, long process, int maxPending, Route route) {
+  Proposer(Loop loop, LongSupplier clockNanos, long process, int maxPending, Route route) {
     this.loop = loop;
     this.clockNanos = clockNanos;
     this.process = process;
@@ -158,7 +168,11 @@ final class Proposer<R> {
   }
 
   private void wake() {
-    wakeQueued.set(false);
+    if (restNanos > 0 && inWindow.get() < window && !admitted.isEmpty()) {
+      loop.schedule(restNanos, this::wake);
+    } else {
+      wakeQueued.set(false);
+    }
     refuseStale(clockNanos.getAsLong());
     for (Proposal<R> next; inWindow.get() < window && (next = admitted.poll()) != null; ) {
       inWindow.incrementAndGet();
@@ -236,6 +250,9 @@ final class Proposer<R> {
     if (nowNanos - windowSetNanos >= WINDOW_NANOS) {
       long applied = appliedLately.getAndSet(0) * WINDOW_NANOS / (nowNanos - windowSetNanos);
       window = Math.max(LEAST_WINDOW, (int) applied);
+      long rate = applied * 1_000_000_000 / WINDOW_NANOS;
+      restNanos =
+          Math.clamp((rate - FREE_RATE) * REST_NANOS_PER_COMMAND_A_SECOND, 0, LONGEST_REST_NANOS);
       windowSetNanos = nowNanos;
     }
     Map.Entry<Long, Proposal<R>> oldest;

@@ -2,8 +2,13 @@ package dev.tern.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.Endpoint;
+import dev.tern.node.Framing;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -13,9 +18,40 @@ class ProposerTest {
 
   private final List<String> sent = new ArrayList<>();
   private final List<Outcome<String>> outcomes = new ArrayList<>();
+  private final List<Runnable> timers = new ArrayList<>();
   private boolean linked = true;
+  private long nowNanos;
   private final Proposer<String> proposer =
-      new Proposer<>(Runnable::run, () -> 0, PROCESS, 10, this::send);
+      new Proposer<>(new AtOnce(), () -> nowNanos, PROCESS, 10, this::send);
+
+  private final class AtOnce implements Loop {
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public long nanoTime() {
+      return nowNanos;
+    }
+
+    @Override
+    public Handle schedule(long delayNanos, Runnable task) {
+      assertThat(delayNanos).isLessThanOrEqualTo(1_000_000);
+      timers.add(task);
+      return () -> timers.remove(task);
+    }
+
+    @Override
+    public void connect(Endpoint remote, Framing framing, LinkHandler handler) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Handle listen(Endpoint local, Framing framing, Supplier<LinkHandler> handlers) {
+      throw new UnsupportedOperationException();
+    }
+  }
 
   private boolean send(Leader leader, List<ProposedCommand> commands, boolean urgent) {
     if (linked) {
@@ -33,21 +69,19 @@ class ProposerTest {
 
   @Test
   void aLongQueueRefusesMoreOnceItsOldestHasWaitedTwoSeconds() {
-    long[] nowNanos = {0};
-    var slow = new Proposer<String>(Runnable::run, () -> nowNanos[0], PROCESS, 4096, this::send);
+    var slow = new Proposer<String>(new AtOnce(), () -> nowNanos, PROCESS, 4096, this::send);
     for (int i = 0; i < 300; i++) {
       slow.propose(new byte[1], false, outcomes::add);
     }
     assertThat(outcomes).isEmpty();
-    nowNanos[0] = 2_100_000_000;
+    nowNanos = 2_100_000_000;
     slow.propose(new byte[1], false, outcomes::add);
     assertThat(outcomes).hasExactlyElementsOfTypes(Outcome.Refused.class);
   }
 
   @Test
   void aBurstIsSentAWindowAtATimeAndWhatWaitsTooLongIsRefusedUnsent() {
-    long[] nowNanos = {0};
-    var slow = new Proposer<String>(Runnable::run, () -> nowNanos[0], PROCESS, 4096, this::send);
+    var slow = new Proposer<String>(new AtOnce(), () -> nowNanos, PROCESS, 4096, this::send);
     slow.follow(new Leader("a", 1));
     slow.reached(1);
     sent.clear();
@@ -60,15 +94,37 @@ class ProposerTest {
     assertThat(sent).hasSize(1025);
 
     // An election restarts the wait.
-    nowNanos[0] = 1_500_000_000;
+    nowNanos = 1_500_000_000;
     slow.follow(new Leader("b", 2));
-    nowNanos[0] = 3_000_000_000L;
-    slow.expire(nowNanos[0]);
+    nowNanos = 3_000_000_000L;
+    slow.expire(nowNanos);
     assertThat(outcomes).hasSize(1);
-    nowNanos[0] = 3_600_000_000L;
-    slow.expire(nowNanos[0]);
+    nowNanos = 3_600_000_000L;
+    slow.expire(nowNanos);
     assertThat(outcomes).filteredOn(Outcome.Refused.class::isInstance).hasSize(4096 - 1025);
     assertThat(sent).hasSize(1025);
+  }
+
+  @Test
+  void aBusyMemberRestsAfterSendingUntilARestBringsNothing() {
+    for (int number = 2; number < 3000; number++) {
+      proposer.propose(new byte[1], false, outcomes::add);
+      proposer.applied(new ProposedCommand(PROCESS, number, new byte[1]), "saved");
+    }
+    assertThat(timers).isEmpty();
+    nowNanos = 500_000_000;
+    proposer.expire(nowNanos);
+    sent.clear();
+    for (int i = 0; i < 3; i++) {
+      proposer.propose(new byte[1], false, outcomes::add);
+    }
+    assertThat(sent).hasSize(1);
+    timers.removeFirst().run();
+    assertThat(sent).hasSize(3);
+    timers.removeFirst().run();
+    assertThat(timers).isEmpty();
+    proposer.propose(new byte[1], false, outcomes::add);
+    assertThat(sent).hasSize(4);
   }
 
   @Test
@@ -120,12 +176,11 @@ class ProposerTest {
 
   @Test
   void aMemberThatWakesAfterTheDeadlineDoesNotSendItAgain() {
-    long[] nowNanos = {0};
-    var paused = new Proposer<String>(Runnable::run, () -> nowNanos[0], PROCESS, 10, this::send);
+    var paused = new Proposer<String>(new AtOnce(), () -> nowNanos, PROCESS, 10, this::send);
     paused.reached(1);
     paused.propose(new byte[1], false, outcomes::add);
     sent.clear();
-    nowNanos[0] = Settings.DEADLINE_NANOS + 1;
+    nowNanos = Settings.DEADLINE_NANOS + 1;
     paused.follow(new Leader("a", 1));
     assertThat(sent).isEmpty();
     assertThat(outcomes).hasExactlyElementsOfTypes(Outcome.Refused.class);
