@@ -45,7 +45,10 @@ final class Growth {
   long growthIn(long nanos, long sinceNanos) {
     Sample first = before;
     for (Sample each : samples) {
-      first = each.nanos - sinceNanos <= 0 ? each : first;
+      if (each.nanos - sinceNanos > 0) {
+        break;
+      }
+      first = each;
     }
     long from = first.nanos - sinceNanos < 0 ? sinceNanos : first.nanos;
     return growthFrom(new Sample(from, first.total), nanos);

@@ -37,6 +37,8 @@ final class Unwritten {
   private long limit;
   private long window = LEAST_UNSAVED;
   private long movedNanos;
+  private long calmNanos;
+  private long headStart;
 
   /**
    * @param floor the units that are allowed however slowly they drain
@@ -47,7 +49,7 @@ final class Unwritten {
     unitsDrained = new Growth(Deadlines.SPEED, nowNanos);
     unitsDrainedOnAverage = new Growth(Deadlines.AVERAGE, nowNanos);
     ownDrained = new Growth(Deadlines.SPEED, nowNanos);
-    movedNanos = nowNanos;
+    movedNanos = calmNanos = nowNanos;
   }
 
   static long unitsOf(long rules) {
@@ -87,16 +89,29 @@ final class Unwritten {
     unitsDrained.sample(allUnits, known, nowNanos);
     ownDrained.sample(allOwn, known, nowNanos);
     unitsDrainedOnAverage.sample(allUnits, known, nowNanos);
+    if (!overloaded) {
+      calmNanos = nowNanos;
+      headStart = 0;
+    }
     long earned =
-        floor + (overloaded ? drainedInAFlood() : unitsDrained.growthIn(Deadlines.BACKLOG));
+        floor + (overloaded ? drainedInAFlood(nowNanos) : unitsDrained.growthIn(Deadlines.BACKLOG));
     limit = excused && units > 0 && movedNanos != nowNanos ? Math.max(limit, earned) : earned;
     window = LEAST_UNSAVED + unitsDrained.growthIn(Deadlines.UNSAVED);
   }
 
-  private long drainedInAFlood() {
+  /**
+   * While the layers below keep up, the time before the flood does not count: what drained then was
+   * all that there was.
+   */
+  private long drainedInAFlood(long nowNanos) {
+    if (nowNanos - calmNanos > Deadlines.AVERAGE) {
+      headStart = 0;
+    } else if (ageNanos(nowNanos) < Deadlines.FLOOD_BACKLOG / 2) {
+      headStart = unitsDrainedOnAverage.growthIn(Deadlines.BACKLOG, calmNanos - Deadlines.SPEED);
+    }
     return Math.min(
         unitsDrained.growthIn(Deadlines.FLOOD_BACKLOG),
-        unitsDrainedOnAverage.growthIn(Deadlines.BACKLOG));
+        Math.max(headStart, unitsDrainedOnAverage.growthIn(Deadlines.BACKLOG)));
   }
 
   /**

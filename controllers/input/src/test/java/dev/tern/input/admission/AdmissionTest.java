@@ -12,7 +12,9 @@ import dev.tern.input.admission.ModelCluster.Sent;
 import dev.tern.input.http.Deadlines;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
@@ -517,6 +519,23 @@ class AdmissionTest {
     cluster.run(5000);
     assertThat(others.stream().filter(Sent::refused).count()).isGreaterThan(9000);
     assertThat(revocations).allMatch(Sent::installed);
+  }
+
+  @Test
+  void aFloodThatTheLayersBearWithADelayIsSoonTakenWhole() {
+    var past = new ArrayDeque<>(Collections.nCopies(400, 0L));
+    cluster.reported =
+        written -> {
+          past.add(written);
+          return past.remove();
+        };
+    List<Sent> flood = new ArrayList<>();
+    for (int i = 1; i <= 4 * 20_000; i++) {
+      flood.add(cluster.send(i % 3, Job.small("/t" + i % 300, i % 50)));
+      cluster.run(i % 20 == 0 ? 1 : 0);
+    }
+    cluster.run(1000);
+    assertThat(flood.stream().skip(3 * 20_000).filter(Sent::installed).count()).isEqualTo(20_000);
   }
 
   @Test
