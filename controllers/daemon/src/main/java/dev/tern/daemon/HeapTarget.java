@@ -92,6 +92,7 @@ public final class HeapTarget {
     long allocated = 0;
     double perSecond = FIRST_BYTES_PER_SECOND;
     double lately = 0;
+    double secondsPerCollection = 0;
     while (true) {
       long before = allocated;
       allocated = threads.getTotalThreadAllocatedBytes();
@@ -100,11 +101,11 @@ public final class HeapTarget {
       lately += RUSH_SMOOTHING * (justNow - lately);
       GcInfo whole = major.getLastGcInfo();
       GcInfo young = minor.getLastGcInfo();
+      // Fresh memory slows a collection down, so one slow collection must not call for more of it.
+      secondsPerCollection +=
+          young == null ? 0 : SMOOTHING * (young.getDuration() / 1e3 - secondsPerCollection);
       long target =
-          bytes(
-                  whole == null ? 0 : liveAfter(whole, perSecond),
-                  perSecond,
-                  young == null ? 0 : young.getDuration() / 1e3)
+          bytes(whole == null ? 0 : liveAfter(whole, perSecond), perSecond, secondsPerCollection)
               + rushBytes(lately, most);
       jvm.setVMOption(SOFT_LIMIT, Long.toString(Math.clamp(target, least, most)));
       Pause.sleep(PERIOD);
