@@ -8,10 +8,14 @@ import dev.tern.node.FeatureLevel;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +82,23 @@ final class FoldedReleases implements Section {
   /** By its slot 0. */
   private TreePMap<Long, Datapath> byDatapath = TreePMap.empty();
 
+  /** Thousands of waits may ask at once, so copies share what the first has built. */
+  private AtomicReference<@Nullable ByTenant> lastIndex = new AtomicReference<>();
+
+  private static final class ByTenant {
+    final TreePMap<Long, Datapath> of;
+    final Map<Integer, List<Map.Entry<Long, Datapath>>> left = new HashMap<>();
+
+    ByTenant(TreePMap<Long, Datapath> of) {
+      this.of = of;
+      for (var each : of.entrySet()) {
+        for (int tenant : each.getValue().tenants) {
+          left.computeIfAbsent(tenant, _ -> new ArrayList<>(2)).add(each);
+        }
+      }
+    }
+  }
+
   void add(List<Release> releases) {
     releases.stream()
         .collect(groupingBy(release -> ReleasedOfports.datapathOf(release.slot())))
@@ -117,13 +138,20 @@ final class FoldedReleases implements Section {
   }
 
   /** Passes on each datapath that one of the tenants may have left from the group on. */
+  @SuppressWarnings("ReferenceEquality")
   void forEachLeftBy(long group, Collection<Integer> tenants, LongConsumer action) {
-    byDatapath.forEach(
-        (at, datapath) -> {
-          if (datapath.group >= group && tenants.stream().anyMatch(datapath::has)) {
-            action.accept(at);
-          }
-        });
+    ByTenant index = lastIndex.get();
+    if (index == null || index.of != byDatapath) {
+      index = new ByTenant(byDatapath);
+      lastIndex.set(index);
+    }
+    for (int tenant : tenants) {
+      for (var left : index.left.getOrDefault(tenant, List.of())) {
+        if (left.getValue().group >= group) {
+          action.accept(left.getKey());
+        }
+      }
+    }
   }
 
   void settle(long group, LongSet lagging) {
@@ -131,6 +159,7 @@ final class FoldedReleases implements Section {
         (at, datapath) -> {
           if (datapath.group <= group && !lagging.contains(at.longValue())) {
             byDatapath = byDatapath.minus(at);
+            lastIndex.set(null);
           }
         });
   }
@@ -150,6 +179,7 @@ final class FoldedReleases implements Section {
   FoldedReleases copy() {
     var copy = new FoldedReleases();
     copy.byDatapath = byDatapath;
+    copy.lastIndex = lastIndex;
     return copy;
   }
 

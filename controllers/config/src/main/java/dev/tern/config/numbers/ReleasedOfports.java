@@ -257,12 +257,21 @@ public final class ReleasedOfports {
    */
   public void addLeftBy(long group, Set<Integer> tenants, LongSet datapaths) {
     folded.forEachLeftBy(group, tenants, datapaths::add);
-    forEachUnsettled(
+    held.forEach(
         each -> {
           if (each.release.group >= group && tenants.contains(each.release.tenant)) {
             datapaths.add(datapathOf(each.release.slot));
           }
         });
+    // A deleted tenant may have left 100,000 of these, so the look-ups come last.
+    for (long at = releases.end() - 1; at >= settledUntil && releases.group(at) >= group; at--) {
+      long slot = releases.slot(at);
+      if (tenants.contains(releases.tenant(at))
+          && releases.last(slot) == at
+          && held(slot) == null) {
+        datapaths.add(datapathOf(slot));
+      }
+    }
   }
 
   boolean awaitsSettling() {

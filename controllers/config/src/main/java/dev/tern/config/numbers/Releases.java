@@ -97,6 +97,10 @@ final class Releases {
     return word(place, 0);
   }
 
+  int tenant(long place) {
+    return (int) word(place, TENANT);
+  }
+
   long group(long place) {
     return word(place, GROUP);
   }
@@ -180,7 +184,7 @@ final class Releases {
   }
 
   Release release(long place) {
-    return new Release(slot(place), (int) word(place, TENANT), group(place), word(place, REVISION));
+    return new Release(slot(place), tenant(place), group(place), word(place, REVISION));
   }
 
   private long word(long place, int column) {

@@ -141,10 +141,10 @@ final class EventFeed {
             source.worker);
   }
 
-  /** Whether it is worth looking again by that time, though nothing new has been saved. */
-  boolean isDue(long nanos) {
+  /** How soon it is worth looking again, though nothing new is saved. */
+  long nanosUntilDue(long nowNanos) {
     Long due = dueAt;
-    return due != null && nanos - due >= 0;
+    return due == null ? Long.MAX_VALUE : due - nowNanos;
   }
 
   /** Adds candidates until there are enough, and returns the place after the last one seen. */

@@ -149,26 +149,30 @@ public record EventRoutes(
                 workers.following(call)),
             configuration.levels().current());
     var poll = new LongPoll(call, configuration, asked.longest, workers.following(call));
-    BooleanSupplier over = () -> poll.over() || feed.isDue(System.nanoTime());
-    var watch = new AtomicReference<>(followers.watch(interest, over));
+    var watch = new AtomicReference<>(followers.watch(interest));
+    Runnable wake = () -> followers.wake(requireNonNull(watch.get()));
+    var _ = call.request().over().whenComplete((_, _) -> wake.run());
     return poll.until(
-        start,
-        last -> {
-          if (requireNonNull(watch.get()).woken().isDone()) {
-            watch.set(followers.watch(interest, over));
-          }
-          PortFeed ports =
-              last.ports().look(configuration.upPorts(), followers.index, interest, asked.limit);
-          return feed.look(last.changes().cursor(), asked.limit, System.nanoTime())
-              .thenApply(page -> new News(page, ports));
-        },
-        news -> news.any() || ended.getAsBoolean(),
-        last -> {
-          Watch sleep = requireNonNull(watch.get());
-          return last.reaches(sleep.from()) && !feed.isDue(System.nanoTime() + SHORTEST_SLEEP_NANOS)
-              ? sleep.woken().thenApply(last::skipTo)
-              : poll.pause(last);
-        });
+            start,
+            last -> {
+              if (requireNonNull(watch.get()).woken().isDone()) {
+                watch.set(followers.watch(interest));
+              }
+              PortFeed ports =
+                  last.ports()
+                      .look(configuration.upPorts(), followers.index, interest, asked.limit);
+              return feed.look(last.changes().cursor(), asked.limit, System.nanoTime())
+                  .thenApply(page -> new News(page, ports));
+            },
+            news -> news.any() || ended.getAsBoolean(),
+            last -> {
+              Watch sleep = requireNonNull(watch.get());
+              long due = feed.nanosUntilDue(System.nanoTime());
+              return last.reaches(sleep.from()) && due > SHORTEST_SLEEP_NANOS
+                  ? followers.sleep(sleep, Math.min(due, poll.nanosLeft())).thenApply(last::skipTo)
+                  : poll.pause(last);
+            })
+        .whenComplete((_, _) -> wake.run());
   }
 
   private static ApiException registeredSince(Switch node) {

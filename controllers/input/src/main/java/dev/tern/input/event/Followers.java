@@ -2,8 +2,15 @@ package dev.tern.input.event;
 
 import dev.tern.config.command.UpPorts;
 import dev.tern.input.history.GroupHistory;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +20,7 @@ import java.util.function.Supplier;
 /**
  * Lets readers of the event feed sleep until there is news for them. While any is there, one job
  * reads each new event once for all of them. So they add nothing to the path of a change, and an
- * idle one costs next to nothing. Thread-safe.
+ * idle one costs nothing. Thread-safe.
  */
 public final class Followers {
   private static final long PAUSE_MILLIS = 20;
@@ -24,10 +31,9 @@ public final class Followers {
   /**
    * One reader's sleep.
    *
-   * @param over whether it is to be woken without news
    * @param woken gives a mark such that nothing from {@code from} until there concerns the reader
    */
-  record Watch(Interest interest, BooleanSupplier over, Mark from, CompletableFuture<Mark> woken) {}
+  record Watch(Interest interest, Mark from, CompletableFuture<Mark> woken) {}
 
   final EventIndex index;
   final DecodedChanges decoded = new DecodedChanges();
@@ -35,12 +41,13 @@ public final class Followers {
   private final Supplier<UpPorts> ports;
   private final BooleanSupplier ready;
   private final Executor later;
-  private final List<Watch> watches = new ArrayList<>();
 
-  /** The watches that joined since the last scan. Only this and the two below need the lock. */
-  private final List<Watch> joined = new ArrayList<>();
+  /** By topic. Only this and the two below need the lock. */
+  private final Int2ObjectMap<Set<Watch>> watches = new Int2ObjectOpenHashMap<>();
 
+  /** All before this has woken whom it concerns. */
   private Mark next = new Mark(0, 0);
+
   private boolean scanning;
 
   /**
@@ -56,15 +63,39 @@ public final class Followers {
   }
 
   /** Call before looking, so that nothing falls between the look and the sleep. */
-  synchronized Watch watch(Interest interest, BooleanSupplier over) {
+  synchronized Watch watch(Interest interest) {
     if (!scanning) {
       scanning = true;
       next = end();
       later.execute(this::scan);
     }
-    var watch = new Watch(interest, over, next, new CompletableFuture<>());
-    joined.add(watch);
+    var watch = new Watch(interest, next, new CompletableFuture<>());
+    watches.computeIfAbsent(interest.topic(), _ -> new HashSet<>(2)).add(watch);
     return watch;
+  }
+
+  /** Ends a sleep with no news, unless it has ended. Every watch must come to this. */
+  void wake(Watch watch) {
+    Mark reached;
+    synchronized (this) {
+      Set<Watch> some = watches.get(watch.interest.topic());
+      if (some == null || !some.remove(watch)) {
+        return;
+      }
+      if (some.isEmpty()) {
+        watches.remove(watch.interest.topic());
+      }
+      reached = next;
+    }
+    watch.woken.complete(reached);
+  }
+
+  /** Gives what {@link Watch#woken} does, after so long at the latest. */
+  CompletableFuture<Mark> sleep(Watch watch, long nanos) {
+    var alarm =
+        new CompletableFuture<Boolean>().completeOnTimeout(true, nanos, TimeUnit.NANOSECONDS);
+    var _ = alarm.thenRun(() -> wake(watch));
+    return watch.woken.whenComplete((_, _) -> alarm.complete(false));
   }
 
   private Mark end() {
@@ -73,43 +104,43 @@ public final class Followers {
 
   private void scan() {
     Mark from;
-    Mark to;
     synchronized (this) {
       from = next;
-      to = next = end();
-      watches.addAll(joined);
-      joined.clear();
       scanning = !watches.isEmpty();
       if (!scanning) {
         return;
       }
     }
-    var concerned = new Interest.Concerned();
-    boolean all = !ready.getAsBoolean() || !gather(from, to, concerned);
-    watches.removeIf(
-        watch -> {
-          if (all || concerned.includes(watch.interest)) {
-            watch.woken.complete(from);
-          } else if (watch.over.getAsBoolean()) {
-            watch.woken.complete(to);
-          }
-          return watch.woken.isDone();
-        });
+    Mark to = end();
+    IntSet topics = new IntOpenHashSet();
+    boolean all =
+        !ready.getAsBoolean() || !gather(from, to, topics) || topics.contains(Interest.ANY_SWITCH);
+    if (!to.equals(from)) {
+      topics.add(Interest.EVERYTHING);
+    }
+    List<Watch> concerned = new ArrayList<>();
+    synchronized (this) {
+      next = to;
+      for (int topic : (all ? watches.keySet() : topics).toIntArray()) {
+        concerned.addAll(Objects.requireNonNullElse(watches.remove(topic), Set.of()));
+      }
+    }
+    concerned.forEach(watch -> watch.woken.complete(from));
     later.execute(this::scan);
   }
 
   /** Returns false if some of the events are no longer kept. */
-  private boolean gather(Mark from, Mark to, Interest.Concerned concerned) {
+  private boolean gather(Mark from, Mark to, IntSet topics) {
     for (long group = from.group; group < to.group; group++) {
       GroupHistory.Entry entry = history.find(group);
       if (entry == null) {
         return false;
       }
-      entry.changes().forEach(concerned::add);
+      entry.changes().forEach(change -> Interest.topicsOf(change, topics::add));
     }
     List<UpPorts.Event> events = ports.get().from(from.portEvent, Integer.MAX_VALUE);
     if (events != null) {
-      events.forEach(concerned::add);
+      events.forEach(event -> Interest.topicsOf(event, topics::add));
     }
     return events != null;
   }

@@ -6,8 +6,6 @@ import dev.tern.config.schema.Access;
 import dev.tern.input.history.SavedChange;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -21,28 +19,8 @@ record Interest(Access reader, int switchKey) {
   /** The topic of a change whose ports' switches are not known. */
   static final int ANY_SWITCH = Integer.MIN_VALUE;
 
-  /** Whom a stretch of the feed may concern. */
-  static final class Concerned {
-    private final IntSet topics = new IntOpenHashSet();
-    private boolean any;
-
-    void add(SavedChange change) {
-      any = true;
-      topicsOf(change, topics::add);
-    }
-
-    void add(UpPorts.Event event) {
-      any = true;
-      topicsOf(event, topics::add);
-    }
-
-    boolean includes(Interest interest) {
-      return interest.wantsAll()
-          ? any
-          : topics.contains(interest.topic())
-              || (interest.hasSwitch() && topics.contains(ANY_SWITCH));
-    }
-  }
+  /** That of a follower who wants all. */
+  static final int EVERYTHING = 0;
 
   /** A topic is a switch's key, or a tenant's negated. */
   static void topicsOf(SavedChange change, IntConsumer topics) {
@@ -65,7 +43,7 @@ record Interest(Access reader, int switchKey) {
   }
 
   int topic() {
-    return hasSwitch() ? switchKey : -reader.key();
+    return hasSwitch() ? switchKey : wantsAll() ? EVERYTHING : -reader.key();
   }
 
   boolean hasSwitch() {

@@ -22,8 +22,11 @@ record LongPoll(Call call, Configuration configuration, Duration longest, Execut
 
   /** Whether the wait is over, or the client has left. */
   boolean over() {
-    return call.request().over().isDone()
-        || System.nanoTime() - call.request().arrivedNanos() >= longest.toNanos();
+    return call.request().over().isDone() || nanosLeft() <= 0;
+  }
+
+  long nanosLeft() {
+    return longest.toNanos() - (System.nanoTime() - call.request().arrivedNanos());
   }
 
   /** Gives its argument back in a moment. */

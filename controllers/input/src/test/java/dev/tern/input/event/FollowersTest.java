@@ -13,13 +13,12 @@ import org.junit.jupiter.api.Test;
 class FollowersTest {
   private final Groups groups = new Groups(1 << 20);
   private final AtomicBoolean ready = new AtomicBoolean(true);
-  private final AtomicBoolean over = new AtomicBoolean();
   private final Followers followers =
       new Followers(groups.history, new ConfigMachine()::upPorts, ready::get, Runnable::run);
 
   private Watch watch(int tenant) {
     return followers.watch(
-        new Interest(new Access(tenant, "", Access.Role.TENANT, ""), Resource.NO_KEY), over::get);
+        new Interest(new Access(tenant, "", Access.Role.TENANT, ""), Resource.NO_KEY));
   }
 
   @Test
@@ -33,17 +32,17 @@ class FollowersTest {
     groups.add("2");
     assertThat(second.woken().join().group()).isEqualTo(2);
     assertThat(idle.woken()).isNotDone();
-    over.set(true);
+    followers.wake(idle);
     assertThat(idle.woken().join().group()).isEqualTo(3);
   }
 
   @Test
   void theFollowerOfASwitchSleepsThroughChangesThatMoveNoPort() {
-    Watch ofAll = followers.watch(new Interest(Access.OPERATOR, Resource.NO_KEY), over::get);
-    Watch ofOne = followers.watch(new Interest(Access.OPERATOR, 7), over::get);
+    Watch ofAll = followers.watch(new Interest(Access.OPERATOR, Resource.NO_KEY));
+    Watch ofOne = followers.watch(new Interest(Access.OPERATOR, 7));
     groups.add("1");
     assertThat(ofAll.woken().join().group()).isEqualTo(1);
-    over.set(true);
+    followers.wake(ofOne);
     assertThat(ofOne.woken().join().group()).isEqualTo(2);
   }
 

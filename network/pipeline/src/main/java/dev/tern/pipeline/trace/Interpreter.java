@@ -1,5 +1,6 @@
 package dev.tern.pipeline.trace;
 
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Bits;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,8 @@ final class Interpreter {
 
   private final Map<UniversalRule, @Nullable Cause> rules = new LinkedHashMap<>();
   private final Map<Integer, Map<Integer, List<Entry>>> tablesOfSwitch = new HashMap<>();
+  private final DormantPorts dormant = new DormantPorts();
+  private final List<? extends Resource> besidesPorts;
   private final TrackedFlows tracker = new TrackedFlows();
   private final Map<Long, Integer> switchOfTunnelIp = new HashMap<>();
   private final Deque<Bits> stack = new ArrayDeque<>();
@@ -67,7 +71,9 @@ final class Interpreter {
 
   Interpreter(Collection<? extends Resource> resources) {
     Pipeline.BASE.forEach(rule -> rules.put(rule, null));
-    PlainCompiler.compile(resources, rules::put);
+    PlainCompiler.compile(
+        resources, each -> !(each instanceof Port port && dormant.add(port)), rules::put);
+    besidesPorts = resources.stream().filter(each -> !(each instanceof Port)).toList();
     for (Resource resource : resources) {
       resource
           .bindings()
@@ -77,13 +83,25 @@ final class Interpreter {
   }
 
   Walk send(int switchKey, int seat, Packet packet) {
+    compile(dormant.takeAt(switchKey, seat));
     visits = new ArrayList<>();
     exit = null;
     lookUp(switchKey, Table.ENTER.id(), packet.copy().set(MatchField.IN_PORT, seat));
     return new Walk(visits, exit);
   }
 
+  private void compile(List<Port> ports) {
+    if (!ports.isEmpty()) {
+      PlainCompiler.compile(
+          Stream.concat(besidesPorts.stream(), ports.stream()).toList(),
+          Port.class::isInstance,
+          rules::put);
+      tablesOfSwitch.replaceAll((switchKey, _) -> tables(switchKey));
+    }
+  }
+
   private void lookUp(int switchKey, int table, Packet packet) {
+    compile(dormant.takeFor(packet));
     if (InterfaceMap.hasTable(table)) {
       playAgent(switchKey, table, packet);
       return;
