@@ -1,6 +1,5 @@
 package dev.tern.pipeline.trace;
 
-import dev.tern.model.IpAddress;
 import dev.tern.model.Port;
 import dev.tern.openflow.MatchField;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -31,8 +30,8 @@ final class DormantPorts {
     }
     addresses.add(Integer.toUnsignedLong(port.ip()));
     addresses.add(port.mac());
-    if (port.ip6() instanceof IpAddress ip6) {
-      addresses.add(ip6.low());
+    if (port.ip6() != null) {
+      addresses.add(port.ip6().low());
     }
     return ports.add(port);
   }
@@ -62,7 +61,7 @@ final class DormantPorts {
             port ->
                 met.contains(Integer.toUnsignedLong(port.ip()))
                     || met.contains(port.mac())
-                    || (port.ip6() instanceof IpAddress ip6 && met.contains(ip6.low())));
+                    || (port.ip6() != null && met.contains(port.ip6().low())));
   }
 
   private List<Port> take(Predicate<Port> wanted) {
