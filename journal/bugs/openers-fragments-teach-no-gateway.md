@@ -15,6 +15,9 @@ That mends the case above: `OpenersTest.aGatewayThatHasForgottenLearnsTheOpenerF
 **What is left.** The guest's switch has forgotten too, or has heard no whole answer, when it sends the fragments, and then forgets once more.
 Only its first fragment can tell an opener from a reply, but the user-space tracker commits a datagram by the actions of its last.
 
+A guest that calls its own floating IP loses the datagram that would teach the gateway. The copies that make the note and the fragments that come back in meet in one zone, with
+one key, and the user-space tracker takes them for duplicates. The model found this; the cause is read from Open vSwitch's source.
+
 | Rejected | Why |
 | --- | --- |
 | Believe the later fragments | A reply would turn its flow round, which then outlives its ingress rule |

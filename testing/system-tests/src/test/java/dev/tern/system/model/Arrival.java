@@ -35,10 +35,11 @@ public final class Arrival {
 
   /** What comes of a way: its packet, in pieces if need be, or else an error for its sender. */
   public static List<Arrival> of(Way way, boolean required) {
+    return way.bounces() ? errors(way, required) : pieces(way, required);
+  }
+
+  private static List<Arrival> pieces(Way way, boolean required) {
     Family family = way.family();
-    if (way.bounces()) {
-      return errors(way, required);
-    }
     int longest = Math.min(way.mtu, way.sent.longestPiece());
     return way
         .exit()
@@ -54,6 +55,17 @@ public final class Arrival {
                             .filter(piece -> !way.beheaded || piece.from() > 0)))
         .stream()
         .toList();
+  }
+
+  /**
+   * Of a datagram whose first fragment is too large, the last may fit. It makes no datagram alone.
+   */
+  static List<Arrival> remnants(Way way) {
+    if (!way.bounces() || way.sent.cutting().at() == 0 || way.lost) {
+      return List.of();
+    }
+    way.beheaded = true;
+    return pieces(way, false);
   }
 
   /** They come back like any packet for its source, so to both switches of a migration. */

@@ -291,6 +291,9 @@ final class Conversation {
     for (Way way : ways.stream().sorted(Comparator.comparing(way -> !way.promised)).toList()) {
       Verdict verdict = verdicts.on(way, reply);
       boolean required = verdict == Verdict.REQUIRED;
+      if (verdict != Verdict.FORBIDDEN) {
+        arrivals.addAll(Arrival.remnants(way));
+      }
       // However many copies it would have had, it is measured once.
       if (verdict == Verdict.FORBIDDEN
           || (way.bounces() && arrivals.stream().anyMatch(each -> each.plug().equals(way.entry)))) {

@@ -16,6 +16,21 @@ public interface Family extends Feature {
   /** This family's name for {@code ip}, {@code cidr}, {@code gateway_ip} and the like. */
   String field(String name);
 
+  /** This family's counterpart of an IPv4 address or range. What lies within what stays so. */
+  String like(String ipv4);
+
+  /** Whether an address or a range is of this family. */
+  boolean has(String address);
+
+  /** The address of a subnet's gateway, or "" if it lacks this family. */
+  String gateway(JsonNode subnet);
+
+  /** Whether a router may cut its packets into fragments. */
+  boolean isCutOnTheWay();
+
+  /** The ranges that no packet may come from or go to. */
+  List<String> unrouted();
+
   /** Whether a security rule is about this family. */
   boolean covers(JsonNode rule);
 

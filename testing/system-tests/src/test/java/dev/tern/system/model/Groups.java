@@ -51,6 +51,12 @@ public final class Groups {
                     way, way.view(), port, false, any, way.cameFrom, way.packet.from().address()));
   }
 
+  /** Whether the receiver has any rule of the packet's family. */
+  static boolean hasAnyRule(Way way) {
+    return way.receiver.stream()
+        .anyMatch(port -> rules(way.view(), port).anyMatch(way.family()::covers));
+  }
+
   private static boolean passes(
       Way way,
       Intent view,

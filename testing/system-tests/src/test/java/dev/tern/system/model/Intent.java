@@ -111,8 +111,12 @@ public final class Intent {
     }
 
     /** The addresses and ranges of its address pairs. */
+    public List<String> pairs() {
+      return port.path("allowed_address_pairs").findValuesAsString("ip");
+    }
+
     public List<String> pairs(Family family) {
-      return port.path("allowed_address_pairs").findValuesAsString(family.field("ip"));
+      return pairs().stream().filter(family::has).toList();
     }
 
     @Override

@@ -39,7 +39,7 @@ final class KnownFaults {
         && stations.size() > 1
         && stations.get(1).kind() == Station.Kind.ENTRANCE
         && packet.memory.mayKnow(stations.get(1))
-        && !packet.memory.sure(0)
+        && (!packet.memory.sure(0) || stations.lastIndexOf(stations.get(1)) > 1)
         && !packet.memory.sure(1);
   }
 }

@@ -3,6 +3,7 @@ package dev.tern.system.model;
 import dev.tern.launcher.Waiting;
 import dev.tern.system.Fabric;
 import dev.tern.system.Fabric.Frame;
+import dev.tern.system.Fabric.Plug;
 import dev.tern.system.stacks.Site;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,6 +71,11 @@ public final class Ledger {
 
   public Packet number(Packet packet) {
     return packet.numbered(1 + serials++ % SERIALS);
+  }
+
+  public boolean wasSentAt(int serial, Plug plug) {
+    return numbered.containsKey(serial)
+        && numbered.get(serial).frames.stream().anyMatch(frame -> frame.plug().equals(plug));
   }
 
   /** For a packet that has been {@linkplain #number numbered}. */

@@ -53,6 +53,11 @@ public record Packet(
       return false;
     }
 
+    /** Whether it is a Packet Too Big, which the groups may not be able to judge in full. */
+    default boolean isVital() {
+      return false;
+    }
+
     /** Whether an outside address may give it another source port, as its own is taken. */
     default boolean mayBeRenumbered() {
       return false;

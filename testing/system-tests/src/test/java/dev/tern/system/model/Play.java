@@ -44,7 +44,7 @@ final class Play implements World.Listener {
 
   private static final int FEWEST_VERDICTS = 10_000;
   private static final int STRIKES_AT_ONE_GUEST = 5;
-  private static final int OPENINGS_OF_EACH_PATH = 12;
+  private static final int OPENINGS_FOR_A_WEIGHT = 4;
   private static final int TRIES_FOR_A_WELCOME = 6;
   private static final int DEEPEST = 2;
   private static final int FIRST_CLIENT_PORT = 12_000;
@@ -67,7 +67,7 @@ final class Play implements World.Listener {
   private final Map<Conversation, Set<String>> names = new HashMap<>();
 
   private Machine focus;
-  private int clientPort;
+  private final Map<Family, Integer> clientPorts = new HashMap<>();
 
   /**
    * @param guests those that upheavals strike at
@@ -196,10 +196,10 @@ final class Play implements World.Listener {
     Machine guest = world.intent().named(focus.tenant(), focus.name()).orElse(all.getFirst());
     for (Family family : world.features(Family.class).toList()) {
       for (Path path : world.features(Path.class).toList()) {
-        for (int i = 0; i < OPENINGS_OF_EACH_PATH; i++) {
+        for (int i = 0; i < openings(family, path); i++) {
           Machine at = random.nextInt(4) == 0 ? World.pick(random, all) : guest;
           int tries = random.nextInt(4) == 0 ? 1 : TRIES_FOR_A_WELCOME;
-          int port = nextClientPort();
+          int port = nextClientPort(family);
           Optional<Conversation> drawn = Optional.empty();
           while (tries-- > 0 && drawn.filter(Conversation::welcome).isEmpty()) {
             drawn =
@@ -211,7 +211,7 @@ final class Play implements World.Listener {
       }
       for (Mischief mischief : world.features(Mischief.class).toList()) {
         for (Opening opening : mischief.open(world, family, random)) {
-          fresh.add(begin(opening, fresh.size(), nextClientPort(), random));
+          fresh.add(begin(opening, fresh.size(), nextClientPort(family), random));
         }
       }
     }
@@ -219,9 +219,13 @@ final class Play implements World.Listener {
     return fresh;
   }
 
-  private int nextClientPort() {
-    clientPort = (clientPort + STRIDE) % CLIENT_PORTS;
-    return FIRST_CLIENT_PORT + clientPort;
+  private static int openings(Family family, Path path) {
+    return path.never().contains(family.name()) ? 0 : OPENINGS_FOR_A_WEIGHT * family.weight();
+  }
+
+  private int nextClientPort(Family family) {
+    return FIRST_CLIENT_PORT
+        + clientPorts.merge(family, STRIDE, (last, step) -> (last + step) % CLIENT_PORTS);
   }
 
   private Conversation begin(Opening opening, int place, int port, Random random) {

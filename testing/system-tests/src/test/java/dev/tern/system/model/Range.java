@@ -22,6 +22,9 @@ public record Range(BigInteger base, int bits, int prefix) {
   }
 
   public static boolean within(String address, String range) {
+    if (address.isEmpty() || range.isEmpty()) {
+      return false;
+    }
     Range one = of(address);
     Range all = of(range);
     return one.bits == all.bits && one.base.xor(all.base).bitLength() <= all.bits - all.prefix;

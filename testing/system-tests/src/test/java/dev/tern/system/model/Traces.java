@@ -6,6 +6,7 @@ import dev.tern.system.model.Feature.Dialogue;
 import dev.tern.system.model.Intent.Machine;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Holds {@code tern trace} to the model, for some first packets and their replies. */
@@ -27,10 +28,15 @@ public final class Traces {
       query += "&src_port=%d&dst_port=%d".formatted(dialogue.service(true).port(), service.port());
     }
     if (!(opening.client() instanceof Party.Guest guest)) {
-      compareFromOutside(world, packet, query, ways, service);
+      if (opening.client() instanceof Party.Outside) {
+        compareFromOutside(world, packet, query, ways, service);
+      }
       return;
     }
     Machine sender = guest.was();
+    if (sender.address(packet.family()).isEmpty()) {
+      return;
+    }
     JsonNode trace = ask(world, sender, packet.from(), packet.to(), query);
     // A trace sees one tenant, and does not know who has announced a shared address.
     boolean abroad =
@@ -69,18 +75,23 @@ public final class Traces {
 
   private static void compareFromOutside(
       World world, Packet packet, String query, List<Way> ways, Service service) {
-    for (JsonNode floating : world.intent().all("floating_ip").toList()) {
-      if (text(floating, "ip").equals(packet.to().address()) && floating.hasNonNull("port")) {
-        String path =
-            "/v1/tenants/%s/ports/%s/trace?%s&from=%s"
-                .formatted(
-                    text(floating, "tenant"),
-                    text(floating, "port"),
-                    query,
-                    packet.from().address());
-        demand(world, world.site().client().get(path).get("trace"), possible(ways, service));
-        world.note("traced from outside");
-      }
+    String target = packet.to().address();
+    Intent intent = world.intent();
+    Stream<Machine> floating =
+        intent
+            .all("floating_ip")
+            .filter(each -> text(each, "ip").equals(target))
+            .flatMap(each -> intent.named(text(each, "tenant"), text(each, "port")).stream());
+    Stream<Machine> routed =
+        intent.machines().stream()
+            .filter(
+                port -> port.subnet().has("public6") && text(port.port(), "ip6").equals(target));
+    for (Machine port : Stream.concat(floating, routed).toList()) {
+      String path =
+          "/v1/tenants/%s/ports/%s/trace?%s&from=%s"
+              .formatted(port.tenant(), port.name(), query, packet.from().address());
+      demand(world, world.site().client().get(path).get("trace"), possible(ways, service));
+      world.note("traced from outside");
     }
   }
 

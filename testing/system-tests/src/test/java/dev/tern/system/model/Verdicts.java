@@ -104,6 +104,12 @@ final class Verdicts {
     }
     Verdict verdict = judge(way, reply);
     if (verdict == Verdict.FORBIDDEN
+        && body.isVital()
+        && (leaves(way, reply, false) || leaves(way, reply, true))
+        && Groups.hasAnyRule(way)) {
+      return Verdict.PERMITTED;
+    }
+    if (verdict == Verdict.FORBIDDEN
         && !body.peer(way.packet).equals(way.packet.from().address())) {
       // An error from a router on the way may also pass as that router's own packet.
       return Verdict.of(Groups.letInAnything(way), false);

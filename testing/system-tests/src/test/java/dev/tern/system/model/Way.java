@@ -81,6 +81,9 @@ public final class Way {
   /** In pairs. The two of a pair vouch for each other. */
   public final List<Station> stations = new ArrayList<>();
 
+  /** Whether it was dropped after it was measured. */
+  boolean lost;
+
   final Set<String> tags = new HashSet<>();
   final Set<String> measurers = new HashSet<>();
   private final Set<String> switches = new HashSet<>();
@@ -107,6 +110,14 @@ public final class Way {
   }
 
   private static List<Way> from(World world, Plug plug, Packet packet, Optional<String> asker) {
+    if (packet.family().unrouted().stream()
+        .anyMatch(
+            range ->
+                Range.within(packet.from().address(), range)
+                    || Range.within(packet.to().address(), range))) {
+      world.note("an address of the link");
+      return List.of();
+    }
     if (world.plugging().uplinks().contains(plug)) {
       return new Way(world, Optional.empty(), plug, packet, asker).onward(Stage.ENTERING);
     }
@@ -136,6 +147,7 @@ public final class Way {
     world.note(why);
     // It has been measured already, wherever it would have gone.
     promised = false;
+    lost = true;
     return bounces() ? List.of(this) : List.of();
   }
 
@@ -275,7 +287,7 @@ public final class Way {
 
   /** Whether its sender is told of the MTU, and the packet goes no further. */
   boolean bounces() {
-    return tooLarge() && !sent.cutting().allowed();
+    return tooLarge() && !(sent.cutting().allowed() && family().isCutOnTheWay());
   }
 
   boolean inPieces() {

@@ -41,22 +41,25 @@ final class Appliance implements Feature.Path {
     for (String tenant : Estates.TENANTS) {
       Machine port = world.intent().named(tenant, PORT).orElseThrow();
       String ip = text(port.port(), "ip");
+      String ip6 = text(port.port(), "ip6");
+      String behind6 = world.feature(Ipv6.class).like(BEHIND);
       JsonNode router = world.intent().get(tenant, "router", Estates.ROUTER);
       if (port.port().path("allowed_address_pairs").isEmpty()
-          || !router.findValuesAsString("nexthop").contains(ip)) {
+          || !router.findValuesAsString("nexthop").containsAll(List.of(ip, ip6))) {
         world.change(
             op(
                 "patch",
                 "port",
                 tenant,
                 PORT,
-                "'allowed_address_pairs':[{'ip':'%s'}]".formatted(BEHIND)),
+                "'allowed_address_pairs':[{'ip':'%s'},{'ip':'%s'}]".formatted(BEHIND, behind6)),
             op(
                 "patch",
                 "router",
                 tenant,
                 Estates.ROUTER,
-                "'routes':[{'destination':'%s','nexthop':'%s'}]".formatted(BEHIND, ip)));
+                "'routes':[{'destination':'%s','nexthop':'%s'},{'destination':'%s','nexthop':'%s'}]"
+                    .formatted(BEHIND, ip, behind6, ip6)));
       }
     }
   }
@@ -69,7 +72,7 @@ final class Appliance implements Feature.Path {
             ? any(random, Estates.guests(world, guest.tenant()).filter(each -> !each.equals(guest)))
                 .orElseThrow()
             : guest;
-    String behind = "172.16.1." + (1 + random.nextInt(200));
+    String behind = family.like("172.16.1." + (1 + random.nextInt(200)));
     boolean neighbours = other.network().equals(appliance.network());
     return switch (random.nextInt(6)) {
       case 0, 1 ->
@@ -79,7 +82,7 @@ final class Appliance implements Feature.Path {
               Opening.of(world, appliance, family, family.farHost(random.nextInt(250)))
                   .from(behind));
       case 3 ->
-          any(random, FloatingIp.addresses(world, other))
+          any(random, FloatingIp.addresses(world, other).filter(family::has))
               .map(ip -> Opening.of(world, appliance, family, ip).from(behind));
       default ->
           Optional.of(
@@ -97,7 +100,7 @@ final class Appliance implements Feature.Path {
       way.tag(this);
     }
     if (sender != null
-        && forwards(way, sender)
+        && forwards(sender)
         && !way.sent.from().address().equals(sender.address(way.family()))) {
       way.tag(this);
     }
@@ -105,7 +108,7 @@ final class Appliance implements Feature.Path {
       return Optional.empty();
     }
     return Switched.addressed(way)
-        .filter(port -> forwards(way, port))
+        .filter(Appliance::forwards)
         .map(
             port -> {
               if (Switched.owner(way, way.packet.to().address())
@@ -118,7 +121,7 @@ final class Appliance implements Feature.Path {
             });
   }
 
-  private static boolean forwards(Way way, Machine port) {
-    return !port.pairs(way.family()).stream().allMatch(Range::single);
+  private static boolean forwards(Machine port) {
+    return !port.pairs().stream().allMatch(Range::single);
   }
 }

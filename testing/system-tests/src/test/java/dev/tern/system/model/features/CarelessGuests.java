@@ -23,7 +23,7 @@ import java.util.Random;
  * try the addresses that they were meant to have, and a neighbour's.
  */
 final class CarelessGuests implements Feature.Mischief {
-  private static final int EACH_ROUND = 70;
+  private static final int EACH_ROUND_FOR_A_WEIGHT = 24;
   private static final int FROM_STRAYS = 10;
   private static final List<String> FAR =
       List.of("172.16.1.9", "172.20.0.1", "8.8.8.8", "10.0.2.77");
@@ -46,7 +46,7 @@ final class CarelessGuests implements Feature.Mischief {
   @Override
   public List<Opening> open(World world, Family family, Random random) {
     var openings = new ArrayList<Opening>();
-    for (int i = 0; i < EACH_ROUND; i++) {
+    for (int i = 0; i < EACH_ROUND_FOR_A_WEIGHT * family.weight(); i++) {
       openings.add(fromAnybody(world, family, random));
     }
     List<Plug> strays = world.plugging().strays(world.intent());
@@ -69,17 +69,31 @@ final class CarelessGuests implements Feature.Mischief {
     Machine peer =
         pick(random, own.isEmpty() || chance(random, 10) ? world.intent().machines() : own);
     String ip =
-        chance(random, 8) ? text(peer.subnet(), family.field("gateway_ip")) : peer.address(family);
-    ip = chance(random, 8) ? pick(random, FAR) : ip;
-    boolean neighbour = ip.equals(peer.address(family)) && peer.network().equals(sender.network());
+        chance(random, 8)
+            ? orLike(family, family.gateway(peer.subnet()), peer)
+            : address(family, peer);
+    ip = chance(random, 8) ? family.like(pick(random, FAR)) : ip;
+    boolean neighbour = ip.equals(address(family, peer)) && peer.network().equals(sender.network());
     String mac = neighbour != chance(random, 8) ? peer.mac() : World.GATEWAY_MAC;
     mac = chance(random, 12) ? pick(random, world.intent().machines()).mac() : mac;
     mac = chance(random, 50) ? Datagram.BROADCAST : mac;
-    String source = chance(random, 25) ? peer.address(family) : sender.address(family);
-    source = !sender.pairs(family).isEmpty() && chance(random, 3) ? pick(random, FAR) : source;
+    String source = chance(random, 25) ? address(family, peer) : address(family, sender);
+    source =
+        !sender.pairs(family).isEmpty() && chance(random, 3)
+            ? family.like(pick(random, FAR))
+            : source;
     var from = new End(chance(random, 30) ? peer.mac() : sender.mac(), source);
     int ttl = chance(random, 10) ? random.nextInt(3) : Packet.TTL;
     return new Opening(new Party.Guest(sender), family, from, new End(mac, ip), ttl);
+  }
+
+  private static String address(Family family, Machine port) {
+    return orLike(family, port.address(family), port);
+  }
+
+  /** A guest whose subnet lacks the family makes an address up. */
+  private static String orLike(Family family, String address, Machine port) {
+    return address.isEmpty() ? family.like(text(port.port(), "ip")) : address;
   }
 
   private static boolean chance(Random random, int oneIn) {

@@ -34,6 +34,7 @@ final class Churn implements Feature.Upheaval {
         "source NAT",
         "floating IP",
         "hairpin",
+        "public prefix",
         "on the gateway",
         "off the gateway",
         "oversize");
@@ -46,7 +47,7 @@ final class Churn implements Feature.Upheaval {
 
   @Override
   public void furnish(World world) {
-    changes = Optional.of(new RandomTenants(world.random, world.switches()));
+    changes = Optional.of(new RandomTenants(world.random, world.switches(), true));
     RandomTenants.TENANTS.forEach(tenant -> world.offer(changes.get().newTenant(tenant)));
   }
 
@@ -61,6 +62,7 @@ final class Churn implements Feature.Upheaval {
     List<Machine> before = machines(world.intent());
     world.patch(world.pick(before), "'switch':'%s'".formatted(world.pick(world.switches())));
     world.offer(changes.orElseThrow().nextForGuests());
+    world.offer(changes.orElseThrow().nextIp6());
     for (int i = 0; i < CHANGES; i++) {
       world.offer(changes.orElseThrow().next());
     }

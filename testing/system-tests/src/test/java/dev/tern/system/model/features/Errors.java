@@ -33,11 +33,19 @@ final class Errors implements Feature.Move {
     String own = plain.from().address();
     String source =
         cue.outside()
-            ? pick(cue.random(), List.of(own, family.farHost(0), Estates.host("a", 77)))
+            ? pick(
+                cue.random(), List.of(own, family.farHost(0), family.like(Estates.host("a", 77))))
             : own;
     return cue.heard()
         .filter(quoted -> quoted.length() <= LONGEST_QUOTE)
         .filter(_ -> cue.dialogue().owed().isEmpty())
-        .map(quoted -> plain.between(source, plain.to().address()).with(family.refusal(quoted)));
+        .map(
+            quoted ->
+                plain
+                    .between(source, plain.to().address())
+                    .with(
+                        family instanceof Ipv6 six && cue.random().nextBoolean()
+                            ? six.tooBig(quoted)
+                            : family.refusal(quoted)));
   }
 }

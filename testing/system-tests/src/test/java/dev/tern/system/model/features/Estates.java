@@ -4,6 +4,7 @@ import static dev.tern.system.model.Intent.text;
 import static dev.tern.system.model.World.any;
 import static dev.tern.system.model.World.op;
 
+import dev.tern.pipeline.RandomTenants;
 import dev.tern.system.model.Family;
 import dev.tern.system.model.Feature;
 import dev.tern.system.model.Intent.Machine;
@@ -61,7 +62,9 @@ final class Estates implements Feature {
     for (String name : NETWORKS) {
       ops.add(op("put", "network", tenant, name, name.equals("b") ? "'mtu':" + NARROW_MTU : ""));
       String fields =
-          "'network':'%s','router':'%s','cidr':'%s/24'".formatted(name, ROUTER, host(name, 0));
+          "'network':'%s','router':'%s','cidr':'%s/24','cidr6':'%s'"
+              .formatted(
+                  name, ROUTER, host(name, 0), RandomTenants.ipv6Like(host(name, 0) + "/24"));
       ops.add(op("put", "subnet", tenant, name, fields));
     }
     return ops;

@@ -72,13 +72,15 @@ final class ExternalNetwork implements Feature {
   }
 
   private void put(World world) {
+    Family six = world.feature(Ipv6.class);
     String fields =
         gateway.equals(GATEWAYS.getFirst())
             ? "'tenants':null,'cidr':'%s'".formatted(RANGE)
             : restricted();
     world.change(
-        "{'op':'put','kind':'external_network','name':'%s',%s,'mtu':%d,'down_switches':[],'switches':['%s']}"
-            .formatted(NAME, fields, mtu(gateway), gateway));
+        "{'op':'put','kind':'external_network','name':'%s',%s,'cidr6':'%s','pool6':'%s','mtu':%d,'down_switches':[],'switches':['%s']}"
+            .formatted(
+                NAME, fields, six.like(RANGE), six.like(PublicPrefix.POOL), mtu(gateway), gateway));
   }
 
   /** With its second gateway, all addresses are of a further range, and the tenants are listed. */

@@ -12,6 +12,7 @@ public final class Features {
   public static List<Feature> all() {
     return List.of(
         new Ipv4(),
+        new Ipv6(),
         // Tenants and their interfaces
         new ExternalNetwork(),
         new Estates(),
@@ -29,6 +30,7 @@ public final class Features {
         new Appliance(),
         new SharedAddress(),
         new Switched(),
+        new PublicPrefix(),
         new FloatingIp(),
         new SourceNat(),
         new Hairpin(),
@@ -50,6 +52,8 @@ public final class Features {
         // Packets outside conversations
         new OddPackets(),
         new Arp(),
+        new Solicitations(),
+        new ExtensionHeaders(),
         new RivalPorts(),
         new Associations(),
         new CarelessGuests(),
@@ -63,6 +67,7 @@ public final class Features {
         new SharedAddress.Handover(),
         new FloatingIp.Move(),
         new SourceNat.Change(),
+        new PublicPrefix.Change(),
         new ExternalNetwork.Failover(),
         new Forgetting(),
         new Restart(),

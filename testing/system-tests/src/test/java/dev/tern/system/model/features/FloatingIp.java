@@ -53,6 +53,11 @@ final class FloatingIp implements Feature.Path {
   }
 
   @Override
+  public List<String> never() {
+    return List.of("IPv6");
+  }
+
+  @Override
   public List<String> cases() {
     return List.of("forged source");
   }

@@ -26,6 +26,15 @@ final class Hairpin implements Feature.Path {
   @Override
   public Optional<Opening> open(World world, Family family, Machine guest, Random random) {
     Machine other = pick(random, Estates.guests(world).toList());
+    if (family instanceof Ipv6) {
+      boolean calls = random.nextBoolean();
+      return any(
+              random, Estates.guests(world).filter(each -> !each.tenant().equals(guest.tenant())))
+          .map(
+              each ->
+                  Opening.of(
+                      world, calls ? guest : each, family, (calls ? each : guest).address(family)));
+    }
     boolean called =
         random.nextBoolean() && FloatingIp.addresses(world, guest).findAny().isPresent();
     Stream<String> targets =
@@ -38,7 +47,8 @@ final class Hairpin implements Feature.Path {
   @Override
   public Optional<List<Way>> lead(Way way) {
     return way.stage == Way.Stage.LEFT
-            && ExternalNetwork.outsideAddresses(way.view()).contains(way.packet.to().address())
+            && (ExternalNetwork.outsideAddresses(way.view()).contains(way.packet.to().address())
+                || PublicPrefix.served(way).isPresent())
         ? Optional.of(way.tag(this).onward(Way.Stage.ENTERING))
         : Optional.empty();
   }

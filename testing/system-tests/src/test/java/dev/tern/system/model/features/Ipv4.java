@@ -1,11 +1,9 @@
 package dev.tern.system.model.features;
 
-import dev.tern.system.model.Family;
+import static dev.tern.system.model.Intent.text;
+
 import dev.tern.system.model.Packet;
-import dev.tern.system.model.Packet.Body;
 import dev.tern.system.model.Packet.Cutting;
-import dev.tern.system.model.Service;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -17,9 +15,9 @@ import tools.jackson.databind.JsonNode;
 
 /** IPv4 and its ICMP. A packet's serial is its id. */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here comes from ByteBuffer.allocate.
-final class Ipv4 implements Family {
+final class Ipv4 extends Ip {
   private static final int TYPE = 0x0800;
-  private static final int IP = 14;
+
   private static final int HEADER = 20;
   private static final int BODY = IP + HEADER;
   private static final int ID = IP + 4;
@@ -28,76 +26,51 @@ final class Ipv4 implements Family {
   private static final int DONT_FRAGMENT = 0x4000;
   private static final int MORE_FRAGMENTS = 0x2000;
   private static final int OFFSET = 0x1fff;
-  private static final int UNIT = 8;
+
   private static final int ICMP = 1;
-  private static final int ICMP_HEADER = 8;
+
   private static final int ECHO_REQUEST = 8;
   private static final int UNREACHABLE = 3;
   private static final int PORT_UNREACHABLE = 3;
   private static final int FRAGMENTATION_NEEDED = 4;
 
-  private record Echo(boolean reply, int id, int size) implements Body {
-    @Override
-    public int protocol() {
-      return ICMP;
-    }
-
-    @Override
-    public byte[] bytes(Packet carrier) {
-      return icmp(reply ? 0 : ECHO_REQUEST, 0, id << 16, Data.filler(size));
-    }
-
-    @Override
-    public boolean opens() {
-      return !reply;
-    }
-  }
-
-  private record Unreachable(int code, int mtu, Packet quoted, int most) implements Body {
-    @Override
-    public int protocol() {
-      return ICMP;
-    }
-
-    @Override
-    public byte[] bytes(Packet carrier) {
-      byte[] frame = whole(quoted);
-      return icmp(
-          UNREACHABLE, code, mtu, Arrays.copyOfRange(frame, IP, Math.min(frame.length, IP + most)));
-    }
-
-    @Override
-    public boolean opens() {
-      return false;
-    }
-
-    @Override
-    public boolean isError() {
-      return true;
-    }
-
-    @Override
-    public String peer(Packet carrier) {
-      return quoted.to().address();
-    }
-
-    /** The quoted packet went the other way. The error may come from somebody between its ends. */
-    @Override
-    public Body translated(Packet before, String source, String destination) {
-      String to = quoted.to().address();
-      Packet inner = quoted.between(destination, to.equals(before.from().address()) ? source : to);
-      return new Unreachable(code, mtu, inner, most);
-    }
-
-    @Override
-    public String toString() {
-      return "error about (" + quoted + ")";
-    }
+  Ipv4() {
+    super(new Icmp(ICMP, ECHO_REQUEST, 0, UNREACHABLE, PORT_UNREACHABLE, false));
   }
 
   @Override
   public String name() {
     return "IPv4";
+  }
+
+  @Override
+  public int weight() {
+    return 3;
+  }
+
+  @Override
+  public String like(String ipv4) {
+    return ipv4;
+  }
+
+  @Override
+  public boolean has(String address) {
+    return !address.contains(":");
+  }
+
+  @Override
+  public String gateway(JsonNode subnet) {
+    return text(subnet, "gateway_ip");
+  }
+
+  @Override
+  public boolean isCutOnTheWay() {
+    return true;
+  }
+
+  @Override
+  public List<String> unrouted() {
+    return List.of();
   }
 
   @Override
@@ -107,7 +80,7 @@ final class Ipv4 implements Family {
 
   @Override
   public boolean covers(JsonNode rule) {
-    return true;
+    return !text(rule, "family").equals("ipv6");
   }
 
   @Override
@@ -124,7 +97,8 @@ final class Ipv4 implements Family {
         .toList();
   }
 
-  private static byte[] whole(Packet packet) {
+  @Override
+  byte[] whole(Packet packet) {
     byte[] body = packet.body().bytes(packet);
     return frame(packet, body, 0, body.length);
   }
@@ -173,42 +147,6 @@ final class Ipv4 implements Family {
     return OptionalInt.of(word(frame, ID + (quotes ? HEADER + ICMP_HEADER : 0)));
   }
 
-  @Override
-  public byte[] sealed(Packet carrier, byte[] body, int checksumAt) {
-    byte[] addresses =
-        ByteBuffer.allocate(8)
-            .put(bytes(carrier.from().address()))
-            .put(bytes(carrier.to().address()))
-            .array();
-    int pseudo =
-        (char) ~checksum(addresses, 0, addresses.length, carrier.body().protocol() + body.length);
-    return ByteBuffer.wrap(body)
-        .putChar(checksumAt, checksum(body, 0, body.length, pseudo))
-        .array();
-  }
-
-  @Override
-  public Body echo(boolean reply, int id, int bytes) {
-    return new Echo(reply, id, bytes);
-  }
-
-  @Override
-  public Optional<Body> echoed(Body request) {
-    return request instanceof Echo echo && !echo.reply
-        ? Optional.of(new Echo(true, echo.id, echo.size))
-        : Optional.empty();
-  }
-
-  @Override
-  public Service echoService() {
-    return new Service("icmp", -1, ECHO_REQUEST, 0);
-  }
-
-  @Override
-  public Body refusal(Packet quoted) {
-    return new Unreachable(PORT_UNREACHABLE, 0, quoted, quoted.length());
-  }
-
   /**
    * It comes from the packet's destination. Only the two TTLs, and how much it quotes, are free.
    */
@@ -219,7 +157,8 @@ final class Ipv4 implements Family {
       return false;
     }
     Packet inner = sent.withTtl(frame[TTL + HEADER + ICMP_HEADER]);
-    Packet error = sent.answer(new Unreachable(FRAGMENTATION_NEEDED, mtu, inner, quoted));
+    Packet error =
+        sent.answer(new Complaint(this, UNREACHABLE, FRAGMENTATION_NEEDED, mtu, inner, quoted));
     return Arrays.equals(frame, whole(error.withTtl(frame[TTL]).with(Cutting.ALLOWED)));
   }
 
@@ -231,32 +170,5 @@ final class Ipv4 implements Family {
   @Override
   public String mac(String prefix, String address) {
     return prefix + ":" + HexFormat.ofDelimiter(":").formatHex(bytes(address));
-  }
-
-  private static byte[] icmp(int type, int code, int rest, byte[] data) {
-    var body = ByteBuffer.allocate(ICMP_HEADER + data.length);
-    body.putInt(type << 24 | code << 16).putInt(rest).put(data);
-    return body.putChar(2, checksum(body.array(), 0, body.limit(), 0)).array();
-  }
-
-  private static char checksum(byte[] bytes, int from, int to, int start) {
-    int sum = start;
-    for (int at = from; at < to; at += 2) {
-      sum += (bytes[at] & 0xff) << 8 | (at + 1 < to ? bytes[at + 1] & 0xff : 0);
-      sum = (sum & 0xffff) + (sum >>> 16);
-    }
-    return (char) ~sum;
-  }
-
-  private static int word(byte[] frame, int at) {
-    return ByteBuffer.wrap(frame).getChar(at);
-  }
-
-  private static byte[] bytes(String address) {
-    return InetAddress.ofLiteral(address).getAddress();
-  }
-
-  private static byte[] macBytes(String mac) {
-    return HexFormat.ofDelimiter(":").parseHex(mac);
   }
 }

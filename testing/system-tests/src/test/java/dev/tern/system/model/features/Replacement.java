@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
-/** The guest's port is deleted, and a new one gets its name, its address and at times its MAC. */
+/** The guest's port is deleted, and a new one gets its name, its addresses and at times its MAC. */
 final class Replacement implements Feature.Upheaval {
   @Override
   public String name() {
@@ -32,6 +32,13 @@ final class Replacement implements Feature.Upheaval {
     }
     ops.add(op("delete", "port", guest.tenant(), guest.name(), ""));
     ops.add(Estates.guest(world, guest.tenant(), guest.name(), text(guest.port(), "ip")));
+    ops.add(
+        op(
+            "patch",
+            "port",
+            guest.tenant(),
+            guest.name(),
+            "'ip6':'%s'".formatted(text(guest.port(), "ip6"))));
     if (world.random.nextBoolean()) {
       ops.add(
           op("patch", "port", guest.tenant(), guest.name(), "'mac':'%s'".formatted(guest.mac())));

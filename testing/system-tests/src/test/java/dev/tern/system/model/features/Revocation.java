@@ -4,6 +4,7 @@ import static dev.tern.system.model.Intent.text;
 import static dev.tern.system.model.World.op;
 
 import dev.tern.pipeline.RandomTenants;
+import dev.tern.system.model.Family;
 import dev.tern.system.model.Feature;
 import dev.tern.system.model.Intent.Machine;
 import dev.tern.system.model.World;
@@ -72,6 +73,10 @@ final class Revocation implements Feature.Upheaval {
   }
 
   private static Stream<String> rules(World world, String direction) {
+    return world.features(Family.class).flatMap(family -> rules(world, family, direction));
+  }
+
+  private static Stream<String> rules(World world, Family family, String direction) {
     Stream<String> conditions =
         switch (world.random.nextInt(9)) {
           case 0, 1 -> Stream.of();
@@ -79,12 +84,14 @@ final class Revocation implements Feature.Upheaval {
           case 6 ->
               Stream.of("tcp", "udp")
                   .map(each -> ",'protocol':'%s','port_min':1,'port_max':2000".formatted(each));
-          default -> Stream.generate(() -> protocol(world) + remote(world)).limit(3);
+          default ->
+              Stream.generate(() -> protocol(world, family) + remote(world, family)).limit(3);
         };
-    return conditions.map(each -> "{'direction':'%s'%s}".formatted(direction, each));
+    return conditions.map(
+        each -> "{'direction':'%s','family':'%s'%s}".formatted(direction, family.name(), each));
   }
 
-  private static String protocol(World world) {
+  private static String protocol(World world, Family family) {
     String name = ",'protocol':'%s'".formatted(world.pick(List.of("tcp", "udp")));
     int port = world.pick(RandomTenants.SERVICE_PORTS);
     return world.pick(
@@ -94,16 +101,17 @@ final class Revocation implements Feature.Upheaval {
             name,
             name,
             name + ",'port_min':" + port,
-            ",'protocol':'icmp','icmp_type':8",
+            ",'protocol':'icmp','icmp_type':" + family.echoService().type(),
             ",'protocol':'gre'"));
   }
 
-  private static String remote(World world) {
+  private static String remote(World world, Family family) {
+    String near = family instanceof Ipv6 ? PublicPrefix.HALF : "10.0.1.0/24";
     return world.pick(
         List.of(
             "",
             ",'remote_cidr':'%s'"
-                .formatted(world.pick(List.of("10.0.1.0/24", "10.0.0.0/8", "192.0.0.0/2"))),
+                .formatted(family.like(world.pick(List.of(near, "10.0.0.0/8", "192.0.0.0/2")))),
             ",'remote_group':'%s'".formatted(world.pick(Estates.GUESTS))));
   }
 }

@@ -42,10 +42,7 @@ final class Routed implements Feature.Path {
   public Optional<Opening> open(World world, Family family, Machine guest, Random random) {
     if (random.nextInt(8) == 0) {
       return Optional.of(
-          Opening.of(
-              guest,
-              family,
-              new End(World.GATEWAY_MAC, text(guest.subnet(), family.field("gateway_ip")))));
+          Opening.of(guest, family, new End(World.GATEWAY_MAC, family.gateway(guest.subnet()))));
     }
     return Estates.call(
         world, family, guest, random, other -> !other.network().equals(guest.network()));
@@ -63,7 +60,7 @@ final class Routed implements Feature.Path {
 
   private List<Way> route(Way way) {
     String target = way.packet.to().address();
-    if (subnets(way).anyMatch(subnet -> way.field(subnet, "gateway_ip").equals(target))) {
+    if (subnets(way).anyMatch(subnet -> way.family().gateway(subnet).equals(target))) {
       return Ping.answerAtTheGateway(way);
     }
     int attached =

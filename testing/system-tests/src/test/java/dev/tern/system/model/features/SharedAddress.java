@@ -60,6 +60,11 @@ final class SharedAddress implements Feature.Path {
   }
 
   @Override
+  public List<String> never() {
+    return List.of("IPv6");
+  }
+
+  @Override
   public void settle(World world) {
     for (String tenant : Estates.TENANTS) {
       if (world.calm() && owner(world, tenant).isEmpty()) {

@@ -57,6 +57,11 @@ final class SourceNat implements Feature.Path {
   }
 
   @Override
+  public List<String> never() {
+    return List.of("IPv6");
+  }
+
+  @Override
   public List<String> cases() {
     return List.of("never leaves", "not a reply");
   }

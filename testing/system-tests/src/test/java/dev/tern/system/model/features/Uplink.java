@@ -3,6 +3,7 @@ package dev.tern.system.model.features;
 import static dev.tern.system.model.Range.within;
 
 import dev.tern.system.model.Arrival;
+import dev.tern.system.model.Family;
 import dev.tern.system.model.Feature;
 import dev.tern.system.model.Way;
 import dev.tern.system.model.World;
@@ -23,12 +24,17 @@ final class Uplink implements Feature {
     if (way.stage != Way.Stage.LEFT) {
       return Optional.empty();
     }
-    if (within(way.packet.to().address(), ExternalNetwork.RANGE)) {
+    way.measure(ExternalNetwork.mtu(way.at));
+    String target = way.packet.to().address();
+    if (within(target, way.family().like(ExternalNetwork.RANGE))
+        || PublicPrefix.isFromThePool(target)) {
       return Optional.of(way.dropped("nobody outside has the address"));
     }
 
-    way.measure(ExternalNetwork.mtu(way.at));
-    String source = way.family().mac(ExternalNetwork.OUTSIDE_MACS, way.packet.from().address());
+    String source =
+        way.world
+            .feature(Ipv4.class)
+            .mac(ExternalNetwork.OUTSIDE_MACS, way.stations.getLast().name());
     way.packet = way.packet.framed(source, ExternalNetwork.NEXT_HOPS_MAC);
     return Optional.of(List.of(way));
   }
@@ -37,11 +43,12 @@ final class Uplink implements Feature {
   @Override
   public void settle(World world) {
     String gateway = world.feature(ExternalNetwork.class).gateway();
-    String far = world.feature(Ipv4.class).farHost(0);
-    Site.await(
-        gateway + " knows its next hop",
-        () ->
-            Witnesses.attempt(world, Witnesses.on(world, gateway), far).stream()
-                .anyMatch(Arrival::came));
+    for (String far : world.features(Family.class).map(family -> family.farHost(0)).toList()) {
+      Site.await(
+          gateway + " knows its next hop",
+          () ->
+              Witnesses.attempt(world, Witnesses.on(world, gateway), far).stream()
+                  .anyMatch(Arrival::came));
+    }
   }
 }

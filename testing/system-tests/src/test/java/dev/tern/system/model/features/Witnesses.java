@@ -4,6 +4,7 @@ import static dev.tern.system.model.Intent.text;
 import static dev.tern.system.model.World.op;
 
 import dev.tern.system.model.Arrival;
+import dev.tern.system.model.Family;
 import dev.tern.system.model.Feature;
 import dev.tern.system.model.Intent.Machine;
 import dev.tern.system.model.Ledger.Entry;
@@ -108,7 +109,9 @@ final class Witnesses implements Feature {
 
   private static Entry entry(
       World world, Machine witness, String address, int bytes, boolean required) {
-    Opening opening = Opening.of(world, witness, world.feature(Ipv4.class), address);
+    Family family =
+        world.features(Family.class).filter(each -> each.has(address)).findAny().orElseThrow();
+    Opening opening = Opening.of(world, witness, family, address);
     Packet packet = world.ledger().number(opening.carrying(new Udp.Message(PORT, PORT, bytes)));
     List<Arrival> arrivals =
         Way.of(world, opening.client(), packet, Optional.empty()).stream()

@@ -1,0 +1,37 @@
+# IPv6 beside IPv4
+
+**Problem.** Every IPv6 packet was dropped. The rules for connections had taken dozens of fixes, all 16 registers were named, a connection's mark was full, and one path
+used all six visits that the user-space tracker allows. A second pipeline would have needed each fix twice.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How do rules know an IPv6 port? | Its IPv4 address is its alias. One more rule on the span | A second address book: as many rules, but it repeats each port's groups, and needs 128 bits of registers that live across the tracker. So ports need IPv4 |
+| One source for both families? | `Twins` rewrites the IPv4 base rules, and throws for one that it cannot. Two twins are written out | A family as a parameter of every class: the same rules, but a new rule could forget a family |
+| Which address does a port get? | EUI-64 of its MAC, so that SLAAC and DHCPv6 agree | Counting up, which a guest with only SLAAC cannot know |
+| Where is IPv6 admitted? | In a table of its own | In `ADMIT`. Its rules name no family, so a pair of 0.0.0.0/0 would have let any IPv6 in |
+| Who holds a public prefix's rules? | The subnet, which repeats its router's outlet and shares its zone | A seat and a zone for each prefix |
+| How does a prefix wait between tenants? | As a multicast IPv4 address made from its low 28 bits, in the table of released addresses | A second table, with its own settling, restoring and snapshot section |
+| For what does a gateway answer? | Addresses that ports have | The whole prefix. A scan would fill the physical router's cache, and the zone |
+
+## Cost
+
+A tenant with no IPv6 has the rules that it had, and a `Port` is no larger, since the fields that most ports lack now share one object.
+Every switch has more base rules: 317 became 495, and then 457 once a rule that uses nothing of IP served both families instead of getting a twin.
+To send them only to switches with IPv6, the chassis layer would have to count tenants for a rule. That was not tried.
+
+## What went wrong on the way
+
+- **Packet Too Big never reached the sender of fragments,** for two reasons that the packet model found in its first rounds. The user-space tracker calls an error invalid
+  if it quotes a fragment, so the agent now leaves the fragment header out of its quote. And an error for a server is judged by a note that only a whole reply
+  leaves. IPv4 never needed one there, since its fragments are cut again. With no note, any IPv6 rule of that direction now lets the error in.
+- **The note holds 32 bits of address.** The first design passed every Packet Too Big for a connection that the port owns. Now only a rule's range is waived.
+- **An alias is no identity.** A port can change its IPv4 address while an IPv6 connection lasts, so a noted alias may be another port's. It now says only whether the peer was a port.
+- **An unknown alias must lie in its subnet.** The check for forged sources asks whether the alias is on one of the router's networks, so a free address stands for its subnet's last.
+- **A later fragment does not show its protocol.** The tracker tells it for associations. A router's ping is not tracked, so it sends any later fragment back to a sender that may ping.
+
+## Not done
+
+- `tern addresses` lists no prefixes, and `apply --in-parts` does not keep `auto` from taking a prefix that a later part names. That part then gets a 409.
+- IPv6 from outside shares the router's zone, and so its limit on connections, with source NAT.
