@@ -34,8 +34,9 @@ public final class EncodedRule {
 
   private final byte[] bytes;
 
-  /** 0 until it is first needed. Threads that race work out the same number. */
+  // Each is 0 until it is first needed. Threads that race work out the same number.
   private int shape;
+  private int keyHash;
 
   EncodedRule(byte[] bytes) {
     this.bytes = bytes;
@@ -79,6 +80,16 @@ public final class EncodedRule {
   /** The rule's table, priority and match, as a value to look it up by. */
   public Key key() {
     return new Key(this);
+  }
+
+  /** The hash code of its {@link #key}. */
+  public int keyHash() {
+    int known = keyHash;
+    if (known == 0) {
+      known = 31 * (31 * hash(MATCH, keyEnd()) + table()) + priority();
+      keyHash = known;
+    }
+    return known;
   }
 
   /**
@@ -198,7 +209,7 @@ public final class EncodedRule {
 
     @Override
     public int hashCode() {
-      return 31 * rule.hash(MATCH, rule.keyEnd()) + (rule.table() << 16 | rule.priority());
+      return rule.keyHash();
     }
   }
 }

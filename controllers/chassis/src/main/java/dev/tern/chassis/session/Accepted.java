@@ -9,13 +9,20 @@ import java.util.BitSet;
  * same {@linkplain EncodedRule#shape shapes}. Another connection may lead to another build.
  */
 final class Accepted {
+  /** Beside more flow-mods than this, a barrier costs less than a look at each. */
+  private static final int MOST_RULES = 20_000;
+
   private final BitSet adds = new BitSet();
   private final BitSet deletes = new BitSet();
   private boolean seal;
 
   /** Whether the switch will accept every message of a sealed bundle with this delta. */
   boolean covers(Delta delta) {
-    return seal && !delta.hasMasks() && has(adds, delta, true) && has(deletes, delta, false);
+    return seal
+        && delta.size() <= MOST_RULES
+        && !delta.hasMasks()
+        && has(adds, delta, true)
+        && has(deletes, delta, false);
   }
 
   /** A barrier after this bundle was answered, with no error before it. */

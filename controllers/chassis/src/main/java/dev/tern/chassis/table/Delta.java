@@ -73,9 +73,16 @@ public final class Delta {
     return new Delta(masks, masked, ownDeletes, shared, adds);
   }
 
-  /** Encodes what is shared, so that the thread that sends it only copies. */
+  /**
+   * Encodes what is shared, so that the thread that sends it only copies. A page is small, and is
+   * encoded while the switch reads those before it.
+   */
   Delta encoded() {
-    shared.forEach(excerpt -> excerpt.sheet.encoded());
+    for (int i = 0; i < shared.size(); i++) {
+      if (!shared.get(i).sheet.page) {
+        shared.get(i).sheet.encoded();
+      }
+    }
     return this;
   }
 

@@ -6,10 +6,8 @@ import dev.tern.universal.UniversalRule;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** Translates edits for one switch, and merges them into its {@link Delta}. */
@@ -103,23 +101,13 @@ public final class Deltas {
     if (before.isEmpty() || after.isEmpty()) {
       return new Delta(before, after);
     }
-    Excerpt unmatched = Excerpt.of(before);
-    var adds = new ArrayList<EncodedRule>();
+    var removals = new Removals(before);
+    var adds = new ArrayList<EncodedRule>(after.size());
     for (EncodedRule rule : after) {
-      if (!unmatched.take(rule, DesiredTable.digestOf(rule))) {
+      if (!removals.cancel(rule)) {
         adds.add(rule);
       }
     }
-    return new Delta(unreplaced(unmatched.rules(), adds), adds);
-  }
-
-  /** Takes out of the first list each rule whose key is added. */
-  static List<EncodedRule> unreplaced(List<EncodedRule> deletes, List<EncodedRule> adds) {
-    if (!deletes.isEmpty() && !adds.isEmpty()) {
-      Set<EncodedRule.Key> replaced = HashSet.newHashSet(adds.size());
-      adds.forEach(rule -> replaced.add(rule.key()));
-      deletes.removeIf(rule -> replaced.contains(rule.key()));
-    }
-    return deletes;
+    return new Delta(removals.unreplacedBy(adds), adds);
   }
 }

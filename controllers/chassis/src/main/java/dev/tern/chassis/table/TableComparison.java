@@ -88,7 +88,8 @@ public final class TableComparison {
     }
     Int2IntMap gone = largeTenantsGone();
     strays.removeIf(rule -> gone.containsKey(PortDirectory.owner(rule)));
-    return new Delta(Deltas.unreplaced(strays, all.adds()), all.shared, all.ownAdds).masking(gone);
+    return new Delta(new Removals(strays).unreplacedBy(all.adds()), all.shared, all.ownAdds)
+        .masking(gone);
   }
 
   /** How many entries each has listed, though none of them is wanted. */

@@ -50,7 +50,8 @@ class DeltaTest {
       Delta delta = Deltas.of(edits, switchKey);
       Delta expected = Deltas.between(on(switchKey, first), on(switchKey, rules));
       assertThat(delta.adds()).containsExactlyInAnyOrderElementsOf(expected.adds());
-      assertThat(oneWay ? Deltas.unreplaced(delta.deletes(), delta.adds()) : delta.deletes())
+      assertThat(
+              oneWay ? new Removals(delta.deletes()).unreplacedBy(delta.adds()) : delta.deletes())
           .containsExactlyInAnyOrderElementsOf(expected.deletes());
     }
   }
