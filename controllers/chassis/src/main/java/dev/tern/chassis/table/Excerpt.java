@@ -38,11 +38,13 @@ final class Excerpt {
     return true;
   }
 
-  /** Takes the rule out, if it is here. */
-  boolean take(EncodedRule rule, long digest) {
-    Sheet.Index index = sheet.index();
-    for (int i = index.lastWithDigest().get(digest); i >= 0; i = index.previous()[i]) {
-      if (rule.equals(sheet.rules.get(i)) && leaveOut(i)) {
+  /** Takes out a rule with this digest, which is how the store knows rules too. */
+  boolean take(long digest) {
+    long[] index = sheet.index();
+    for (int at = Sheet.slot(index, (int) digest);
+        index[at + 1] != 0;
+        at = Sheet.slot(index, at + 2)) {
+      if (index[at] == digest && leaveOut((int) index[at + 1] - 1)) {
         return true;
       }
     }

@@ -33,9 +33,9 @@ final class Excerpts {
   /** Takes the rule out of one that has it. */
   boolean take(EncodedRule rule, long digest) {
     Excerpt page = pages.get(pageOf(rule));
-    boolean taken = page != null && page.take(rule, digest);
+    boolean taken = page != null && page.take(digest);
     for (int i = 0; !taken && i < searched.size(); i++) {
-      taken = searched.get(i).take(rule, digest);
+      taken = searched.get(i).take(digest);
     }
     return taken;
   }

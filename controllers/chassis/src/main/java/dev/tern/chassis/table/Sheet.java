@@ -5,7 +5,7 @@ import dev.tern.openflow.FlowCommand;
 import dev.tern.openflow.Messages;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +18,6 @@ final class Sheet {
   @SuppressWarnings("ArrayRecordComponent")
   record Encoded(byte[] bytes, int[] starts, int[] shapes) {}
 
-  /**
-   * Finds rules, any of which may stand twice, by their digests. A set of the rules themselves
-   * would fetch one from memory at every probe, which is most of the time for a large table.
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Index(Long2IntOpenHashMap lastWithDigest, int[] previous) {}
-
   final boolean adds;
   final List<EncodedRule> rules;
 
@@ -32,7 +25,7 @@ final class Sheet {
   final boolean page;
 
   private volatile @Nullable Encoded encoded;
-  private volatile @Nullable Index index;
+  private volatile long @Nullable [] index;
 
   Sheet(boolean adds, List<EncodedRule> rules, boolean page) {
     this.adds = adds;
@@ -62,20 +55,33 @@ final class Sheet {
     return encoded;
   }
 
-  Index index() {
-    Index known = index;
+  /**
+   * A hash table with linear probing. Each slot is a rule's digest and then its place plus one, so
+   * that a probe touches one line of memory, and no rule. That is most of a large table's reading.
+   */
+  long[] index() {
+    long[] known = index;
     return known == null ? makeIndex() : known;
   }
 
-  private synchronized Index makeIndex() {
+  private synchronized long[] makeIndex() {
     if (index == null) {
-      var made = new Index(new Long2IntOpenHashMap(rules.size()), new int[rules.size()]);
-      made.lastWithDigest.defaultReturnValue(-1);
-      for (int i = 0; i < rules.size(); i++) {
-        made.previous[i] = made.lastWithDigest.put(DesiredTable.digestOf(rules.get(i)), i);
+      long[] slots = new long[2 * HashCommon.arraySize(rules.size() + 1, 0.7f)];
+      for (int place = 0; place < rules.size(); place++) {
+        long digest = DesiredTable.digestOf(rules.get(place));
+        int at = slot(slots, (int) digest);
+        while (slots[at + 1] != 0) {
+          at = slot(slots, at + 2);
+        }
+        slots[at] = digest;
+        slots[at + 1] = place + 1L;
       }
-      index = made;
+      index = slots;
     }
     return index;
+  }
+
+  static int slot(long[] index, int near) {
+    return near & (index.length - 2);
   }
 }

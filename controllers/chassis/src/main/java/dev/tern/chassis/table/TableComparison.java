@@ -63,7 +63,7 @@ public final class TableComparison {
 
   private boolean take(EncodedRule rule) {
     long digest = DesiredTable.digestOf(rule);
-    return shared.take(rule, digest) || own.take(rule, digest);
+    return shared.take(rule, digest) || own.take(digest);
   }
 
   /** What was listed and is not wanted, and the reverse. A replaced rule is on both sides. */
