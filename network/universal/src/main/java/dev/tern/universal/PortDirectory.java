@@ -19,8 +19,7 @@ public final class PortDirectory {
   /** The owner of a rule that is no entry. */
   public static final int NOBODY = UniversalRule.SYSTEM_TENANT;
 
-  private static final int ALIASES = 79;
-  private static final int[] TABLES = {Question.LOCATE, NameNotes.HOSTS, ALIASES};
+  private static final int[] TABLES = {Question.LOCATE, NameNotes.HOSTS, NameNotes.ALIASES};
 
   private PortDirectory() {}
 
