@@ -133,6 +133,9 @@ final class Allowance {
   boolean take(Need need, SwitchControl control) {
     if (!hasRoom(need) || !fits(need, control)) {
       inLine += line(need).add(control) ? 1 : 0;
+      if (need == Need.CHECK && control.trust.partlyChecked()) {
+        line(need).addFirst(control); // Only a finished check outlasts a change of hands.
+      }
       return false;
     }
     inLine -= line(need).remove(control) ? 1 : 0;

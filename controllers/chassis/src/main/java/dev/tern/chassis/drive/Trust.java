@@ -1,6 +1,6 @@
 package dev.tern.chassis.drive;
 
-import dev.tern.chassis.table.Portion;
+import dev.tern.universal.Portion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,6 +137,10 @@ final class Trust {
    */
   Portion toCheck(int rules) {
     return unread != null ? unread : vouches() ? Portion.first(rules) : Portion.WHOLE;
+  }
+
+  boolean partlyChecked() {
+    return unread != null;
   }
 
   void foundRight(Portion portion) {

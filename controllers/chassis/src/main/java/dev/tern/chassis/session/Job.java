@@ -2,10 +2,10 @@ package dev.tern.chassis.session;
 
 import dev.tern.chassis.table.Delta;
 import dev.tern.chassis.table.Deltas;
-import dev.tern.chassis.table.Portion;
 import dev.tern.chassis.table.RuleEdit;
 import dev.tern.chassis.table.Update;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.universal.Portion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

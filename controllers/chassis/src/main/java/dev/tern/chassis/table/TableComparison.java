@@ -3,6 +3,7 @@ package dev.tern.chassis.table;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.PortDirectory;
+import dev.tern.universal.Portion;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayList;

@@ -20,6 +20,7 @@ import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.AgentReport;
 import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Portion;
 import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
 import java.io.IOException;
@@ -121,9 +122,11 @@ public final class TunnelProbe implements Runnable {
     PacketIn.subscribe(link.out(), XID, CONNECTION_ID);
     var peers = new TunnelPeers();
     long listAt = System.nanoTime();
+    int rules = 0;
     while (wanted()) {
       if (System.nanoTime() - listAt >= 0) {
-        listAt = System.nanoTime() + LIST_NANOS + list(link, peers) * LIST_NANOS_PER_RULE;
+        rules = list(link, peers, Portion.first(rules));
+        listAt = System.nanoTime() + LIST_NANOS + rules * LIST_NANOS_PER_RULE;
       }
       Duration round = peers.settled() ? ROUND : ROUND_IN_DOUBT;
       peers.nextRound().forEach(peer -> ask(link, peer));
@@ -143,11 +146,25 @@ public final class TunnelProbe implements Runnable {
     }
   }
 
-  /** Reads who the peers are, and returns how many rules that took. */
-  private static long list(SwitchLink link, TunnelPeers peers) throws IOException {
-    Messages.barrier(Messages.dumpFlows(link.out(), XID, Question.LOCATE), XID);
+  /**
+   * Reads who the peers are, and returns how many rules that took. Bundles pass between portions.
+   */
+  private static int list(SwitchLink link, TunnelPeers peers, Portion first) throws IOException {
     Set<Integer> listed = new HashSet<>();
-    long rules = 0;
+    int rules = 0;
+    for (Portion each = first; each.index() < each.count(); each = each.next()) {
+      rules += list(link, peers, each, listed);
+    }
+    peers.keepOnly(listed);
+    return rules;
+  }
+
+  private static int list(SwitchLink link, TunnelPeers peers, Portion portion, Set<Integer> listed)
+      throws IOException {
+    Messages.dumpFlows(
+        link.out(), XID, Question.LOCATE, portion.index(), portion.mask(), Match.ANY);
+    Messages.barrier(link.out(), XID);
+    int rules = 0;
     for (Reply reply = null;
         !(reply instanceof Reply.Barrier);
         reply = link.receive(ROUND.toMillis())) {
@@ -157,7 +174,6 @@ public final class TunnelProbe implements Runnable {
         rules += part.rules().size();
       }
     }
-    peers.keepOnly(listed);
     return rules;
   }
 

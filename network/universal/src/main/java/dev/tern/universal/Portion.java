@@ -1,7 +1,6 @@
-package dev.tern.chassis.table;
+package dev.tern.universal;
 
 import dev.tern.openflow.EncodedRule;
-import dev.tern.universal.PortDirectory;
 
 /**
  * The rules whose cookies leave this remainder, by a power of two. Every rule is in one portion,
@@ -33,7 +32,7 @@ public record Portion(int index, int count) {
     return count - 1;
   }
 
-  boolean has(EncodedRule rule) {
+  public boolean has(EncodedRule rule) {
     return (PortDirectory.page(rule) & mask()) == index;
   }
 }
