@@ -38,6 +38,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [installed-in-the-log](installed-in-the-log.md) | Why a change is logged as installed before anybody is told |
 | [chassis-turns](chassis-turns.md) | A rest between bundles under load; reports that end a wait; idle ticks; slow switches |
 | [write-first](write-first.md) | A replica that has just started takes a switch's version at its word |
+| [large-tenant-mesh](large-tenant-mesh.md) | 200 million rules: shared bytes, deletion by mask, and tables read in portions |
 | [table-memory](table-memory.md) | Resyncs lease bytes, from a share for prompt switches and one for slow ones |
 | [two-senders](two-senders.md) | Every replica sends, against asking the peer when late |
 | [flood](flood.md) | Where the time goes under overload; refusing late, fairly and not too quickly |
