@@ -33,7 +33,9 @@ public record GiantRun(@Nullable TierRecovery refill, List<Played> steps) {
       text.append(
           String.format(
               Locale.ROOT,
-              "giant %s; others: %d, p99 %.1f ms, worst %.1f ms%n",
+              others.count() == 0
+                  ? "giant %s%n"
+                  : "giant %s; others: %d, p99 %.1f ms, worst %.1f ms%n",
               each.text(),
               others.count(),
               others.p99Ms(),
