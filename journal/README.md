@@ -39,6 +39,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [chassis-turns](chassis-turns.md) | A rest between bundles under load; reports that end a wait; idle ticks; slow switches |
 | [write-first](write-first.md) | A replica that has just started takes a switch's version at its word |
 | [large-tenant-mesh](large-tenant-mesh.md) | 200 million rules: shared bytes, deletion by mask, and tables read in portions |
+| [mesh-or-relays](mesh-or-relays.md) | Each layer's limits for 100,000 ports; real Open vSwitch with 200,000 rules; a prototype of relays |
 | [table-memory](table-memory.md) | Resyncs lease bytes, from a share for prompt switches and one for slow ones |
 | [two-senders](two-senders.md) | Every replica sends, against asking the peer when late |
 | [flood](flood.md) | Where the time goes under overload; refusing late, fairly and not too quickly |
@@ -72,6 +73,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [openflow-codec](openflow-codec.md) | Rules as objects and as bytes; comparing a dumped table |
 | [simulated-switch](simulated-switch.md) | `poll` and static linking, for 4,000 processes on one machine |
 | [workload](workload.md) | The shape of the benchmark's load |
+| [shared-rules](shared-rules.md) | A simulated switch and a checker for 200 million rules |
 | [checker](checker.md) | Comparing sums of rule hashes after every bundle |
 | [audit](audit.md) | Judging conditions, views and edits by hand from outside |
 | [simulation](simulation.md) | One seam under all controller code; what 100,000 seeds found |

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** How the giant's steps went. The checker has the other tenants' times during each. */
+/** How the giant's steps went. The checker has the install times during each. */
 public record GiantRun(@Nullable TierRecovery refill, List<Played> steps) {
   List<Phase> phases() {
     return steps.stream()
@@ -29,18 +29,20 @@ public record GiantRun(@Nullable TierRecovery refill, List<Played> steps) {
               refill.rulesWritten() / refill.seconds() / 1e6));
     }
     for (Played each : steps) {
-      Latency others = check.during(each.step().toString());
-      text.append(
-          String.format(
-              Locale.ROOT,
-              others.count() == 0
-                  ? "giant %s%n"
-                  : "giant %s; others: %d, p99 %.1f ms, worst %.1f ms%n",
-              each.text(),
-              others.count(),
-              others.p99Ms(),
-              others.worstMs()));
+      String phase = each.step().toString();
+      text.append("giant ")
+          .append(each.text())
+          .append(clause("by the logs", check.giantDuring(phase)))
+          .append(clause("others", check.during(phase)))
+          .append('\n');
     }
     return text.toString();
+  }
+
+  private static String clause(String label, Latency time) {
+    return time.count() == 0
+        ? ""
+        : String.format(
+            Locale.ROOT, "; %s p99 %.1f ms, worst %.1f ms", label, time.p99Ms(), time.worstMs());
   }
 }

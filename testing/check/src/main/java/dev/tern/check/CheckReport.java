@@ -171,7 +171,12 @@ public record CheckReport(
 
   /** Install time of the changes that fell due in the {@link Phase} of this name. */
   public Latency during(String phase) {
-    return named(Phase.label(phase));
+    return named(Phase.OTHERS + phase);
+  }
+
+  /** The same for the giant's changes, which are in no other figure. */
+  public Latency giantDuring(String phase) {
+    return named(Phase.GIANT + phase);
   }
 
   private Latency named(String histogram) {

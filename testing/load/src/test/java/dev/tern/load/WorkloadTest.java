@@ -45,7 +45,9 @@ class WorkloadTest {
     Map<ChangeKind, Long> kinds =
         play(0, 1, 30).stream().collect(groupingBy(Edit::kind, counting()));
     assertThat(kinds)
-        .containsOnlyKeys(EnumSet.complementOf(EnumSet.of(ChangeKind.POPULATE, ChangeKind.BULLY)));
+        .containsOnlyKeys(
+            EnumSet.complementOf(
+                EnumSet.of(ChangeKind.POPULATE, ChangeKind.GIANT, ChangeKind.BULLY)));
     assertThat(kinds)
         .containsEntry(ChangeKind.SUBNET_MOVE, 30L)
         .containsEntry(ChangeKind.SURGE, 15L);
