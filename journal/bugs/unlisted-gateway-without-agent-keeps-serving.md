@@ -14,6 +14,6 @@ Each gateway's agent leaves a `learn` rule behind, by which the switch itself sh
 
 **Not built** To hold every external network until every switch has confirmed the restore. [One dead hypervisor would then stop all allocations](../absent-switches.md#what-was-chosen), and a switch that was registered after the backup would still be missed.
 
-**What is left** The notices must reach the old gateway, and an agent of 0.6.0 must have run there since its switch started. So [the manual](../../docs/recovery.md#restore) still has the operator list such gateways again.
+**What is left** The notices must reach the old gateway, and an agent of 0.6.0 must have run there since its switch started. They name no IPv6 prefix, so one is shut only with its router's address; that is read from the code. So [the manual](../../docs/recovery.md#restore) still has the operator list such gateways again.
 
 **Test** `CutOffGatewayTest.withoutItsAgentItYieldsToARestoredClusterUntilTheAgentFindsThatGone` has a real switch obey a notice, and `RivalsTest` has a gateway send one. No test does both in one restore.

@@ -115,7 +115,10 @@ final class ExtensionHeaders implements Feature {
         wrap(
             pick(random, CHAINS),
             new Solicitations.Message(
-                pick(random, List.of(134, 136, 137)), 0, opening.to().address()));
+                pick(random, List.of(134, 136, 137)),
+                0,
+                opening.to().address(),
+                opening.from().mac()));
     Packet whole = world.ledger().number(opening.carrying(message).withTtl(255));
     var cutting = new Cutting(true, opening.family().headerLength() + Ip.UNIT + FIRST_PIECE, false);
     Packet packet =

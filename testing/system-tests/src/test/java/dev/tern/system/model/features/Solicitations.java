@@ -37,7 +37,7 @@ final class Solicitations implements Feature {
   private static final String ROUTER = "fe80::1";
 
   /** A message of neighbour discovery, with the option that gives its sender's MAC. */
-  record Message(int type, int flags, String target) implements Body {
+  record Message(int type, int flags, String target, String mac) implements Body {
     @Override
     public int protocol() {
       return Ipv6.ICMP;
@@ -50,7 +50,7 @@ final class Solicitations implements Feature {
           .put(Ip.bytes(target))
           .put((byte) (type == ADVERTISEMENT ? 2 : 1))
           .put((byte) 1)
-          .put(Ip.macBytes(carrier.from().mac()));
+          .put(Ip.macBytes(mac));
       return ((Ipv6) carrier.family()).message(carrier, type, 0, flags, data);
     }
   }
@@ -151,7 +151,7 @@ final class Solicitations implements Feature {
             family,
             from,
             new End("33:33:00:00:00:01", "ff02::1"),
-            new Message(SOLICITATION, 0, target));
+            new Message(SOLICITATION, 0, target, from.mac()));
     return new Entry(
         new Frame(plug, family.whole(question.withTtl(HOP_LIMIT))),
         arrivals,
@@ -161,7 +161,7 @@ final class Solicitations implements Feature {
   private static byte[] advertisement(Ipv6 family, End from, End to) {
     int flags = from.mac().equals(World.GATEWAY_MAC) ? 0xe000_0000 : 0x6000_0000;
     return family.whole(
-        new Packet(family, from, to, new Message(ADVERTISEMENT, flags, from.address()))
+        new Packet(family, from, to, new Message(ADVERTISEMENT, flags, from.address(), from.mac()))
             .withTtl(HOP_LIMIT));
   }
 
