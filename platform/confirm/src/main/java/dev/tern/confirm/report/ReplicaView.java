@@ -45,6 +45,8 @@ public final class ReplicaView {
   /** The lagging switches that lack a tenant's changes. */
   private final Int2ObjectMap<IntSet> laggingByTenant = new Int2ObjectOpenHashMap<>(1);
 
+  private BlindSwitches blind = new BlindSwitches(Departures.UNKNOWN);
+
   // How many lagging switches first lack each group.
   private final NavigableMap<Long, Integer> liveLacking = new TreeMap<>();
   private final NavigableMap<Long, Integer> deletedLacking = new TreeMap<>();
@@ -125,6 +127,9 @@ public final class ReplicaView {
         laggingByTenant.remove(tenant);
         mentionChanged.accept(tenant);
       }
+    }
+    if (entry != null && lackingAnything().contains(switchKey)) {
+      blind.add(entry);
     }
     switchChanged.accept(switchKey);
     if (Sight.of(old) != Sight.of(entry)) {
@@ -317,14 +322,15 @@ public final class ReplicaView {
   }
 
   /** The first lagging switch that the change must wait for and that passes the test. */
-  public int firstHoldingUp(AwaitedChange change, IntPredicate test) {
-    return firstNamed(change, key -> holdsUp(key, change, Departures.UNKNOWN) && test.test(key));
+  public int firstHoldingUp(AwaitedChange change, Departures departures, IntPredicate test) {
+    return firstNamed(
+        change, departures, key -> holdsUp(key, change, departures) && test.test(key));
   }
 
   /** Tests the lagging switches that may have to do with the change, some of them twice. */
-  private int firstNamed(AwaitedChange change, IntPredicate test) {
+  private int firstNamed(AwaitedChange change, Departures departures, IntPredicate test) {
     for (int tenant : change.tenants()) {
-      int key = firstNamed(tenant, test);
+      int key = first(laggingByTenant.getOrDefault(tenant, IntSet.of()), test);
       if (key != NO_SWITCH) {
         return key;
       }
@@ -334,12 +340,27 @@ public final class ReplicaView {
         return key;
       }
     }
-    return change.reachesBackTo(anyThrough) ? firstNamed(Lack.ANY_TENANT, test) : NO_SWITCH;
+    return change.reachesBackTo(anyThrough) ? firstBlind(change, departures, test) : NO_SWITCH;
   }
 
-  private int firstNamed(int tenant, IntPredicate test) {
-    for (var keys = laggingByTenant.getOrDefault(tenant, IntSet.of()).iterator();
-        keys.hasNext(); ) {
+  @SuppressWarnings("ReferenceEquality") // To compare them would cost as much as the index.
+  private int firstBlind(AwaitedChange change, Departures departures, IntPredicate test) {
+    if (blind.departures != departures) {
+      blind = new BlindSwitches(departures);
+      lackingAnything().forEach(key -> blind.add(lagging.get(key)));
+    }
+    for (int tenant : change.tenants()) {
+      boolean all = tenant == AwaitedChange.SYSTEM_TENANT;
+      int key = first(all ? lackingAnything() : blind.leftBy(tenant), test);
+      if (key != NO_SWITCH) {
+        return key;
+      }
+    }
+    return first(blind.leftBy(Lack.ANY_TENANT), test);
+  }
+
+  private static int first(IntSet among, IntPredicate test) {
+    for (var keys = among.iterator(); keys.hasNext(); ) {
       int key = keys.nextInt();
       if (test.test(key)) {
         return key;

@@ -64,7 +64,8 @@ public record Holdups(Tiers tiers, LostHistory lost, Absences absences) {
     ReplicaView decided = firstDecided(replicas, change);
     if (decided != null) {
       int key =
-          decided.firstHoldingUp(change, each -> awaits(change, each) && !vouched(each, change));
+          decided.firstHoldingUp(
+              change, tiers.departures(), each -> awaits(change, each) && !vouched(each, change));
       if (key == ReplicaView.NO_SWITCH) {
         return null;
       }
@@ -124,6 +125,7 @@ public record Holdups(Tiers tiers, LostHistory lost, Absences absences) {
         var _ =
             decided.firstHoldingUp(
                 change,
+                tiers.departures(),
                 key -> {
                   if (!vouched(key, change)) {
                     switches.add(requireNonNull(decided.lagging(key)));
@@ -187,7 +189,8 @@ public record Holdups(Tiers tiers, LostHistory lost, Absences absences) {
     ReplicaView decided =
         tier == null ? null : firstDecided(tier.shards.get(shard.index()), change);
     if (decided != null) {
-      return decided.firstHoldingUp(change, key -> !vouched(key, change)) == ReplicaView.NO_SWITCH;
+      return decided.firstHoldingUp(change, tiers.departures(), key -> !vouched(key, change))
+          == ReplicaView.NO_SWITCH;
     }
     return tiers.recollection().of(shard).stream()
         .anyMatch(
