@@ -43,6 +43,7 @@ def arguments():
     making.add_argument("--switches", type=int, help="default: those of the shape; the load is scaled to them")
     making.add_argument("--shape", choices=plan.SWITCHES_AT_SCALE_1, default="site")
     making.add_argument("--zones", type=int, default=0, help="host i of each role but generators is in zone-K, K = i mod ZONES")
+    making.add_argument("--shared-rules", action="store_true", help="a host's switches hold each rule once, as a giant tenant needs")
     making.add_argument("--base-port", type=int, default=8400)
     making.add_argument("hosts", nargs="+", help="3 inputs, generators, logical, chassis, then hosts of switches")
 

@@ -1,4 +1,5 @@
 """The end of a load, and its check. The hosts of switches share the compiling, and each then reads its own logs."""
+import fileinput
 import gzip
 import json
 import re
@@ -37,7 +38,7 @@ def outcome(change, last):
 
 def save_times(host):
     """For each change that waited or was refused, and a tenth of the rest: when due, µs taken, its end, 429s and tenant."""
-    with open(host.record / f"client-{host.index}.jsonl") as lines, \
+    with fileinput.input(host.record.glob("client-*.jsonl")) as lines, \
             gzip.open(host.results / "times.gz", "wt", compresslevel=4) as out:
         for number, line in enumerate(lines):
             change = json.loads(line) if "wait=" in line or '"status":429' in line or number % 10 == 0 else {}

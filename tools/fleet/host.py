@@ -104,7 +104,7 @@ class Host:
             self.spawn(self.name, *self.tern(
                 "switches", "--first", numbers.start, "--count", len(numbers), "--host", self.args.host,
                 "--base-port", self.plan.switch_port, "--plaintext", "--logs", self.args.scratch / "switches",
-                "--register", "--patience", "5m", *self.plan.zone_option(self.args.host)))
+                "--register", "--patience", "5m", *self.plan.zone_option(self.args.host), *self.plan.switch_options))
         self.spawn("watch", sys.executable, sys.argv[0], "watch", "--host", self.args.host, "--plan", self.args.plan,
                    "--scratch", self.args.scratch, "--results", self.results)
         if self.role == "switches":

@@ -26,7 +26,7 @@ def make(args):
             command += ["--zone", f"{zone}={','.join(within)}"]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     (args.plan / FILE).write_text(json.dumps({
-        "roles": roles, "zones": zones, "shape": args.shape, "port": args.base_port,
+        "roles": roles, "zones": zones, "shape": args.shape, "port": args.base_port, "shared_rules": args.shared_rules,
         "switches": args.switches or SWITCHES_AT_SCALE_1[args.shape]}))
     for role, members in roles.items():
         print(f"{role}: {' '.join(members)}")
@@ -39,6 +39,7 @@ class Plan:
         self.roles, self.zones, self.shape, self.switches = (saved[key] for key in ("roles", "zones", "shape", "switches"))
         self.controller_port, self.probe_port, self.files_port, self.switch_port = (
             saved["port"] + offset for offset in (0, 10, 11, 20))
+        self.switch_options = ["--shared-rules"] if saved["shared_rules"] else []
         self.scale = self.switches / SWITCHES_AT_SCALE_1[self.shape]
 
     def place(self, host):
