@@ -15,3 +15,8 @@ and its zones share one kernel, lose no unsynced write, and are no distance apar
 
 The smallest set that answers them has 87 machines and 270 cores, for under an hour: 3 input controllers and 3 generators of 8 cores, 6 logical and
 24 chassis controllers of 4, and 51 machines of 2 cores with 294 switches each. That is the sizing table's 9,000 bundles a second for a chassis controller.
+
+The first set answered all but the last, whose code was not ready. A second set of the same size, for about 25 minutes, is for that one, and for two that the first raised:
+
+8. Does the mended wait shorten the return from a total loss of power? The fault grows with the square of the size.
+9. Do the heap's new aim and its huge pages remove the calm stalls, or add to them, on machines whose fresh memory is slow?
