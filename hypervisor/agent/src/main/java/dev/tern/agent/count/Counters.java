@@ -82,28 +82,32 @@ public final class Counters implements Runnable {
 
   private void count(SwitchLink link) throws IOException {
     var accounts = new Accounts((command, rule) -> Messages.flowMod(link.out(), 1, command, rule));
-    List<TableWatch> tables =
-        List.of(
-            new TableWatch(link.out(), Question.QUIET, accounts::tableHas),
-            new TableWatch(
-                link.out(),
-                Question.OUTSIDE,
-                (rules, _) ->
-                    outside =
-                        rules.stream()
-                            .flatMap(rule -> rule.decode().stream())
-                            .map(Rule::match)
-                            .toList()));
+    var quiet = new TableWatch(link.out(), Question.QUIET, accounts::tableHas);
+    var addresses =
+        new TableWatch(
+            link.out(),
+            Question.OUTSIDE,
+            (rules, _) ->
+                outside =
+                    rules.stream()
+                        .flatMap(rule -> rule.decode().stream())
+                        .map(Rule::match)
+                        .toList());
     while (wanted()) {
+      boolean read = false;
       for (Reply reply = link.receive(IDLE_MILLIS); reply != null; reply = link.receive(0)) {
-        for (TableWatch table : tables) {
-          table.handle(reply, now());
-        }
+        read |= reply instanceof Reply.Flows;
+        quiet.handle(reply, now());
+        addresses.handle(reply, now());
       }
-      accounts.keep(needed(), now());
-      tables.forEach(TableWatch::tick);
-      link.flush();
-      Pause.sleep(Duration.ofMillis(TICK_MILLIS));
+      // A new address carries packets already, so the rest comes after its reading, and not before.
+      if (read || !addresses.busy()) {
+        accounts.keep(needed(), now());
+        link.flush();
+        Pause.sleep(Duration.ofMillis(TICK_MILLIS));
+      }
+      quiet.tick();
+      addresses.tick();
     }
     accounts.closeUnusedSince(Long.MAX_VALUE);
     link.flush();
