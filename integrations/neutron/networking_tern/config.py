@@ -15,6 +15,9 @@ OPTIONS = [
     cfg.ListOpt('gateways', default=[],
                 help='The switches with uplinks. PHYSNET:SWITCH serves the external networks of one physical '
                      'network, and a plain SWITCH serves all.'),
+    cfg.ListOpt('pools6', default=[],
+                help='The range from which IPv6 subnets are routed outside. PHYSNET=RANGE is for the external '
+                     'network of one physical network, and a plain RANGE for any.'),
     cfg.BoolOpt('metadata', default=True, help="Whether guests can ask for Nova's metadata."),
     cfg.IPOpt('service_ip', default=constants.METADATA_V4_IP, version=4,
               help='Where guests ask for metadata and names.'),
@@ -47,6 +50,13 @@ def connect() -> Tern:
 def gateways(physical_network: str | None) -> list[str]:
     entries = (entry.rpartition(':') for entry in cfg.CONF.tern.gateways if entry)
     return sorted({switch.strip() for physical, _, switch in entries if physical.strip() in ('', physical_network)})
+
+
+def pools6(physical_network: str | None = None) -> list[str]:
+    """Those of one physical network, or all."""
+    entries = (entry.rpartition('=') for entry in cfg.CONF.tern.pools6 if entry)
+    return sorted({pool.strip() for physical, _, pool in entries
+                   if physical_network is None or physical.strip() in ('', physical_network)})
 
 
 def dns_domain() -> str | None:

@@ -14,7 +14,7 @@ from networking_tern.db import marks
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Key, Unsupported
-from networking_tern.translate import admission, ports, scope
+from networking_tern.translate import admission, ipv6, ports, scope
 
 # For each table, the kinds of resource that a row belongs to, and the columns that name them.
 _WATCHED = {
@@ -22,6 +22,7 @@ _WATCHED = {
     'networksegments': {model.NETWORK: 'network_id', model.EXTERNAL_NETWORK: 'network_id'},
     'externalnetworks': {model.NETWORK: 'network_id', model.EXTERNAL_NETWORK: 'network_id'},
     'subnets': {model.SUBNET: 'id', model.EXTERNAL_NETWORK: 'network_id'},
+    'ipallocationpools': {model.SUBNET: 'subnet_id'},
     'dnsnameservers': {model.SUBNET: 'subnet_id'},
     'subnetroutes': {model.SUBNET: 'subnet_id'},
     'ports': {model.PORT: 'id'},
@@ -107,6 +108,8 @@ def _keys(db: Snapshot, table: str, row: Any) -> Iterator[Key]:
     for kind, column in _WATCHED[table].items():
         if name := getattr(row, column):
             yield Key(kind, name)
+    if table == 'subnets' and ipv6.subnets(db, row.network_id):
+        yield from (Key(kind, row.network_id) for kind in (model.NETWORK, model.NETWORK_PORTS))
     if table == 'routerports' and row.port_type != 'network:router_gateway':
         # Once the interface has gone, nothing else leads from the router to its subnet.
         for port in db.rows('ports', id=row.port_id):

@@ -4,7 +4,7 @@ from typing import Iterator, NamedTuple
 from networking_tern import model
 from networking_tern.model import Fields, Key
 from networking_tern.sync.comparison import Pair
-from networking_tern.translate import routers
+from networking_tern.translate import addresses, routers
 
 
 class Step(NamedTuple):
@@ -17,6 +17,12 @@ def _steps(kind: str, pair: Pair) -> Iterator[Step]:
     wanted, held = pair.wanted or {}, pair.held or {}
     if wanted:
         yield Step('put', wanted)
+    # IPv4 does not wait for IPv6.
+    if kind == model.SUBNET and wanted.get('cidr6') and not held.get('cidr6'):
+        yield Step('put', {**wanted, 'cidr6': None})
+    if wanted.get('ip6') and not held.get('ip6'):
+        pairs = [each for each in wanted['allowed_address_pairs'] if addresses.is_ipv4(each['ip'])]
+        yield Step('put', {**wanted, 'ip6': None, 'allowed_address_pairs': pairs})
     if pair.stray or (held and kind == model.FLOATING_IP):
         yield Step('delete', {})
 
@@ -30,6 +36,8 @@ def _steps(kind: str, pair: Pair) -> Iterator[Step]:
         yield Step('put', {**routers.BARE, 'routes': wanted.get('routes', [])})
         yield Step('put', routers.BARE)
     elif kind == model.SUBNET and held and (wanted or pair.stray):
+        if held.get('cidr6') not in (None, wanted.get('cidr6')):
+            yield Step('patch', {'router': wanted.get('router'), 'cidr6': None})
         yield Step('patch', {'router': wanted.get('router')})
     elif kind == model.PORT:
         if wanted:

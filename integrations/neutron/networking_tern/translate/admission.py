@@ -2,7 +2,7 @@
 from networking_tern import model, translate
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Fields, Key, require, require_at_most
-from networking_tern.translate import addresses, networks, policies, ports, scope
+from networking_tern.translate import addresses, ipv6, networks, policies, ports, scope
 
 
 def check(db: Snapshot, key: Key) -> None:
@@ -23,9 +23,20 @@ def _check_resource(db: Snapshot, key: Key) -> None:
         for holder in db.column('SELECT port_id FROM ipallocations WHERE ip_address = :ip AND subnet_id = :subnet',
                                 ip=fields['gateway_ip'], subnet=key.name):
             ports.port(db, holder)
+    elif key.kind == model.SUBNET:
+        for subnet in db.rows('subnets', id=key.name):
+            if not networks.is_external(db, subnet.network_id):
+                ipv6.check_origin(db, subnet)
     elif key.kind == model.NETWORK and networks.is_external(db, key.name):
         owners = db.query('SELECT DISTINCT device_owner FROM ports WHERE network_id = :name', name=key.name)
         require(not any(map(ports.is_guests, owners)), "a network with guests' ports cannot be external")
+    elif key.kind == model.NETWORK:
+        for subnet in ipv6.subnets(db, key.name):
+            ipv6.check(db, subnet)
+            guests = list(filter(ports.is_guests, db.rows('ports', network_id=key.name)))
+            db.rows_of('ipallocations', 'port_id', (guest.id for guest in guests))
+            require(not any(ports.lacks_ipv6(db, guest) for guest in guests),
+                    'each of its ports would need an IPv6 address; make the subnet before them, or for SLAAC')
 
 
 def _check_port(db: Snapshot, port: Fields) -> None:

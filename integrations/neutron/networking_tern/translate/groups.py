@@ -10,6 +10,7 @@ from networking_tern.translate import addresses
 _MAX_RULES = 1000
 _PROTOCOLS = {1: 'icmp', 2: 'igmp', 4: 'ipip', 6: 'tcp', 17: 'udp', 47: 'gre', 50: 'esp', 51: 'ah', 112: 'vrrp',
               132: 'sctp'}
+_EXTENSION_HEADERS = (43, 44, 51, 60)
 
 
 def group(db: Snapshot, name: str) -> Fields | None:
@@ -19,16 +20,14 @@ def group(db: Snapshot, name: str) -> Fields | None:
     require(row.stateful, 'stateless groups are not supported', {'rules': []})
     distinct = {}
     problems = []
-    # Every new group has rules for IPv6. They match nothing, since no port has such an address.
     for rule in db.rows('securitygrouprules', security_group_id=name):
-        if rule.ethertype == constants.IPv4:
-            try:
-                traffic = _traffic(rule)
-                for remote in _remotes(db, rule):
-                    whole = {'direction': rule.direction, **traffic, **remote}
-                    distinct[json.dumps(whole)] = whole
-            except Unsupported as problem:
-                problems.append(f'rule {rule.id}: {problem}')
+        try:
+            traffic = _traffic(rule)
+            for remote in _remotes(db, rule):
+                whole = {'direction': rule.direction, **traffic, **remote}
+                distinct[json.dumps(whole)] = whole
+        except Unsupported as problem:
+            problems.append(f'rule {rule.id}: {problem}')
     if len(distinct) > _MAX_RULES:
         problems.append(f'it has {len(distinct)} rules, counting each member of an address group, '
                         f'and the limit is {_MAX_RULES}')
@@ -37,16 +36,22 @@ def group(db: Snapshot, name: str) -> Fields | None:
     return fields
 
 
+def _is_ipv4(rule: Row) -> bool:
+    return bool(rule.ethertype == constants.IPv4)
+
+
 def _traffic(rule: Row) -> Fields:
     number = int(constants.IP_PROTOCOL_MAP.get(rule.protocol, rule.protocol or 0))
+    family = {} if _is_ipv4(rule) else {'family': 'ipv6'}
     if not number:
-        return {}
-    protocol = _PROTOCOLS.get(number, number)
+        return family
+    require(not family or number not in _EXTENSION_HEADERS, 'the extension headers of IPv6 cannot be filtered by')
+    protocol = 'icmp' if family and number == constants.PROTO_NUM_IPV6_ICMP else _PROTOCOLS.get(number, number)
     names = ('icmp_type', 'icmp_code') if protocol == 'icmp' else ('port_min', 'port_max')
     bounds = {name: bound for name, bound in zip(names, (rule.port_range_min, rule.port_range_max))
               if bound is not None}
     require(not bounds or protocol in ('icmp', 'tcp', 'udp'), 'only TCP and UDP can be filtered by port')
-    return {'protocol': protocol, **bounds}
+    return {**family, 'protocol': protocol, **bounds}
 
 
 def _remotes(db: Snapshot, rule: Row) -> list[Fields]:
@@ -54,7 +59,7 @@ def _remotes(db: Snapshot, rule: Row) -> list[Fields]:
         return [{'remote_group': rule.remote_group_id}]
     if rule.remote_address_group_id:
         members = db.rows('address_associations', address_group_id=rule.remote_address_group_id)
-        ranges = [member.address for member in members if addresses.is_ipv4(member.address)]
+        ranges = [member.address for member in members if addresses.is_ipv4(member.address) == _is_ipv4(rule)]
     else:
         ranges = [rule.remote_ip_prefix or constants.IPv4_ANY]
     return [{'remote_cidr': str(cidr)} if cidr.prefixlen else {} for cidr in map(addresses.prefix, ranges)]

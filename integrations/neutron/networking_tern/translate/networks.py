@@ -5,7 +5,7 @@ import re
 from networking_tern import config
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, Unsupported, require, require_at_most
-from networking_tern.translate import addresses, services
+from networking_tern.translate import addresses, ipv6, services
 
 OVERLAY = 'geneve'
 
@@ -33,24 +33,29 @@ def external_network(db: Snapshot, name: str) -> Fields | None:
         return None
     require(not db.rows('qos_network_policy_bindings', network_id=name), "only guests' ports can have a QoS policy")
     mtu = _mtu(db.row('networks', id=name))
-    subnets = sorted(db.rows('subnets', network_id=name), key=lambda row: int(row.standard_attr_id))
+    subnets = sorted(ipv6.subnets(db, name, 4), key=lambda row: int(row.standard_attr_id))
     if not subnets:
         return None
     for row in subnets:
         _check_range(row)
-        require(row.gateway_ip, 'a subnet of an external network needs a gateway')
+    require(all(row.gateway_ip for row in db.rows('subnets', network_id=name)),
+            'a subnet of an external network needs a gateway')
     require_at_most(65, subnets, 'subnets')
     segments = db.rows('networksegments', network_id=name)
     require(len(segments) == 1, 'an external network must have one segment')
     switches = config.gateways(segments[0].physical_network)
     require(switches, 'the option [tern] gateways names no switch for it')
     first, *further = ({'cidr': row.cidr, 'gateway_ip': row.gateway_ip} for row in subnets)
-    return {**first, 'ranges': further, 'mtu': mtu, 'switches': switches}
+    return {**first, 'ranges': further, 'mtu': mtu, 'switches': switches,
+            **ipv6.of_external_network(db, name, segments[0].physical_network)}
 
 
 def subnet(db: Snapshot, name: str) -> Fields | None:
     row = db.row('subnets', id=name)
     if not row or is_external(db, row.network_id):
+        return None
+    if row.ip_version == 6:
+        ipv6.check(db, row)
         return None
     _check_range(row)
     listed = sorted(db.rows('dnsnameservers', subnet_id=name), key=lambda server: int(server.order))
@@ -62,7 +67,7 @@ def subnet(db: Snapshot, name: str) -> Fields | None:
     require_at_most(20, routes, 'host routes')
     return {'network': row.network_id, 'cidr': row.cidr, 'gateway_ip': row.gateway_ip or _spare_address(db, row),
             'router': router_of(db, row), 'dhcp': bool(row.enable_dhcp), 'dns_servers': servers, 'host_routes': routes,
-            **services.of_subnet(db, row)}
+            'cidr6': getattr(ipv6.in_use(db, row.network_id), 'cidr', None), **services.of_subnet(db, row)}
 
 
 def router_of(db: Snapshot, row: Row) -> str | None:
@@ -70,11 +75,7 @@ def router_of(db: Snapshot, row: Row) -> str | None:
     named after the subnet, stands in."""
     if not row.gateway_ip or is_external(db, row.network_id):
         return None
-    working = db.column(
-        'SELECT r.id FROM ipallocations a JOIN ports p ON p.id = a.port_id JOIN routerports l ON l.port_id = p.id '
-        'JOIN routers r ON r.id = l.router_id '
-        'WHERE a.ip_address = :ip AND a.subnet_id = :subnet AND p.admin_state_up AND r.admin_state_up',
-        ip=row.gateway_ip, subnet=row.id)
+    working = ipv6.routers_at(db, row)
     return working[0] if working else str(row.id)
 
 

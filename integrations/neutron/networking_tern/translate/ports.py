@@ -4,7 +4,7 @@ from typing import Iterable
 
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, require, require_at_most
-from networking_tern.translate import addresses, networks, policies, services
+from networking_tern.translate import addresses, ipv6, networks, policies, services
 
 _NOT_GUESTS = ('network:router', 'network:floatingip', 'network:dhcp', 'network:distributed')
 _RESERVED_MACS = ('02:74:72', '0e:74', '0e:8')
@@ -29,18 +29,29 @@ def port(db: Snapshot, name: str) -> Fields | None:
     if not row or not is_guests(row):
         return None
     _check(db, row)
-    address, = db.rows('ipallocations', port_id=name)
+    address, = fixed(db, name, 4)
     switch, destination = placement(db, name)
     if address.ip_address == db.row('subnets', id=address.subnet_id).gateway_ip:
         require(not switch, "only a router can have the subnet's gateway address")
         return None
     groups = sorted(binding.security_group_id for binding in db.rows('securitygroupportbindings', port_id=name))
     require_at_most(16, groups, 'security groups')
-    return {'subnet': address.subnet_id, 'ip': address.ip_address, 'mac': row.mac_address.lower(),
-            'security_groups': groups, 'filtered': True, 'allowed_address_pairs': _pairs(db, row),
+    dual = bool(ipv6.in_use(db, row.network_id))
+    ip6 = {'ip6': each.ip_address for each in fixed(db, name, 6) if dual}
+    return {'subnet': address.subnet_id, 'ip': address.ip_address, 'mac': row.mac_address.lower(), **ip6,
+            'security_groups': groups, 'filtered': True, 'allowed_address_pairs': _pairs(db, row, dual),
             'enabled': bool(row.admin_state_up and db.row('networks', id=row.network_id).admin_state_up),
             'iface_id': name, 'switch': switch, 'migrating_to': destination, 'limits': policies.of_port(db, row),
             **services.of_port(db, row)}
+
+
+def fixed(db: Snapshot, name: str, version: int) -> list[Row]:
+    return [row for row in db.rows('ipallocations', port_id=name) if addresses.is_ipv4(row.ip_address) == (version == 4)]
+
+
+def lacks_ipv6(db: Snapshot, row: Row) -> bool:
+    """Tern gives each port of a subnet an address. In a subnet for SLAAC, Neutron will give it the same."""
+    return not fixed(db, row.id, 6) and not all(map(ipv6.is_slaac, ipv6.subnets(db, row.network_id)))
 
 
 def placement(db: Snapshot, name: str) -> tuple[str | None, str | None]:
@@ -61,9 +72,10 @@ def placement(db: Snapshot, name: str) -> tuple[str | None, str | None]:
 def _check(db: Snapshot, row: Row) -> None:
     require(not networks.is_external(db, row.network_id),
             'guests cannot be on an external network; use a router and a floating IP')
-    fixed = db.rows('ipallocations', port_id=row.id)
-    require(len(fixed) == 1, f'it has {len(fixed)} fixed IPs, and must have exactly one')
-    require(addresses.is_ipv4(fixed[0].ip_address), addresses.NO_IPV6)
+    count = len(fixed(db, row.id, 4))
+    require(count == 1, f'it has {count} fixed IPs of IPv4, and must have exactly one')
+    require(len(fixed(db, row.id, 6)) <= 1 and not lacks_ipv6(db, row),
+            'on a network with IPv6, it must have exactly one such address')
     require(all(setting.port_security_enabled for setting in db.rows('portsecuritybindings', port_id=row.id)),
             'port security cannot be turned off, since broadcasts and unknown MACs never pass; '
             'use the address pair 0.0.0.0/0 and a group that allows everything')
@@ -78,13 +90,16 @@ def _check_mac(mac: str) -> None:
     require(not mac.lower().startswith(_RESERVED_MACS), f'the MAC {mac} is reserved')
 
 
-def _pairs(db: Snapshot, row: Row) -> list[Fields]:
+def _pairs(db: Snapshot, row: Row, dual: bool) -> list[Fields]:
     pairs = set()
     for pair in db.rows('allowedaddresspairs', port_id=row.id):
-        ip = str(addresses.prefix(pair.ip_address)).removesuffix('/32')
+        cidr = addresses.prefix(pair.ip_address)
+        require(cidr.prefixlen < 128, 'virtual IPv6 addresses are not supported, but a pair may have a range')
+        ip = str(cidr[0] if cidr.num_addresses == 1 else cidr)
         if '/' not in ip:
             addresses.require_unicast(ip, 'the address pair')
         _check_mac(pair.mac_address)
-        pairs.add((ip, pair.mac_address.lower()))
+        if dual or cidr.version == 4:
+            pairs.add((ip, pair.mac_address.lower()))
     require_at_most(10, pairs, 'address pairs')
     return [{'ip': ip} if mac == row.mac_address.lower() else {'ip': ip, 'mac': mac} for ip, mac in sorted(pairs)]

@@ -1,7 +1,7 @@
 """Routers and floating IPs."""
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, Unsupported, require
-from networking_tern.translate import addresses, networks
+from networking_tern.translate import addresses, ipv6, networks, ports
 
 BARE: Fields = {'routes': [], 'external_network': None, 'external_ip': None}
 
@@ -58,15 +58,22 @@ def _routes(db: Snapshot, name: str, subnets: list[Row]) -> list[Fields]:
         hop = addresses.prefix(route['nexthop'])
         require(any(hop.overlaps(addresses.prefix(subnet.cidr)) for subnet in subnets),
                 f"the next hop {route['nexthop']} must be in one of the router's subnets, and not outside")
-    return routes
+    in_use = [addresses.prefix(subnet.cidr) for subnet in subnets
+              if subnet.ip_version == 4 or _joins_both(db, name, subnet)]
+    return [route for route in routes if any(map(addresses.prefix(route['nexthop']).overlaps, in_use))]
+
+
+def _joins_both(db: Snapshot, name: str, subnet6: Row) -> bool:
+    return bool(ipv6.in_use(db, subnet6.network_id)) and any(
+        networks.router_of(db, row) == name for row in ipv6.subnets(db, subnet6.network_id, 4))
 
 
 def _way_out(db: Snapshot, row: Row) -> Fields:
     if not row.gw_port_id:
         return {}
     require(row.enable_snat, 'a gateway without source NAT is not supported')
-    outside = db.rows('ipallocations', port_id=row.gw_port_id)
-    require(len(outside) == 1, f'its gateway has {len(outside)} addresses, and must have exactly one')
+    outside = ports.fixed(db, row.gw_port_id, 4)
+    require(len(outside) == 1, f'its gateway has {len(outside)} IPv4 addresses, and must have exactly one')
     if not db.row('ports', id=row.gw_port_id).admin_state_up:
         return {}
     return {'external_network': outside[0].network_id, 'external_ip': outside[0].ip_address}

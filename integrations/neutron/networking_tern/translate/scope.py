@@ -7,7 +7,7 @@ from typing import Iterable, Iterator
 from networking_tern import model
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Key
-from networking_tern.translate import policies, routers
+from networking_tern.translate import ipv6, policies, routers
 
 _MEMBERS = ('FROM securitygroupportbindings b JOIN ports p ON p.id = b.port_id '
             'JOIN networks n ON n.id = p.network_id WHERE b.security_group_id = :name')
@@ -65,6 +65,10 @@ def reached_by(db: Snapshot, marked: Iterable[Key]) -> set[Key]:
 
     subnets = [row.id for row in db.rows_of('subnets', 'network_id', names(model.NETWORK))]
     subnets += [address.subnet_id for name in names(model.ROUTER) for address in routers.interfaces(db, name)]
+    # Whether a network's ports have IPv6 depends on both of its subnets.
+    dual = [row.network_id for row in db.rows_of('subnets', 'id', subnets) if ipv6.subnets(db, row.network_id)]
+    subnets += [row.id for row in db.rows_of('subnets', 'network_id', dual)]
+    keys |= {Key(model.PORT, port.id) for port in db.rows_of('ports', 'network_id', dual)}
     floating = db.rows_of('floatingips', 'fixed_port_id', names(model.PORT))
     floating += db.rows_of('floatingips', 'router_id', names(model.ROUTER))
     return keys | {Key(model.SUBNET, name) for name in subnets} | {Key(model.FLOATING_IP, row.id) for row in floating}

@@ -19,8 +19,8 @@ def _path(kind):
     return {'rbac_policy': 'rbac-policies', 'policy': 'qos/policies'}.get(kind, kind.replace('_', '-') + 's')
 
 
-def ip_of(port):
-    return port['fixed_ips'][0]['ip_address']
+def ip_of(port, version=4):
+    return next((ip for each in port['fixed_ips'] if (':' in (ip := each['ip_address'])) == (version == 6)), None)
 
 
 class Project:
@@ -59,6 +59,10 @@ class Project:
         if router:
             self.attach(router, subnet_id=subnet['id'])
         return subnet
+
+    def subnet6(self, beside, mode='slaac', **fields):
+        return self.create('subnet', network_id=beside['network_id'], ip_version=6, ipv6_ra_mode=mode,
+                           ipv6_address_mode=mode, **fields)
 
     def attach(self, router, **interface):
         self.call('PUT', f"routers/{router['id']}/add_router_interface", interface)

@@ -87,9 +87,9 @@ class Server:
         addresses = {}
         for each in self.interfaces().values():
             network = self._stack.admin.show('network', {'id': each['net_id']})
-            addresses.setdefault(network['name'], []).append({
-                'addr': ip_of(each), 'version': 4, 'OS-EXT-IPS:type': 'fixed',
-                'OS-EXT-IPS-MAC:mac_addr': each['mac_addr']})
+            addresses.setdefault(network['name'], []).extend(
+                {'addr': ip_of(each, version), 'version': version, 'OS-EXT-IPS:type': 'fixed',
+                 'OS-EXT-IPS-MAC:mac_addr': each['mac_addr']} for version in (4, 6) if ip_of(each, version))
         anything, sometime = {'id': 'any', 'links': _LINKS}, '2020-01-01T00:00:00Z'
         return {'id': self.id, 'name': self.name, 'status': 'ACTIVE', 'OS-EXT-STS:task_state': None,
                 'tenant_id': self.owner.id, 'user_id': self._identity['user']['id'], 'hostId': self._machine.switch,

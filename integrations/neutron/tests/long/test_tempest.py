@@ -21,7 +21,8 @@ NOT_RUN = ('test_ping_global_ip_from_vm_with_fip', 'test_established_tcp_session
 
 # These must fail, and on the driver's refusal with these words.
 REFUSED = {
-    'test_network_v6': 'IPv6 is not supported',
+    'multi_prefix': 'a network can have only one IPv6 subnet',
+    'test_dualnet': 'it has 0 fixed IPs of IPv4',
     'test_port_security_': 'port security cannot be turned off',
     'test_boot_into_disabled_port_security_network_without_secgroup': 'port security cannot be turned off',
     'test_connectivity_through_2_routers': "an interface must have its subnet",
@@ -80,7 +81,7 @@ class TempestTest(CloudTest):
         self.assertGreaterEqual([result for _, result, _ in results].count('ok'), passes)
 
     def test_tempest(self):
-        self.judge('tempest', TEMPEST, passes=12)
+        self.judge('tempest', TEMPEST, passes=14)
 
     def test_plugin(self):
         self.judge('neutron_tempest_plugin', PLUGIN, passes=28)

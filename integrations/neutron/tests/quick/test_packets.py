@@ -80,6 +80,45 @@ class PacketTest(CloudTest):
         await_delivery()
         self.assertEqual(host.port['security_groups'], list(self.tern.items(owner, 'security-groups')))
 
+    def test_ipv6_is_added_to_running_guests_and_leads_outside(self):
+        project, admin, outside = self.project, self.stack.admin, self.stack.outside
+        router = self.router_with_gateway()
+        subnet = project.subnet(router=router)
+        one, two = Guest(project, subnet, 'hv-0'), Guest(project, subnet, 'hv-1')
+        link = admin.create('subnet', network_id=self.stack.public['id'], ip_version=6, cidr='2001:db8:ff::/64',
+                            enable_dhcp=False)
+        self.addCleanup(self._remove_link, link)
+        outside.run('sh', '-ec', 'ip address add 2001:db8:ff::1/64 dev eth0 nodad; '
+                                 'ip route add 2001:db8:100::/48 dev eth0')
+        pool = admin.create('subnetpool', name='six', shared=True, prefixes=['2001:db8:100::/48'], default_prefixlen=64)
+        six = project.subnet6(subnet, subnetpool_id=pool['id'])
+        project.attach(router, subnet_id=six['id'])
+        address = ip_of(project.show('port', two.port), 6)
+        one.await_answer(address)  # by the default group's rule for its members
+        self.assertFalse(outside.pings(address))
+        rule = project.allow({'id': two.port['security_groups'][0]}, ethertype='IPv6', protocol='ipv6-icmp',
+                             remote_ip_prefix='2001:db8:ff::9/64')
+        outside.await_answer(address)
+        project.update('port', one.port, allowed_address_pairs=[{'ip_address': '2001:db8:5::/64'}])
+        project.update('router', router, routes=[{'destination': '2001:db8:5::/64', 'nexthop': address}])
+        self.assert_in_step()
+        project.delete('security_group_rule', rule)
+        outside.await_silence(address)
+
+        project.update('router', router, routes=[])
+        project.detach(router, subnet_id=six['id'])
+        one.await_silence(address)
+        project.delete('subnet', six)
+        self.assert_in_step()
+        one.await_answer(two.ip)
+
+    def _remove_link(self, link):
+        """Neutron has given each router's gateway an address from it."""
+        admin = self.stack.admin
+        for port in admin.call('GET', 'ports?fixed_ips=subnet_id=' + link['id']):
+            admin.update('port', port, fixed_ips=[ip for ip in port['fixed_ips'] if ip['subnet_id'] != link['id']])
+        admin.delete('subnet', link)
+
     def test_a_floating_ip_from_a_further_range(self):
         further = self.stack.admin.create('subnet', network_id=self.stack.public['id'], ip_version=4,
                                           cidr='198.51.100.0/24')

@@ -1,7 +1,7 @@
 """What Tern cannot do is refused with its reason, and what is accepted is in Tern."""
 import contextlib
 
-from tests.cloud.api import Project, Rejected
+from tests.cloud.api import Project, Rejected, ip_of
 from tests.cloud.stack import CloudTest
 
 
@@ -21,7 +21,10 @@ class RefusalTest(CloudTest):
             project.create('network', mtu=500)
         network = project.create('network')
         for reason, fields in {
-            'IPv6': {'cidr': '2001:db8::/64', 'ip_version': 6},
+            'must be /64': {'cidr': '2001:db8::/80', 'ip_version': 6},
+            'gateway must be 2001:db8::': {'cidr': '2001:db8::/64', 'ip_version': 6, 'gateway_ip': '2001:db8::9'},
+            'no port can have 2001:db8::1': {'cidr': '2001:db8::/64', 'ip_version': 6},
+            'shared subnet pool': {'cidr': '2001:db8:100::/64', 'ip_version': 6, 'gateway_ip': '2001:db8:100::1'},
             'from /8 to /30': {'cidr': '10.0.0.0/7'},
             'must be a host': {'gateway_ip': '10.0.1.1'},
             'next hop 0.0.0.0': {'host_routes': [{'destination': '10.1.0.0/24', 'nexthop': '0.0.0.0'}]},
@@ -29,6 +32,30 @@ class RefusalTest(CloudTest):
             with self.refused(reason):
                 project.create('subnet', network_id=network['id'], **{'cidr': '10.0.0.0/24', 'ip_version': 4, **fields})
         self.assertEqual([[]], [each['subnets'] for each in project.call('GET', 'networks?project_id=' + project.id)])
+
+    def test_what_ipv6_needs_beside_it(self):
+        project = self.project
+        subnet = project.subnet(router=project.create('router'))
+        project.port(subnet)
+        with self.refused('make the subnet before them'):
+            project.subnet6(subnet, 'dhcpv6-stateful', cidr='2001:db8::/64', gateway_ip='2001:db8::1')
+        six = project.subnet6(subnet, cidr='2001:db8::/64')
+        for reason, request in {
+            'only one IPv6 subnet': lambda: project.subnet6(subnet, cidr='2001:db8:1::/64'),
+            'only one IPv4 subnet': lambda: project.create('subnet', network_id=subnet['network_id'], ip_version=4,
+                                                           cidr='10.0.1.0/24'),
+            'DHCP must be on for both': lambda: project.update('subnet', subnet, enable_dhcp=False),
+            'only IPv4 subnets can list': lambda: project.update('subnet', six, dns_nameservers=['2001:db8::53']),
+            'the same router': lambda: project.attach(project.create('router'), subnet_id=six['id']),
+            'virtual IPv6': lambda: project.port(subnet, allowed_address_pairs=[{'ip_address': '2001:db8::77'}]),
+            'extension headers': lambda: project.allow(project.group(), ethertype='IPv6', protocol='ipv6-frag'),
+        }.items():
+            with self.refused(reason):
+                request()
+        stateful = project.subnet6(project.subnet(), 'dhcpv6-stateful', cidr='fd00::/64', gateway_ip='fd00::1')
+        port = project.port(stateful)
+        self.assert_in_step()
+        self.assertEqual(ip_of(port, 6), self.tern.get(project, 'ports', port)['ip6'])
 
     def test_ports_and_groups(self):
         project = self.project

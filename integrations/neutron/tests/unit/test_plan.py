@@ -35,6 +35,15 @@ class PlanTest(unittest.TestCase):
         self.assertEqual(rules(2)['rules'], plan.operations()[GROUP]['rules'])
         self.assertEqual({GROUP: 'too many'}, plan.refusals)
 
+    def test_a_refused_prefix_leaves_its_guests_their_ipv4(self):
+        port = {'ip': 'new', 'ip6': 'fd00::5', 'allowed_address_pairs': [{'ip': '::/0'}]}
+        plan = plan_of({SUBNET: Pair({'cidr': 'a', 'cidr6': 'b'}, {'cidr': 'a'}), PORT: Pair(port, {'ip': 'old'})})
+        for key in SUBNET, PORT:
+            plan.refuse(key, 'it waits for a gateway')
+        self.assertEqual([PORT], list(plan.operations()))
+        self.assertLessEqual({'op': 'put', 'ip': 'new', 'ip6': None, 'allowed_address_pairs': []}.items(),
+                             plan.operations()[PORT].items())
+
     def test_a_refused_port_gives_up_its_migration_before_it_is_shut(self):
         plan = plan_of({PORT: Pair({'ip': 'new', 'migrating_to': 'there'}, {'ip': 'old', 'enabled': True})})
         plan.refuse(PORT, 'first')
