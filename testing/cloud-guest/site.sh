@@ -107,9 +107,10 @@ boot() {
     -device "virtio-net-pci,netdev=net,romfile=,mac=$(field vm mac),csum=off" "${@:2}"
 }
 
+# usage: [AT=ADDRESS] guest COMMAND
 guest() {
   on outside ssh -qF /dev/null -i /run/key -o IdentityAgent=none -o BatchMode=yes -o ConnectTimeout=10 -o ServerAliveInterval=10 \
-    -o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null debian@203.0.113.10 "$@"
+    -o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null "debian@${AT:-203.0.113.10}" "$@"
 }
 
 monitor() { echo "$1" | socat -t 0.3 - unix:/run/hv-1/monitor; }
