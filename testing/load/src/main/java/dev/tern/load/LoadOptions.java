@@ -84,6 +84,11 @@ public final class LoadOptions {
   public boolean guests;
 
   @Option(
+      names = "--dual-stack",
+      description = "Every subnet also has IPv6, and every security rule a twin for that.")
+  public boolean dualStack;
+
+  @Option(
       names = "--parts",
       paramLabel = "N",
       description = "How many generators share the tenants (default: 1).")

@@ -30,6 +30,7 @@ final class TenantScript {
   private final SplittableRandom random;
   private final int subnets;
   private final boolean guests;
+  private final boolean dualStack;
 
   /** The least recently touched first, so that an edit seldom has to wait for an earlier one. */
   private final ArrayDeque<Port> churning = new ArrayDeque<>();
@@ -39,8 +40,10 @@ final class TenantScript {
   private int moves;
   private boolean surging;
 
-  TenantScript(TenantShape shape, List<String> switches, boolean guests, SplittableRandom random) {
-    this.guests = guests;
+  TenantScript(
+      TenantShape shape, List<String> switches, LoadOptions options, SplittableRandom random) {
+    guests = options.guests;
+    dualStack = options.dualStack;
     this.shape = shape;
     this.switches = switches;
     this.random = random;
@@ -62,7 +65,7 @@ final class TenantScript {
     ops.add(guests ? router.put("external_network", OUTSIDE) : router);
     for (int i = 0; i < subnets; i++) {
       ops.add(op("put", "network", "net-" + i));
-      ops.add(subnet("net-" + i, "10." + i + ".0.0/16"));
+      ops.add(subnet("net-" + i, "10." + i + ".0.0/16", 1 + i));
     }
     ops.add(group("web"));
     ops.add(group("app"));
@@ -181,11 +184,13 @@ final class TenantScript {
   }
 
   private ObjectNode movingSubnet() {
-    return subnet("moving", "172.16." + moves % 256 + ".0/24");
+    return subnet("moving", "172.16." + moves % 256 + ".0/24", 0xff00 + moves % 256);
   }
 
-  private ObjectNode subnet(String name, String cidr) {
-    return op("put", "subnet", name).put("network", name).put("cidr", cidr).put("router", "router");
+  private ObjectNode subnet(String name, String cidr, int number6) {
+    ObjectNode op =
+        op("put", "subnet", name).put("network", name).put("cidr", cidr).put("router", "router");
+    return dualStack ? op.put("cidr6", "fd00:%x::/64".formatted(number6)) : op;
   }
 
   /** Both groups may send anything; "web" is open to a range, and "app" to the members of "web". */
@@ -200,6 +205,11 @@ final class TenantScript {
       ingress.put("remote_cidr", "10.0.0.0/8");
     } else {
       ingress.put("remote_group", "web");
+    }
+    if (dualStack) {
+      rules.addObject().put("direction", "egress").put("family", "ipv6");
+      ObjectNode twin = ingress.deepCopy().put("family", "ipv6");
+      rules.add(twin.has("remote_cidr") ? twin.put("remote_cidr", "fd00::/16") : twin);
     }
     return op;
   }

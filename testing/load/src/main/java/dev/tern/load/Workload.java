@@ -31,7 +31,7 @@ final class Workload {
 
   private final List<String> switches;
   private final SplittableRandom random;
-  private final boolean guests;
+  private final LoadOptions options;
   private final String shortLivedPrefix;
   private final List<TenantScript> tenants = new ArrayList<>();
   private final double[] cumulativeActivity;
@@ -46,14 +46,14 @@ final class Workload {
   /** Takes every {@code shares}-th tenant, from number {@code share}. */
   Workload(LoadOptions options, List<String> switches, int share, int shares) {
     this.switches = switches;
-    guests = options.guests;
+    this.options = options;
     random = new SplittableRandom(options.seed * 1_000_003 + share);
     shortLivedPrefix = TenantShape.PREFIX + "brief-" + share + "-";
     double more = options.peak.rate() / options.rate() - 1;
     List<TenantShape> shapes = TenantShape.all(options, switches.size());
     List<TenantShape> movers = shapes.stream().filter(TenantShape::movesSubnet).toList();
     for (int i = share; i < shapes.size(); i += shares) {
-      var tenant = new TenantScript(shapes.get(i), switches, guests, random.split());
+      var tenant = new TenantScript(shapes.get(i), switches, options, random.split());
       tenants.add(tenant);
       if (tenant.shape.movesSubnet()) {
         double first = 0.5 + movers.indexOf(tenant.shape);
@@ -141,7 +141,7 @@ final class Workload {
     }
     int homes = Math.min(3, switches.size());
     var shape = new TenantShape(shortLivedPrefix + shortLivedMade++, 6, homes, 0, false);
-    var tenant = new TenantScript(shape, switches, guests, random.split());
+    var tenant = new TenantScript(shape, switches, options, random.split());
     shortLived.add(tenant);
     return tenant.create(ChangeKind.TENANT_CREATE);
   }
