@@ -207,8 +207,8 @@ class Rack:
 
     def connect(self, protocol, client, client_ip, client_port, server, server_ip, port, seconds):
         """Returns the numbers of both ends and the client's port, or None. UDP sends nothing yet."""
-        near = self._machines[client].open(protocol, client_port)
-        far = self._machines[server].open(protocol, port)
+        near = self._machines[client].open(protocol, client_port, machine.family_of(server_ip))
+        far = self._machines[server].open(protocol, port, near.family)
         client_port = near.getsockname()[1]
         if protocol == "udp":
             near.connect((server_ip, port))

@@ -16,6 +16,10 @@ _ALL_PROTOCOLS = socket.htons(3)
 _SO_RCVBUFFORCE = 33
 
 
+def family_of(address):
+    return socket.AF_INET6 if ":" in address else socket.AF_INET
+
+
 class Machine(Host):
     def __init__(self, hypervisor, device, mtu, up, kernel):
         super().__init__()
@@ -58,8 +62,8 @@ class Machine(Host):
                 frames.append(frame)
         return frames
 
-    def open(self, protocol, port):
-        end = self.keep(self.socket(socket.AF_INET, {"tcp": socket.SOCK_STREAM, "udp": socket.SOCK_DGRAM}[protocol]))
+    def open(self, protocol, port, family=socket.AF_INET):
+        end = self.keep(self.socket(family, {"tcp": socket.SOCK_STREAM, "udp": socket.SOCK_DGRAM}[protocol]))
         end.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         end.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
         # Closing resets a connection, so that no end lingers to speak in a later test.
@@ -73,11 +77,13 @@ class Machine(Host):
         """With an id of 0, Linux chooses one. `wait` returns when a socket can be read, or gives up."""
         self.sysctl("ipv4/ping_group_range", "0 0")
         data = os.urandom(size)
-        with self.socket(socket.AF_INET, socket.SOCK_DGRAM, socket.IPPROTO_ICMP) as end:
+        family = family_of(address)
+        protocol, request = (socket.IPPROTO_ICMP, b"\x08") if family == socket.AF_INET else (socket.IPPROTO_ICMPV6, b"\x80")
+        with self.socket(family, socket.SOCK_DGRAM, protocol) as end:
             end.setblocking(False)
             end.bind(("", ident))
             with contextlib.suppress(OSError):
-                end.sendto(b"\x08".ljust(8, b"\0") + data, (address, 0))
+                end.sendto(request.ljust(8, b"\0") + data, (address, 0))
                 wait(end)
                 return end.recv(1 << 16)[8:] == data
         return False

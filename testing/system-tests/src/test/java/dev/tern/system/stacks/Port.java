@@ -106,6 +106,10 @@ final class Port {
     return saved.get("ip").asString();
   }
 
+  String ip6() {
+    return saved.get("ip6").asString();
+  }
+
   String mac() {
     return saved.get("mac").asString();
   }

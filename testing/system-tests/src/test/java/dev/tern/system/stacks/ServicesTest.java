@@ -82,7 +82,8 @@ class ServicesTest {
     assertThat(instanceOf(red)).as("the first request after up").isEqualTo("red-web");
     Vm blue = guest("blue", "web", "10.0.1.2", "hv-0");
     patchSubnet("red", "b", "'dns_domain':'back.internal','service_ip':'" + SERVICE + "'");
-    site.port("red", "db", "10.0.2.7").patch("'switch':'hv-1','hostname':'DB'");
+    patchSubnet("red", "b", "'cidr6':'fd00:b::/64'");
+    site.port("red", "db", "10.0.2.7").patch("'switch':'hv-1','hostname':'DB','ip6':'fd00:b::7'");
     site.port("blue", "db", "10.0.1.8").patch("'switch':'hv-1','hostname':'db'");
     site.killControllers();
 
@@ -102,6 +103,9 @@ class ServicesTest {
     for (String transport : List.of("+notcp", "+tcp")) {
       assertThat(dig(red, transport + " +short dB.back.internal")).isEqualTo("10.0.2.7");
       assertThat(dig(red, transport + " +short -x 10.0.2.7")).isEqualTo("db.back.internal.");
+      assertThat(dig(red, transport + " +short db.back.internal AAAA")).isEqualTo("fd00:b::7");
+      assertThat(dig(red, transport + " +short -x fd00:b::7")).isEqualTo("db.back.internal.");
+      assertThat(dig(blue, transport + " -x fd00:b::7")).contains("NXDOMAIN");
       assertThat(dig(blue, transport + " +short db.shop.internal")).isEqualTo("10.0.1.8");
       assertThat(dig(red, transport + " db.shop.internal")).contains("NXDOMAIN");
       assertThat(dig(blue, transport + " -x 10.0.2.7")).contains("NXDOMAIN");
