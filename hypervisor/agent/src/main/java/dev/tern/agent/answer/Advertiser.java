@@ -1,6 +1,7 @@
 package dev.tern.agent.answer;
 
 import dev.tern.agent.answer.Advertisement.Prefix;
+import dev.tern.agent.ovs.TableWatch;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
@@ -103,14 +104,21 @@ final class Advertiser {
   static void register(Desk desk) {
     var advertiser = new Advertiser(desk.out);
     desk.reads(Question.MTUS, advertiser::mtusAre);
-    desk.reads(Lease6.TABLE, advertiser::linksAre);
+    TableWatch links = desk.reads(Lease6.TABLE, advertiser::linksAre);
     desk.overhears(
         (reply, now) -> {
           if (reply instanceof Reply.Flows part && part.xid() == XID) {
             advertiser.admitted(part, now);
           }
         });
-    desk.ticks(() -> !advertiser.told.isEmpty(), advertiser::tick);
+    desk.ticks(
+        () -> !advertiser.told.isEmpty(),
+        now -> {
+          // Otherwise it might tell of an address that has just gone. The reading does the work.
+          if (links.current()) {
+            advertiser.tellThoseDue(now);
+          }
+        });
   }
 
   private void mtusAre(List<EncodedRule> rules, long now) {
@@ -143,6 +151,7 @@ final class Advertiser {
       Messages.dumpFlows(out.bytes(), XID, InterfaceMap.ADMIT);
     }
     compare(now);
+    tellThoseDue(now);
   }
 
   private void compare(long now) {
@@ -177,7 +186,7 @@ final class Advertiser {
     }
   }
 
-  private void tick(long now) {
+  private void tellThoseDue(long now) {
     if (out.full()) {
       return;
     }

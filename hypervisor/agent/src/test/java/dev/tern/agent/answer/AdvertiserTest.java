@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.agent.answer.Advertisement.Prefix;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Bits;
+import dev.tern.openflow.FlowEvent;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Reply;
@@ -37,30 +38,32 @@ class AdvertiserTest {
   void register() {
     Advertiser.register(desk);
     mtuIs(1450);
+    tableHas(Lease6.TABLE);
   }
 
   @Test
   void aGuestHearsThreeAtFirstAndThenOneAMinute() throws Exception {
-    tableHas(Lease6.TABLE, link(1, lease(OLD, true)), link(2, lease(OLD, false)));
+    linksAre(link(1, lease(OLD, true)), link(2, lease(OLD, false)));
     assertThat(sentWithin(10)).hasSize(3).allMatch(it -> it.endsWith(frame(OLD, true, 1450)));
     assertThat(sentWithin(600)).hasSize(10);
   }
 
   @Test
   void aChangeIsToldAtOnceAndEndsTheFormerPrefix() throws Exception {
-    tableHas(Lease6.TABLE, link(1, lease(OLD, true)));
+    linksAre(link(1, lease(OLD, true)));
     sentWithin(10);
     mtuIs(1300);
     assertThat(sentWithin(1)).singleElement().asString().endsWith(frame(OLD, true, 1300));
-    tableHas(Lease6.TABLE, link(1, lease(NEW, true)));
+    now += Advertiser.REPEAT_MILLIS; // A repeat is due, and would be stale.
+    linksAre(link(1, lease(NEW, true)));
     assertThat(sentWithin(10)).hasSize(3).allMatch(it -> it.endsWith(frame(NEW, true, 1300, OLD)));
   }
 
   @Test
   void aPortThatLosesIpv6IsToldAndOneThatLeavesIsNot() throws Exception {
-    tableHas(Lease6.TABLE, link(1, lease(OLD, true)), link(2, lease(NEW, true)));
+    linksAre(link(1, lease(OLD, true)), link(2, lease(NEW, true)));
     sentWithin(10);
-    tableHas(Lease6.TABLE);
+    linksAre();
     tableHas(Advertiser.XID, Rule.of(InterfaceMap.ADMIT, 3, port(1).with(Question.ADDRESS, 5)));
     assertThat(sentWithin(600))
         .hasSize(3)
@@ -72,24 +75,23 @@ class AdvertiserTest {
   void aPortThatLosesOneOfItsMacsKeepsItsRouter() throws Exception {
     Rule own = link(1, lease(OLD, true));
     Match pair = Match.ANY.with(InterfaceMap.MARK, 1).with(MatchField.ETH_SRC, MAC + 1);
-    tableHas(Lease6.TABLE, own, new Rule(Lease6.TABLE, 0, pair, own.actions()));
+    linksAre(own, new Rule(Lease6.TABLE, 0, pair, own.actions()));
     sentWithin(10);
-    tableHas(Lease6.TABLE, own);
+    linksAre(own);
     tableHas(Advertiser.XID, Rule.of(InterfaceMap.ADMIT, 2, pair));
     assertThat(sentWithin(10)).isEmpty();
   }
 
   @Test
   void aCrowdIsToldInTurn() throws Exception {
-    int count = 8 * Advertiser.MOST_AT_ONCE;
-    tableHas(
-        Lease6.TABLE,
+    int count = 9 * Advertiser.MOST_AT_ONCE;
+    linksAre(
         IntStream.rangeClosed(1, count)
             .mapToObj(i -> link(i, lease(OLD, true)))
             .toArray(Rule[]::new));
     List<String> first = sentWithin(1);
-    assertThat(first).hasSize(count / 2);
-    assertThat(sentWithin(1)).hasSize(count / 2).doesNotContainAnyElementsOf(first);
+    assertThat(first).hasSize(count * 5 / 9);
+    assertThat(sentWithin(1)).hasSize(count * 4 / 9).doesNotContainAnyElementsOf(first);
   }
 
   private static Lease6 lease(long prefix, boolean advertised) {
@@ -119,6 +121,14 @@ class AdvertiserTest {
   private void mtuIs(int mtu) {
     Match network = Match.ANY.with(Question.NETWORK, 7);
     tableHas(Question.MTUS, Rule.of(Question.MTUS, 1, network, Action.set(Question.MTU, mtu)));
+  }
+
+  /** A tick comes between the notice of an edit and the reading. */
+  private void linksAre(Rule... rules) throws Exception {
+    var edit = new FlowEvent(FlowEvent.Kind.MODIFIED, Lease6.TABLE);
+    desk.handle(new Reply.Edits(0, List.of(edit), false), now);
+    desk.tick(now);
+    tableHas(Lease6.TABLE, rules);
   }
 
   private void tableHas(int xid, Rule... rules) {
