@@ -46,7 +46,7 @@ class RulesVersionTest {
         Table.CLAIM,
         Table.ADDRESSES),
 
-    ROUTING("e270cab8ea39f26c", EnumSet.range(Table.ROUTER, Table.ECHO)),
+    ROUTING("d260c02b3d51d12d", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
     DELIVERY_AND_MIGRATION("c5ad91a1e1e8cb48", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
@@ -74,7 +74,7 @@ class RulesVersionTest {
         Table.SENDER,
         Table.ORPHAN),
 
-    IPV6("837695b1361f4d4f", EnumSet.range(Table.ADMIT6, Table.TARGET)),
+    IPV6("ab95acc8c7fae006", EnumSet.range(Table.ADMIT6, Table.TARGET)),
 
     /** Every table that no other feature names. */
     CONNECTIONS("ee7086f29f556ec4"),

@@ -36,6 +36,11 @@ public record Subnet(
   /** The low half of its gateway's IPv6 addresses. */
   public static final long GATEWAY_ID = 1;
 
+  /** The first two addresses. By RFC 4291, the very first stands for any router of the subnet. */
+  public static Cidr gatewayOf(Cidr prefix) {
+    return new Cidr(prefix.first(), IpAddress.Family.IPV6.bits() - 1);
+  }
+
   /** Repeats its router's outlet, and what that external network has of IPv6. */
   public record Outside(Outlet outlet, ExternalNetwork.Range6 range) {}
 

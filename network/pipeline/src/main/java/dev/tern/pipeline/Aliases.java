@@ -60,8 +60,12 @@ final class Aliases {
   }
 
   static Rule of(int network, IpAddress address, int alias) {
+    return of(network, Cidr.of(address), alias);
+  }
+
+  static Rule of(int network, Cidr addresses, int alias) {
     return Table.ALIAS.rule(
-        Register.NETWORK.is(network).and(LEFT.is(address.high())).and(RIGHT.is(address.low())),
+        Register.NETWORK.is(network).and(loadedWithin(addresses)),
         ADDRESS.set(Packets.unsigned(alias)));
   }
 

@@ -9,7 +9,6 @@ import static dev.tern.pipeline.Packets.unsigned;
 import static dev.tern.pipeline.Packets.within;
 
 import dev.tern.model.Cidr;
-import dev.tern.model.IpAddress;
 import dev.tern.model.Router;
 import dev.tern.model.Subnet;
 import dev.tern.openflow.Action;
@@ -107,12 +106,10 @@ final class Routing {
   /** Those that its IPv6 prefix needs besides. */
   static List<Rule> attachment6(Subnet subnet, Cidr prefix) {
     Match router = Packets.IP6.and(Register.ROUTER.is(subnet.router()));
-    IpAddress gateway = prefix.host(Subnet.GATEWAY_ID);
+    Cidr gateway = Subnet.gatewayOf(prefix);
     return List.of(
         Table.ROUTE.rule(
-            GATEWAY_PRIORITY6,
-            Packets.exactly(router, MatchField.IPV6_DST, gateway),
-            Table.GATEWAY.call()),
+            GATEWAY_PRIORITY6, within(router, MatchField.IPV6_DST, gateway), Table.GATEWAY.call()),
         Table.ROUTE.rule(
             priority(prefix) + 1,
             within(router, MatchField.IPV6_DST, prefix),

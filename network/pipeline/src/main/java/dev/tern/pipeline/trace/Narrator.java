@@ -16,6 +16,7 @@ import dev.tern.pipeline.Register;
 import dev.tern.pipeline.Table;
 import dev.tern.pipeline.trace.Interpreter.Entry;
 import dev.tern.pipeline.trace.Interpreter.Visit;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -184,7 +185,7 @@ final class Narrator {
     if (cause.resource() instanceof Subnet subnet) {
       boolean gateway =
           destination.isV6()
-              ? destination.low() == Subnet.GATEWAY_ID
+              ? Subnet.gatewayOf(Objects.requireNonNull(subnet.cidr6())).contains(destination)
               : destination.toInt() == subnet.gatewayIp();
       String role = gateway ? " is the gateway of " : " is routed to ";
       return destination + role + Names.of(subnet);

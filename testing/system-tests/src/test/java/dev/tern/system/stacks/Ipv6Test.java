@@ -129,6 +129,7 @@ class Ipv6Test extends AtAGateway {
   void aRunningGuestFollowsItsSubnet() {
     Vm vm = guest("vm", "10.0.1.2", "hv-0", OUT6);
     Vm other = guest("other", "10.0.2.2", "hv-2", IN6);
+    assertThat(List.of(A + ":", A + ":1", B + ":")).allMatch(gateway -> vm.pings(gateway, 56));
     patchSubnet("a", "'cidr6':'fd00:1::/64'");
     site.install("{'op':'patch','kind':'network','tenant':'red','name':'a','mtu':1300}");
     awaitAddress(vm, "fd00:1::");
