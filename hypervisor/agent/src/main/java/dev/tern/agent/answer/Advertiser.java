@@ -7,6 +7,7 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Messages;
+import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
@@ -88,6 +89,7 @@ final class Advertiser {
   }
 
   private final Outbox out;
+  private final TableWatch watch;
   private final Map<Guest, Link> links = new HashMap<>();
   private final Map<Long, Integer> mtus = new HashMap<>();
   private final Map<Guest, Told> told = new HashMap<>();
@@ -97,28 +99,34 @@ final class Advertiser {
 
   private int asking;
 
-  private Advertiser(Outbox out) {
-    this.out = out;
-  }
-
-  static void register(Desk desk) {
-    var advertiser = new Advertiser(desk.out);
-    desk.reads(Question.MTUS, advertiser::mtusAre);
-    TableWatch links = desk.reads(Lease6.TABLE, advertiser::linksAre);
+  Advertiser(Desk desk) {
+    out = desk.out;
+    desk.reads(Question.MTUS, this::mtusAre);
+    watch = desk.reads(Lease6.TABLE, this::linksAre);
     desk.overhears(
         (reply, now) -> {
           if (reply instanceof Reply.Flows part && part.xid() == XID) {
-            advertiser.admitted(part, now);
+            admitted(part, now);
           }
         });
     desk.ticks(
-        () -> !advertiser.told.isEmpty(),
+        () -> !told.isEmpty(),
         now -> {
           // Otherwise it might tell of an address that has just gone. The reading does the work.
-          if (links.current()) {
-            advertiser.tellThoseDue(now);
+          if (watch.current()) {
+            tellThoseDue(now);
           }
         });
+  }
+
+  /** Takes a solicited one. Its rule may be gone again before the table is read. */
+  void answered(PacketIn asked, Advertisement said, long now) {
+    if (!watch.current()) {
+      long mark = asked.fields().value(InterfaceMap.MARK);
+      int number = mark == Seat.UNMARKED ? (int) asked.fields().value(MatchField.IN_PORT) : 0;
+      told.computeIfAbsent(new Guest(mark, number, said.mac()), _ -> new Told(said, now))
+          .change(said, now);
+    }
   }
 
   private void mtusAre(List<EncodedRule> rules, long now) {

@@ -64,7 +64,6 @@ public final class Responder implements Runnable {
     var desk = new Desk(unsent);
     DhcpServer.register(desk);
     Solicitations.register(desk);
-    Advertiser.register(desk);
     PathMtu.register(desk);
     GatewayAnswers.register(desk, onKernel, uplinks, () -> NextHops.inUse(ovs));
     AssociationTracker.register(desk, onKernel);

@@ -5,6 +5,7 @@ import dev.tern.openflow.PacketIn;
 import dev.tern.universal.Lease6;
 import dev.tern.universal.Question;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers what IPv6 asks of its link: for a neighbour, for a router, or for a lease. */
@@ -12,11 +13,15 @@ final class Solicitations {
   private Solicitations() {}
 
   static void register(Desk desk) {
-    desk.answers(Question.SOLICITED, (packet, _) -> desk.out.reply(packet, answer(packet)));
+    var advertiser = new Advertiser(desk);
+    desk.answers(
+        Question.SOLICITED,
+        (packet, now) ->
+            desk.out.reply(packet, answer(packet, said -> advertiser.answered(packet, said, now))));
   }
 
-  /** The frame to send back, if any. */
-  static byte @Nullable [] answer(PacketIn asked) {
+  /** The frame to send back, if any. The listener hears if that is a router's advertisement. */
+  static byte @Nullable [] answer(PacketIn asked, Consumer<Advertisement> advertised) {
     Packet6 packet = Packet6.in(asked.frame());
     long found = asked.get(Question.MAC);
     boolean forNeighbour = Discovery.is(packet, Discovery.SOLICITATION);
@@ -32,6 +37,7 @@ final class Solicitations {
       return null;
     }
     if (Discovery.is(packet, Discovery.ROUTER_SOLICITATION)) {
+      advertised.accept(told);
       return told.frame(Discovery.asker(packet), List.of());
     }
     return packet.protocol() == Packet6.UDP ? Dhcp6Server.answer(packet, lease.ip()) : null;

@@ -8,6 +8,7 @@ import dev.tern.openflow.Bits;
 import dev.tern.openflow.FlowEvent;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
+import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
@@ -36,7 +37,7 @@ class AdvertiserTest {
 
   @BeforeEach
   void register() {
-    Advertiser.register(desk);
+    Solicitations.register(desk);
     mtuIs(1450);
     tableHas(Lease6.TABLE);
   }
@@ -83,6 +84,19 @@ class AdvertiserTest {
   }
 
   @Test
+  void whatWasSolicitedIsTakenBackThoughItsRuleWasNeverRead() throws Exception {
+    linksAreEdited();
+    var guest = new Packet6.End(MAC, Discovery.UNSPECIFIED);
+    byte[] solicitation =
+        Discovery.frame(guest, Discovery.ROUTER, Discovery.begin(Discovery.ROUTER_SOLICITATION));
+    Match fields = port(1).with(Question.CODE, Question.SOLICITED.code()).with(Question.MTU, 1450);
+    desk.handle(new PacketIn(0, solicitation, fields, lease(OLD, true).encode()), now);
+    linksAre();
+    tableHas(Advertiser.XID, Rule.of(InterfaceMap.ADMIT, 3, port(1)));
+    assertThat(sentWithin(10).getLast()).endsWith(frame(OLD, false, 1450, OLD));
+  }
+
+  @Test
   void aCrowdIsToldInTurn() throws Exception {
     int count = 9 * Advertiser.MOST_AT_ONCE;
     linksAre(
@@ -125,10 +139,14 @@ class AdvertiserTest {
 
   /** A tick comes between the notice of an edit and the reading. */
   private void linksAre(Rule... rules) throws Exception {
-    var edit = new FlowEvent(FlowEvent.Kind.MODIFIED, Lease6.TABLE);
-    desk.handle(new Reply.Edits(0, List.of(edit), false), now);
+    linksAreEdited();
     desk.tick(now);
     tableHas(Lease6.TABLE, rules);
+  }
+
+  private void linksAreEdited() {
+    var edit = new FlowEvent(FlowEvent.Kind.MODIFIED, Lease6.TABLE);
+    desk.handle(new Reply.Edits(0, List.of(edit), false), now);
   }
 
   private void tableHas(int xid, Rule... rules) {

@@ -155,7 +155,7 @@ class SolicitationsTest {
   }
 
   private String answer(byte[] frame, long found, int header) {
-    byte[] answer = Solicitations.answer(asking(1, frame, found));
+    byte[] answer = Solicitations.answer(asking(1, frame, found), _ -> {});
     return answer == null
         ? NONE
         : ByteBufUtil.hexDump(Packet6.in(answer).payload().skipBytes(header));
