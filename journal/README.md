@@ -33,6 +33,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [absent-switches](absent-switches.md) | What may be allocated while switches stay away, and after a restore |
 | [overload](overload.md) | Refusing changes by the work that is saved but not yet written |
 | [event-feed](event-feed.md) | A cursor that resumes on any node, and that no dead switch blocks |
+| [followers](followers.md) | A follower on every hypervisor: an index by switch, and sleepers by topic |
 | [streams](streams.md) | Markers that prove a group whole, whichever replica sends it |
 | [away-switches](away-switches.md) | `wait=reachable`; keeping the last word of replicas that have gone |
 | [installed-in-the-log](installed-in-the-log.md) | Why a change is logged as installed before anybody is told |
@@ -67,6 +68,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [backlogs](backlogs.md) | Refusals by age and at a pace; where a cold cluster's time goes |
 | [cold-start](cold-start.md) | A class archive and not the AOT cache; less inlining; a heap that follows the state |
 | [wide-tenants](wide-tenants.md) | What breaks as a tenant widens; 20,000 switches on one machine |
+| [large-tenant-above](large-tenant-above.md) | 100,000 ports in the upper layers: pages, limits, and a window for bursts |
 | [scale-out](scale-out.md) | Each bottleneck on the way to 40,000 switches on separate machines |
 | [launcher](launcher.md) | Processes known by their command lines; partitions by namespaces inside the loopback range |
 | [install-reports](install-reports.md) | Knowing that a change is installed, without hanging on a dead switch |

@@ -10,6 +10,7 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
 import dev.tern.config.store.Catalog;
 import dev.tern.model.Kind;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -54,6 +55,22 @@ class LargeTenantTest {
       assertThat(namesEarlier)
           .allMatch(name -> earlier.find(new ResourceName(Kind.PORT, "acme", name)) != null);
     }
+  }
+
+  @Test
+  void anAddressLeadsToItsPortOnEachNetwork() {
+    var first = (Port) driver.saved("port acme/p7");
+    driver.accept(
+        "put network acme/other",
+        "put subnet acme/twin {network: 'other', cidr: '10.0.0.0/16'}",
+        "put port acme/double {subnet: 'twin', ip: '%s', mac: '%s'}"
+            .formatted(driver.field("port acme/p7", "ip"), driver.field("port acme/p7", "mac")));
+    Catalog catalog = driver.catalog();
+    assertThat(catalog.portsWithIp(first.tenant(), first.ip()))
+        .containsExactly(driver.saved("port acme/double"), first)
+        .isEqualTo(catalog.portsWithMac(first.tenant(), first.mac()));
+    assertThat(catalog.portsWithIp(first.tenant(), 0x0a000001)).as("the gateway's").isEmpty();
+    assertThat(catalog.portsWithId("i7")).containsExactly(first);
   }
 
   @Test
