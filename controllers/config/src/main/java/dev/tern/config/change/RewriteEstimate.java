@@ -48,6 +48,11 @@ final class RewriteEstimate {
    */
   private static final int COPIES_FOR_ONE = 3;
 
+  /** So many rules of a tenant's ports go by mask, and Open vSwitch is then ten times as quick. */
+  private static final int LEAST_MASKED = 2048;
+
+  private static final int MASKED_FOR_ONE = 10;
+
   private static final int SHORT_LIST = 8;
 
   /** A tenant's shared rules or a security group's, which lie on the switches of some ports. */
@@ -342,8 +347,19 @@ final class RewriteEstimate {
     return RuleEstimate.localRules(resource) + (serves ? resource.bindings().size() : 0);
   }
 
+  /** What a switch that the tenant leaves need not delete one by one. */
+  private long sparedByMask(Spread tenant, RuleEstimate after) {
+    long gained = 0;
+    for (int i = 0; i < tenant.ports.size(); i++) {
+      gained += tenant.ports.value(i);
+    }
+    long rules = Math.min(after.sharedOfPorts(gained), after.shared() - tenant.gained);
+    return level < FeatureLevel.REGION || rules < LEAST_MASKED ? 0 : rules - rules / MASKED_FOR_ONE;
+  }
+
   private void addTenant(Spread tenant) {
     RuleEstimate after = store.holdings(tenant.tenant).estimate();
+    long masked = sparedByMask(tenant, after);
     int joined = 0;
     int left = 0;
     for (int i = 0; i < tenant.ports.size(); i++) {
@@ -354,7 +370,7 @@ final class RewriteEstimate {
         joined += ports == gain ? 1 : 0;
         left += ports == 0 ? 1 : 0;
         if (ports == 0 || ports == gain) {
-          load(at, after.shared() - (ports == 0 ? tenant.gained : tenant.rewritten));
+          load(at, after.shared() - (ports == 0 ? tenant.gained + masked : tenant.rewritten));
         }
       }
     }

@@ -142,6 +142,11 @@ public final class RuleEstimate {
     return filters;
   }
 
+  /** About how many of the {@link #shared} rules are ports', with so many seats fewer. */
+  public long sharedOfPorts(long fewerSeats) {
+    return SHARED_PER_PORT * (seats - fewerSeats);
+  }
+
   public int switches() {
     return switches;
   }

@@ -54,6 +54,20 @@ class CostTest {
   }
 
   @Test
+  void aSwitchOwesATenthOfTheRulesThatItDeletesByMask() {
+    driver.accept(
+        IntStream.range(1000, 5000)
+            .mapToObj("put port big/p%d {subnet: 's', switch: 'hv-0'}"::formatted)
+            .toArray(String[]::new));
+    ticket = Command.Resubmit.AT_ONCE;
+    int third = switchKey("hv-2");
+    assertThat(cost("patch port big/p0 {switch: 'hv-2'}").footprint().bySwitch().get(third))
+        .isBetween(10_000L, 10_100L);
+    assertThat(cost("delete port big/p0").footprint().bySwitch().get(third))
+        .isBetween(1000L, 1100L);
+  }
+
+  @Test
   void takingOneRuleFromALargeGroupIsLittleForItsSwitches() {
     driver.accept(group(700));
     assertThat(cost("patch port big/p0 {security_groups: ['g']}").footprint().bySwitch().values())
