@@ -20,7 +20,7 @@ the thread's own, so only the large ratios mean anything. The command-line figur
 | the first edit of a subnet | the index of referrers was built then | 150 to 300 ms | 3 ms |
 | deleting the tenant | each port left seven indexes, one cache miss at a time | 1.1 s of CPU | 0.3 to 0.7 s on the apply thread, and some on others |
 | a dry run of one port | the tenant was compiled twice | not timed | 0.8 s, with the command's start |
-| a trace | 600,000 rules were compiled, and 240,000 decoded for each switch | 9 s | TRACE |
+| a trace | 600,000 rules were compiled, and 240,000 decoded for each switch | 9 s | 0.7 s, with the command's start |
 
 - **Records are in pages of 512,** and the index is in 256 parts once it has 4,096 entries. Copies share both. A small tenant has one of each, as before.
 - **Each page remembers its own order,** and a list merges them. A persistent tree of names would cost every write of every tenant, and 80 bytes a port.
@@ -54,8 +54,9 @@ and a switch takes its groups in order. So other tenants' p99 was 2.8 s meanwhil
 With the window, the 20,000 ports took 4.1 to 4.2 s on a quiet machine, and others' p99 was 80 to 90 ms. On the busy one it was 7.6 s and 280 ms.
 A change that is not yet applied counts two rules for each operation. That is a guess, which admission otherwise avoids: without it, 256 batches would go at once.
 
-Two prices were wrong too. One port on 1,000 switches counted as bulky, so the tenant would have made one change at a time whenever anybody's large part was late.
-And a switch that joins was charged as if its 200,000 rules were compiled again, which was more than a tenant's whole burst.
+Three prices were wrong too. One port on 1,000 switches counted as bulky, so the tenant would have made one change at a time whenever anybody's large part was late.
+A switch that joins was charged as if its 200,000 rules were compiled again, which was more than a tenant's whole burst.
+A deletion by mask counted as if each rule went by itself, though Open vSwitch takes 0.13 s for it in place of 1.6 s. It now counts a tenth.
 
 ## What stays
 

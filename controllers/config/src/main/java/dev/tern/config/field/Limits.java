@@ -26,9 +26,12 @@ public final class Limits {
   public static final int LABELS_LENGTH = 1_024;
 
   /**
-   * The characters of a tenant's labels and descriptions, and more for each label. From level 6 on.
+   * The characters of a tenant's labels and descriptions, and more for each label. From level 7 on.
    */
-  public static final int NOTES_PER_TENANT = 32_000_000;
+  public static final int NOTES_PER_TENANT = 64_000_000;
+
+  /** The same at level 6. */
+  public static final int OLDER_NOTES_PER_TENANT = 32_000_000;
 
   public static final int MORE_PER_LABEL = 64;
 

@@ -71,16 +71,17 @@ public record Notes(Kind kind, int key, Fields fields) {
         growth.addTo(draft.after.tenant(), weight(draft.name.kind(), of(draft)));
       }
     }
+    int most =
+        level < FeatureLevel.REGION ? Limits.OLDER_NOTES_PER_TENANT : Limits.NOTES_PER_TENANT;
     for (int i = 0; level >= FeatureLevel.MENDED && i < growth.size(); i++) {
       int tenant = (int) growth.key(i);
-      if (growth.value(i) > 0
-          && store.weightOfNotes(tenant) + growth.value(i) > Limits.NOTES_PER_TENANT) {
+      if (growth.value(i) > 0 && store.weightOfNotes(tenant) + growth.value(i) > most) {
         throw new Refusal(
             Problem.Code.TOO_LARGE,
             "the labels and descriptions of tenant "
                 + store.name(Kind.TENANT, tenant)
                 + " would count as over "
-                + Limits.NOTES_PER_TENANT
+                + most
                 + " characters");
       }
     }
