@@ -24,12 +24,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * Release 0.2.0 overlooks a port's seat, and would send its traffic to whatever has its ofport. So
- * a logical controller of it that is left running, or starts again, must get no such record.
+ * Release 0.5.0 would overlook the fields that came later. So a logical controller of it that is
+ * left running, or starts again, must get no such record.
  */
 class OlderTierTest {
   private static final Endpoint INPUT = new Endpoint("input", 1, false);
-  private static final int OF_0_2_0 = 0;
 
   private final SimWorld world = new SimWorld(1);
   private final ConfigMachine machine = new ConfigMachine();
@@ -42,14 +41,14 @@ class OlderTierTest {
     world.allowBadFrames();
     machine.takeId(1);
     publisher.restart();
-    var older = new Logical("older", OF_0_2_0);
+    var older = new Logical("older", FeatureLevel.MENDED);
     var newer = new Logical("newer", FeatureLevel.TOP);
     apply(putTenant("a"));
     assertThat(List.of(older.group, newer.group)).containsOnly(1L);
 
     apply(new Command.RaiseLevel(FeatureLevel.TOP));
     apply(putTenant("b"));
-    var restarted = new Logical("restarted", OF_0_2_0);
+    var restarted = new Logical("restarted", FeatureLevel.MENDED);
     apply(putTenant("c"));
     assertThat(newer.group).isEqualTo(3);
     assertThat(older.group).isEqualTo(1);
