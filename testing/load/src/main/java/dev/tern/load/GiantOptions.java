@@ -16,7 +16,7 @@ public final class GiantOptions {
   @Option(
       names = "--giant-switches",
       paramLabel = "N",
-      description = "That tenant's switches, spread evenly over the cluster's (default: all).")
+      description = "The most switches for it, each with two ports or more (default: all).")
   public int switches = Integer.MAX_VALUE;
 
   @Option(
@@ -41,12 +41,15 @@ public final class GiantOptions {
       description = "Ports in each change of the step grow (default: 1).")
   public int batch = 1;
 
+  int span(int clusterSwitches) {
+    return Math.min(ports / 2, Math.min(switches, clusterSwitches));
+  }
+
   /** Throws {@link IllegalArgumentException} naming the first option that is out of range. */
   public void validate(int clusterSwitches) {
-    int span = Math.min(switches, clusterSwitches);
-    if (span < 3 || ports < 2 * span || ports > 1_000_000) {
+    if (span(clusterSwitches) < 3 || ports > 1_000_000) {
       throw new IllegalArgumentException(
-          "the giant needs 3 switches or more, and --giant-ports from twice that to 1000000");
+          "the giant needs 3 switches or more, and --giant-ports from 6 to 1000000");
     }
     if (!(rate > 0 && rate <= 10_000) || batch < 1) {
       throw new IllegalArgumentException(

@@ -47,7 +47,7 @@ public final class GiantTenant implements AutoCloseable {
     this.options = options;
     this.load = load;
     this.progress = progress;
-    int span = Math.min(options.switches, switches.size());
+    int span = options.span(switches.size());
     List<String> spread =
         IntStream.range(0, span)
             .mapToObj(i -> switches.get((int) ((long) i * switches.size() / span)))

@@ -66,6 +66,9 @@ public final class LoadCommand implements Callable<Integer> {
     if (outages) {
       options.peak = new LoadOptions.Peak(Duration.ZERO, Duration.ZERO, 0, true);
     }
+    if (giant.ports != 0) {
+      giant.validate(Integer.MAX_VALUE); // Before the last record is overwritten.
+    }
     try (var load =
             new Load(client.access(), options, record.path(client.dir), output.err()::println);
         var work = heavy ? new HeavyWork(client.access(), options, load.switches()) : null;
