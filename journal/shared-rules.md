@@ -37,5 +37,5 @@ An error could hide only if the product made the same one, and it vanished again
 ## Is it still strict?
 
 `SharedRulesCheckTest` repeats every corruption of `CheckTest` on numbered logs, and adds four. `FidelityTest` runs both kinds of switch beside Open vSwitch. `tools/mutants` has four mutants of the checker.
-Seven more were made in the switch, before deletion by the word, and `SharedRulesTest` caught each. They dropped the comparison of bytes, variants of a key, a key's one first rule, a mask's table,
+Eight more were made in the switch, and `SharedRulesTest` caught each. They dropped the comparison of bytes, variants of a key, a key's one first rule, a mask's table, its undoing,
 the log's net effect, its exact numbers, and the order of a dump. The switch's tests also passed with the address and undefined-behaviour sanitizers.

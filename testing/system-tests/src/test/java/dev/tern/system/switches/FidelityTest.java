@@ -76,8 +76,12 @@ class FidelityTest {
   }
 
   private static Outcome onBoth(Script script) throws IOException {
+    return compare(List.of(switches.simulated(), switches.sharing()), script);
+  }
+
+  private static Outcome compare(List<Node> standIns, Script script) throws IOException {
     Outcome real = on(switches.real(), script);
-    for (Node node : List.of(switches.simulated(), switches.sharing())) {
+    for (Node node : standIns) {
       Outcome simulated = on(node, script);
       assertThat(simulated.answers).containsExactlyElementsOf(real.answers);
       assertThat(simulated.table).isEqualTo(real.table);
@@ -349,7 +353,8 @@ class FidelityTest {
     Node hasty = switches.restartSimulated("--bundle-idle-ms", "2000");
     try {
       Outcome outcome =
-          onBoth(
+          compare(
+              List.of(hasty),
               c -> {
                 swap(c, 1, 2).bundled(ADD, FIRST).sync();
                 c.next();

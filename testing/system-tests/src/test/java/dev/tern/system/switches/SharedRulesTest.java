@@ -55,8 +55,17 @@ class SharedRulesTest {
   void start() {
     Cli.run("--help").ok(); // Tells the launcher where the programs are.
     Sites here = Sites.one("127.0.0.1", null);
-    nodes.addAll(new SwitchRange(0, 2, here, ports.base(), dir, false).start());
-    nodes.addAll(new SwitchRange(2, SHARING, here, ports.base() + 2, dir, true).start());
+    new SwitchRange(0, 2, here, ports.base(), dir, false).nodes().forEach(this::startPatient);
+    new SwitchRange(2, SHARING, here, ports.base() + 2, dir, true)
+        .nodes()
+        .forEach(this::startPatient);
+  }
+
+  /** A damaged message may leave a bundle open, whose expiry would depend on the clock. */
+  private void startPatient(Node node) {
+    var command = new ArrayList<>(node.command());
+    command.addAll(List.of("--bundle-idle-ms", "3600000"));
+    nodes.addAll(Processes.start(List.of(node.withCommand(command))));
   }
 
   @AfterEach
