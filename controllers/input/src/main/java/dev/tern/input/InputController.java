@@ -36,6 +36,7 @@ import dev.tern.input.history.InstalledMark;
 import dev.tern.input.history.PendingMarks;
 import dev.tern.input.history.RecentGroups;
 import dev.tern.input.history.RecollectionFile;
+import dev.tern.input.http.Doorstep;
 import dev.tern.input.http.OpenRequests;
 import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
@@ -278,6 +279,7 @@ public final class InputController implements AutoCloseable {
                   configuration,
                   routes,
                   new OpenRequests(tuning, machine::shareOf),
+                  new Doorstep(loop, log::ready, answer -> monitor.allServed(installs, answer)),
                   health,
                   admin));
       closers.push(server::close);

@@ -12,6 +12,7 @@ import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
 import dev.tern.input.http.Deadlines;
+import dev.tern.input.http.Doorstep;
 import dev.tern.input.http.OpenRequests;
 import dev.tern.input.http.Responses;
 import dev.tern.input.http.Routes;
@@ -33,12 +34,16 @@ import java.util.function.Consumer;
 public final class Api implements RequestHandler {
   private static final String BEARER = "Bearer ";
 
+  private static final Response STARTING =
+      Response.problem(503, "this input controller, or a layer below it, is still starting");
+
   private record Identity(Caller caller, Access access) {}
 
   private final Caller.Token operatorToken;
   private final Configuration configuration;
   private final Routes routes;
   private final OpenRequests open;
+  private final Doorstep doorstep;
   private final ClusterHealth health;
   private final AdminRoutes admin;
   private final Assets assets = new Assets();
@@ -48,6 +53,7 @@ public final class Api implements RequestHandler {
       Configuration configuration,
       Routes routes,
       OpenRequests open,
+      Doorstep doorstep,
       ClusterHealth health,
       AdminRoutes admin) {
     if (!operatorTokenSha256.matches("\\p{XDigit}{64}")) {
@@ -60,6 +66,7 @@ public final class Api implements RequestHandler {
     this.configuration = configuration;
     this.routes = routes;
     this.open = open;
+    this.doorstep = doorstep;
     this.health = health;
     this.admin = admin;
   }
@@ -198,6 +205,16 @@ public final class Api implements RequestHandler {
                 var _ = authenticate(who.caller);
                 return found;
               });
+    }
+    CompletableFuture<Boolean> letIn = route.isChange() ? doorstep.knock() : null;
+    if (letIn != null) {
+      long since = System.nanoTime();
+      return letIn.thenComposeAsync(
+          yes -> {
+            call.queuedNanos().addAndGet(System.nanoTime() - since);
+            return yes ? route.handler().answer(call) : completedFuture(STARTING);
+          },
+          request.thread());
     }
     return barrier == null
         ? route.handler().answer(call)

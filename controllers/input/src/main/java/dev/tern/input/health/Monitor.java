@@ -25,6 +25,7 @@ import dev.tern.node.Member;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -236,6 +237,12 @@ public final class Monitor {
     return last == null || !last.lastsTo(now) || now - last.fromNanos < DUE_NANOS
         ? null
         : Math.max(last.group, state.history().appliedBy(now - DUE_NANOS));
+  }
+
+  /** Tells on the installs loop whether every chassis shard has a loaded replica. */
+  public void allServed(Installs installs, Consumer<Boolean> answer) {
+    installs.progress(
+        (_, reporters) -> answer.accept(new ChassisProgress(reporters).unservedShards(1) == 0));
   }
 
   private void measure(long installedThrough, List<InstallStatus.Reporter> reporters) {

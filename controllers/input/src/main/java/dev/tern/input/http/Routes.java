@@ -56,20 +56,23 @@ public final class Routes {
     CLUSTER_TOKEN
   }
 
-  /** One call of the API. */
+  /**
+   * One call of the API.
+   *
+   * @param forCompute whether a compute service may call it. The state machine judges what it
+   *     writes
+   */
   public record Route(
       String method,
+      String path,
       List<String> segments,
       List<String> parameters,
       boolean forTenants,
+      boolean forCompute,
       Handler handler) {
-    public String path() {
-      return "/" + String.join("/", segments);
-    }
-
-    /** Whether a compute service may call it. The state machine judges what it writes. */
-    public boolean forCompute() {
-      return FOR_COMPUTE.contains(method + " " + path());
+    /** Whether it writes resources. */
+    public boolean isChange() {
+      return parameters.contains("dry_run");
     }
 
     /** What a call must pass before its handler is called. */
@@ -82,7 +85,7 @@ public final class Routes {
             ? Check.OWN_STATE
             : Check.BARRIER;
       }
-      return parameters.contains("dry_run") ? Check.OWN_STATE : Check.BARRIER;
+      return isChange() ? Check.OWN_STATE : Check.BARRIER;
     }
 
     private boolean matches(List<String> path) {
@@ -131,9 +134,11 @@ public final class Routes {
     routes.add(
         new Route(
             parts.get(0),
+            parts.get(1),
             segments(parts.get(1)),
             parts.subList(2, parts.size()),
             forTenants,
+            FOR_COMPUTE.contains(parts.get(0) + " " + parts.get(1)),
             handler));
   }
 

@@ -4,8 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,11 +44,12 @@ record Target(String path, Map<String, List<String>> query) {
     return new Target(text(path), query);
   }
 
-  private static String text(String bytes) {
-    try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1))).toString();
-    } catch (CharacterCodingException e) {
-      throw new IllegalArgumentException("the URL is not in UTF-8", e);
+  private static String text(String given) {
+    byte[] bytes = given.getBytes(ISO_8859_1);
+    String text = new String(bytes, UTF_8);
+    if (!text.equals(given) && !Arrays.equals(text.getBytes(UTF_8), bytes)) {
+      throw new IllegalArgumentException("the URL is not in UTF-8");
     }
+    return text;
   }
 }

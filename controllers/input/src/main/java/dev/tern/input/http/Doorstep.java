@@ -1,0 +1,93 @@
+package dev.tern.input.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tern.node.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a flood of changes waits, unparsed, for a starting controller and for the layers below it.
+ * Refusing them would bring the next ones at once, on cold code. Saving them would have those
+ * layers load a state that runs away, and then read every table before they write to it. A
+ * controller that meets no flood before its log is ready holds nothing back. Thread-safe.
+ */
+public final class Doorstep {
+  /** A flood is so many changes beyond one in each {@link #GAP_NANOS}. */
+  private static final int FLOOD = 500;
+
+  private static final long GAP_NANOS = MILLISECONDS.toNanos(1);
+
+  private record Visitor(long sinceNanos, CompletableFuture<Boolean> letIn) {}
+
+  private final Loop loop;
+  private final BooleanSupplier logReady;
+  private final Consumer<Consumer<Boolean>> lowerLayersLoaded;
+  private final ArrayDeque<Visitor> waiting = new ArrayDeque<>();
+  private volatile boolean open;
+  private long calmNanos;
+  private @Nullable Long readyNanos;
+
+  /**
+   * @param lowerLayersLoaded answers on the loop
+   */
+  public Doorstep(
+      Loop loop, BooleanSupplier logReady, Consumer<Consumer<Boolean>> lowerLayersLoaded) {
+    this.loop = loop;
+    this.logReady = logReady;
+    this.lowerLayersLoaded = lowerLayersLoaded;
+    calmNanos = loop.nanoTime();
+  }
+
+  /**
+   * Null if a change may go on at once. Otherwise it tells, within {@link Deadlines#UNREAD},
+   * whether the change may go on or is to be refused.
+   */
+  public @Nullable CompletableFuture<Boolean> knock() {
+    return open ? null : queue();
+  }
+
+  private synchronized @Nullable CompletableFuture<Boolean> queue() {
+    long now = loop.nanoTime();
+    calmNanos = now + Math.clamp(calmNanos - now, 0, 2 * FLOOD * GAP_NANOS) + GAP_NANOS;
+    if (waiting.isEmpty()) {
+      if (logReady.getAsBoolean()) {
+        open = true;
+      }
+      if (open || calmNanos - now <= FLOOD * GAP_NANOS) {
+        return null;
+      }
+      loop.execute(this::look);
+    }
+    var visitor = new Visitor(now, new CompletableFuture<>());
+    waiting.add(visitor);
+    return visitor.letIn;
+  }
+
+  private void look() {
+    lowerLayersLoaded.accept(
+        loaded -> leaving(loaded).forEach(visitor -> visitor.letIn.complete(open)));
+  }
+
+  private synchronized List<Visitor> leaving(boolean loaded) {
+    long now = loop.nanoTime();
+    if (logReady.getAsBoolean()) {
+      long since = readyNanos == null ? now : readyNanos;
+      readyNanos = since;
+      open = loaded || now - since > Deadlines.DEADLINE;
+    }
+    List<Visitor> leaving = new ArrayList<>();
+    while (!waiting.isEmpty() && (open || now - waiting.element().sinceNanos > Deadlines.UNREAD)) {
+      leaving.add(waiting.remove());
+    }
+    if (!waiting.isEmpty()) {
+      loop.schedule(Deadlines.TICK, this::look);
+    }
+    return leaving;
+  }
+}
