@@ -66,6 +66,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [narrow-first](narrow-first.md) | The tail was narrow changes behind wide ones; designs that take turns within one run |
 | [sharing-one-machine](sharing-one-machine.md) | The baseline; cores, drivers and collectors for 4,000 switches on one machine |
 | [backlogs](backlogs.md) | Refusals by age and at a pace; where a cold cluster's time goes |
+| [rate](rate.md) | A flood waits for a starting cluster; huge pages; collectors and inlining once more; one sync |
 | [cold-start](cold-start.md) | A class archive and not the AOT cache; less inlining; a heap that follows the state |
 | [wide-tenants](wide-tenants.md) | What breaks as a tenant widens; 20,000 switches on one machine |
 | [large-tenant-above](large-tenant-above.md) | 100,000 ports in the upper layers: pages, limits, and a window for bursts |

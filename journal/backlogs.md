@@ -75,7 +75,7 @@ With heaps of 3 GB, touched at the start, the rate had no 429 after its warm-up,
 | rate: GB | 15.0 | 24.7 |
 | `flood --peak 52000 --hold 12s`: sent; saved a second | | 32,200; 22,300, and calm after 4 s |
 
-It was left out. An earlier run without it had a worst of 17.3 s, so single runs do not show a gain, and the memory is certain. The rate's backlog forms in the first 6 s, while the second compiler takes up to 9 cores.
+It was left out then, and [a smaller one came later](rate.md). An earlier run without it had a worst of 17.3 s, so single runs do not show a gain, and the memory is certain. The rate's backlog forms in the first 6 s, while the second compiler takes up to 9 cores.
 
 ## Not built
 
