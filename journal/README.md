@@ -56,6 +56,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [healing](healing.md) | The map in the log, and the planner that heals, drains and evens the load |
 | [feeds](feeds.md) | Output that names no node, and how a chassis node changes its shards under live switches |
 | [doubling](doubling.md) | The logical shards double in one map, and the former replicas retire by themselves |
+| [gentle-moves](gentle-moves.md) | The tail while nodes join and return; patience under jitter; resting while idle |
 | [hot-standbys](hot-standbys.md) | Both replicas compute, against recomputing at takeover |
 | [takeovers](takeovers.md) | Stepping in only to do better, with no table read; what makes the API refuse |
 | [one-trip](one-trip.md) | No barrier for shapes that a connection has accepted; a seal against expiry; echoes against lost packets |

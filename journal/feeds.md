@@ -68,4 +68,4 @@ both replicas, the leader or the input majority at each step of a move.
 - Three of the first 1,500 seeds stopped a node. A report that had been put off ran on a closed link, and looked for a shard that the node had gained since.
 - One of 480 seeds found that [keys could be freed too early](bugs/settling-misses-a-switch-that-changed-shards.md) while a shard is away.
 - A new replica starts only while no part is held, since its backlog expects updates in order of group. Without that check 40 seeds still pass, so `tools/mutants` has no entry for it.
-- `BusyTwinsTest`'s story of jitter failed once after a change that only reordered events. Five of its 600 seeds fail without feeds too: a twin takes over once in vain.
+- `BusyTwinsTest`'s story of jitter failed once after a change that only reordered events. Five of its 600 seeds fail without feeds too: a twin takes over once in vain. That is [mended](gentle-moves.md#twins-under-jitter).

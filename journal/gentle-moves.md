@@ -1,0 +1,63 @@
+# The tail while nodes join and return, and the cost of idling
+
+## Problem
+
+While nodes were added and drained, the p99 was 72 to 139 ms against calm's 19 to 24. The goal is three times calm. With one controller of each layer killed it was 73 to 90 ms, against a goal of 45.
+**Neither goal is met.** `experiments/moves` has the tools. Unless said otherwise, a figure is of one run at full size on a quiet machine, at `384b4cf2`.
+
+## Nodes that join and leave
+
+A watchdog on a busy machine listed the tasks that held a loop for over 3 ms of CPU, and the logs showed each load.
+
+| Found | Now |
+| --- | --- |
+| A second feed took all the groups that it had missed in one task, on the loop that serves | It takes turns of 0.3 ms, or as long as it has waited |
+| Comparing two feeds took 24 ms on average, on code that had never run | It is first rehearsed on the background loop |
+| Each node that gave a newcomer one shard of twelve loaded its other eleven again | It waits 5 to 10 minutes |
+| Snapshots came from either logical replica | A load that no change waits for asks the second |
+| A logical heir was trusted as the first sender at once | The second stays prompt for 30 s |
+
+With all five, `--scenario nodes` had a p99 of 63 ms, and calm 17.7: 3.6 times. **None was timed alone,** and the one comparison with the code before was lost to a host that was short of CPU.
+The two worst seconds were among the seven in which collectors took about two cores. The compilers took up to four cores, and the 18 controllers need 11 of their 19 in calm.
+
+## Nodes that return
+
+In `--scenario kill`, the second of the kill is one of six with a p99 over 40 ms. The other five follow the return, while the compilers take up to seven cores.
+One run killed a controller of each layer five times, 20 s apart, each time with another variant. The first also met the coldest survivors.
+
+| In this order | p99 of each second over 30 ms, after the return |
+| --- | --- |
+| as it is | 63, 111, 116, 63, 38, 32 |
+| all three below | 35, 88, 37 |
+| two compiler threads | 40, 65, 42 |
+| snapshots rest 1 ms between turns | 43, 75, 63, 68, 39 |
+| a new chassis node takes no lead for 7 s | 59, 84, 73, 42, and 54 when it does |
+
+So the guess that a cold node takes work too early was wrong: the slow seconds come even while it has none, and its code for writing stays cold until it gets some.
+Only fewer compiler threads gained. That was not adopted, since its cost to a [cold cluster with a backlog](backlogs.md) was not measured. Separate machines do not share their cores in this way.
+
+## Twins under jitter
+
+Twins changed hands in 5 of 600 seeds of `BusyTwinsTest`'s jitter. The twin's link was as a rule two ticks late at most, and once in a while seven, which is the least patience.
+
+| Change | Seeds that fail |
+| --- | --- |
+| Go by the second highest peak of lateness too, and count a delay that only just ran the patience out | still 5 of 600. But stalls of 100 ms, two seconds apart, had caused a takeover every time, and now stop doing so |
+| If the twin is often two ticks late, also wait 1.5 times the slow pings to switches | none of 1,200 |
+
+The pings show a network's tail long before one link does. They do not count alone, or slow switches would delay every takeover.
+A leader also no longer calls its standby unfit. That had changed no hands, but it logged a line and had every switch decided anew.
+
+## Idling
+
+After a second with no group, twins report every 50 ms, and drivers wake every 100. Each report says how many may be left out, and a group that the twin lacks ends that leave. So a change meets a failure no later.
+
+Half a minute after a load, the nine controllers took 0.74 cores with 5,600 wake-ups a second. An earlier measurement of 0.5.0 gave 0.9 and 9,800. The goal is 0.3.
+
+| | Cores | |
+| --- | --- | --- |
+| drivers | 0.17 | Mostly 5,300 probes a second, without which an edit could go unreported for over 2 s |
+| compilers and collectors, still finishing | 0.15 | |
+| Raft | 0.09 | Its heartbeats set how soon a silent leader is replaced |
+| the chassis compute loops | 0.07 | They still tick 100 times a second |
+| the input controllers' loops for confirmations | 0.06 | Three timers that could sleep |
