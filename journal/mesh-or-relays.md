@@ -81,5 +81,7 @@ cannot apply an egress rule that names a group, and carries one group of a possi
 
 **The mesh.** It meets every required time at 100,000 ports on 1,000 switches, adds no hop and no machine whose death stops traffic, and keeps one meaning of the rules for tenants of every size.
 
+**At 5,000 switches it does not meet them yet.** In one run of [the region](region.md), a port's change had a p99 of 1.3 s, and the subnet's move was refused for its size.
+
 It costs each hypervisor 240 MB for such a tenant, and its revalidators' cores while that tenant changes many times a second. Relays become the better design when several giants share
 the same hypervisors, past about 500,000 ports, where a fill nears 10 s, or when steady churn meets tens of thousands of cached flows. A longer rest between a switch's bundles is the cheaper thing to try first: one a second cost half a core.
