@@ -39,6 +39,8 @@ Profiles do not lessen the compiler's work: it took 8 to 10 cores with them too.
 | A busy member sends its commands once a millisecond | Not timed alone. Sending was a quarter of the Raft loop's time at 8,000 a second |
 | The heap's aim follows the mean time of a collection, and not the last | Not timed. On separate machines, heaps gave memory back and took it again within seconds |
 
+In these runs the heap was moved to huge pages from the first second. It now waits 15 s, which was not timed: on separate machines that thread took up to 0.65 cores after a power loss, and a snapshot loaded in 4 to 5 s, against 2.6 on other machines before.
+
 The clusters with less inlining also ran with fewer loop optimizations. Those saved another 7% of compiling, and were left out, because few people run the compiler so.
 
 ## The budget that is left

@@ -24,6 +24,9 @@ final class HugePages {
   private static final int MADV_COLLAPSE = 25;
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
+  /** Moving the heap touches as much fresh memory again, which a node's loading must not await. */
+  private static final Duration AFTER_START = Duration.ofSeconds(15);
+
   /** A kernel before 6.1 always refuses, and one that is short of memory works hard before that. */
   private static final Duration AFTER_REFUSALS = Duration.ofMinutes(1);
 
@@ -37,7 +40,7 @@ final class HugePages {
   }
 
   private static void run() {
-    Pause.sleep(PERIOD);
+    Pause.sleep(AFTER_START);
     try {
       if (ManagementFactory.getGarbageCollectorMXBeans().getFirst().getName().startsWith("ZGC")
           && !Files.readString(SETTING).contains("[never]")) {
