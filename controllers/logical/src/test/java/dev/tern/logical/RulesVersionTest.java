@@ -77,7 +77,7 @@ class RulesVersionTest {
     IPV6("ab95acc8c7fae006", EnumSet.range(Table.ADMIT6, Table.TARGET)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("ee7086f29f556ec4"),
+    CONNECTIONS("1de8db6e38f92cb5"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

@@ -128,6 +128,15 @@ final class Connections {
         Asking.count(Question.SENT, Register.ADDRESS.copyFrom(IP_SRC)));
   }
 
+  /** The agent's rules tell IPv6 apart by its router and its prefix. */
+  static List<Rule> countingPrefixes() {
+    Match crossing = Packets.IP6.and(Register.TRANSLATING.is(1));
+    Action whose = Register.ADDRESS.set(Question.HOP6);
+    return List.of(
+        tracked(2, crossing.and(Register.LEAVING.is(1)), Asking.count(Question.SENT, whose)),
+        tracked(2, crossing.and(Register.LEAVING.is(0)), Asking.count(Question.RECEIVED, whose)));
+  }
+
   private static Rule tracked(int priority, Match match, Action... first) {
     int aboveZone = ZONE.slice().bits();
     Stream<Action> check =

@@ -74,7 +74,9 @@ final class PublicPrefixes {
                 hop(IPV6_DST),
                 VouchedRole.EITHER.make(),
                 find));
-    return Stream.of(ways, tracking(), formerOwners(), neighbours()).flatMap(List::stream).toList();
+    return Stream.of(ways, tracking(), formerOwners(), neighbours(), Connections.countingPrefixes())
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static List<Rule> tracking() {

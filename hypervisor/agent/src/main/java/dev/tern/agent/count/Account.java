@@ -3,14 +3,21 @@ package dev.tern.agent.count;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Bits;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.util.NetUtil;
 import java.nio.ByteBuffer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One direction of a port or of an outside address. The switch counts it, by a rule whose note says
@@ -18,30 +25,68 @@ import java.util.stream.Stream;
  *
  * @param label that of the port's interface, or of the address's uplink
  * @param ip 0 for a port
+ * @param prefix a public one of IPv6, which stands in for the address
  */
-record Account(boolean sent, int ip, String label) {
+record Account(boolean sent, int ip, String label, @Nullable Prefix prefix) {
+  /** With its router, so that no other tenant's forgeries count. */
+  record Prefix(long high, long router) {}
+
   /** Tells these rules from the others of their table. */
   static final int PRIORITY = 1;
 
   static Stream<Account> bothWays(String label, int ip) {
-    return Stream.of(new Account(true, ip, label), new Account(false, ip, label));
+    return Stream.of(true, false).map(sent -> new Account(sent, ip, label, null));
+  }
+
+  /** For a rule of {@link Question#OUTSIDE} or {@link Question#PREFIXES}. */
+  static Stream<Account> bothWays(String label, Rule rule) {
+    if (rule.table() == Question.OUTSIDE) {
+      return bothWays(label, (int) rule.match().value(Question.ADDRESS.field()));
+    }
+    var prefix =
+        new Prefix(
+            rule.match().value(Question.HOP6_HIGH), Question.loadedBy(rule, Question.ROUTER));
+    return Stream.of(true, false)
+        .map(sent -> new Account(sent, (int) Question.HOP6, label, prefix));
   }
 
   EncodedRule rule() {
-    byte[] name = label.getBytes(UTF_8);
-    var note = ByteBuffer.allocate(1 + Integer.BYTES + name.length);
     Match match =
         Match.ANY
             .with(Question.CODE, (sent ? Question.SENT : Question.RECEIVED).code())
-            .with(InterfaceMap.MARK, Seat.mark(label))
             .with(Question.ADDRESS, Integer.toUnsignedLong(ip));
-    note.put((byte) (sent ? 1 : 0)).putInt(ip).put(name);
-    return Rule.of(Question.QUIET, PRIORITY, match, Action.Note.of(note.array())).encode();
+    ByteBuf note = Unpooled.buffer().writeBoolean(sent).writeInt(ip);
+    if (prefix == null) {
+      match = match.with(InterfaceMap.MARK, Seat.mark(label));
+    } else {
+      note.writeLong(prefix.high);
+      match =
+          match
+              .with(Question.ROUTER, prefix.router)
+              .with(MatchField.ETH_TYPE, 0x86dd)
+              .with(
+                  sent ? MatchField.IPV6_SRC : MatchField.IPV6_DST,
+                  new Bits(prefix.high, 0),
+                  Bits.prefix(Long.SIZE));
+    }
+    note.writeCharSequence(label, UTF_8);
+    return Rule.of(Question.QUIET, PRIORITY, match, Action.Note.of(ByteBufUtil.getBytes(note)))
+        .encode();
   }
 
+  /** It names no router, so the accounts of a prefix that has had several are equal. */
   static Account ofNote(byte[] bytes) {
-    var note = ByteBuffer.wrap(bytes);
-    return new Account(
-        note.get() == 1, note.getInt(), UTF_8.decode(note).toString().replace("\0", ""));
+    ByteBuf note = Unpooled.wrappedBuffer(bytes);
+    boolean sent = note.readBoolean();
+    int ip = note.readInt();
+    Prefix prefix = ip == (int) Question.HOP6 ? new Prefix(note.readLong(), 0) : null;
+    return new Account(sent, ip, note.toString(UTF_8).replace("\0", ""), prefix);
+  }
+
+  String address() {
+    return prefix == null
+        ? NetUtil.intToIpAddress(ip)
+        : NetUtil.bytesToIpAddress(ByteBuffer.allocate(2 * Long.BYTES).putLong(prefix.high).array())
+            + "/64";
   }
 }

@@ -10,7 +10,6 @@ import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.agent.ovs.TableWatch;
 import dev.tern.node.Pause;
-import dev.tern.openflow.Match;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
@@ -41,7 +40,10 @@ public final class Counters implements Runnable {
   private final MetricsPage page;
   private volatile Runnable wake = () -> {};
   private List<Interface> interfaces = List.of();
-  private List<Match> outside = List.of();
+
+  /** The rules of outside addresses and prefixes, by table. */
+  private final Map<Integer, List<Rule>> outside = new HashMap<>();
+
   private String address = "";
 
   public Counters(LocalSwitch ovs, Database database, Complaints complaints) {
@@ -83,34 +85,35 @@ public final class Counters implements Runnable {
   private void count(SwitchLink link) throws IOException {
     var accounts = new Accounts((command, rule) -> Messages.flowMod(link.out(), 1, command, rule));
     var quiet = new TableWatch(link.out(), Question.QUIET, accounts::tableHas);
-    var addresses =
-        new TableWatch(
-            link.out(),
-            Question.OUTSIDE,
-            (rules, _) ->
-                outside =
-                    rules.stream()
-                        .flatMap(rule -> rule.decode().stream())
-                        .map(Rule::match)
-                        .toList());
+    var addresses = List.of(watch(link, Question.OUTSIDE), watch(link, Question.PREFIXES));
     while (wanted()) {
       boolean read = false;
       for (Reply reply = link.receive(IDLE_MILLIS); reply != null; reply = link.receive(0)) {
         read |= reply instanceof Reply.Flows;
         quiet.handle(reply, now());
-        addresses.handle(reply, now());
+        for (TableWatch table : addresses) {
+          table.handle(reply, now());
+        }
       }
       // A new address carries packets already, so the rest comes after its reading, and not before.
-      if (read || !addresses.busy()) {
+      if (read || addresses.stream().noneMatch(TableWatch::busy)) {
         accounts.keep(needed(), now());
         link.flush();
         Pause.sleep(Duration.ofMillis(TICK_MILLIS));
       }
       quiet.tick();
-      addresses.tick();
+      addresses.forEach(TableWatch::tick);
     }
     accounts.closeUnusedSince(Long.MAX_VALUE);
     link.flush();
+  }
+
+  private TableWatch watch(SwitchLink link, int table) {
+    return new TableWatch(
+        link.out(),
+        table,
+        (rules, _) ->
+            outside.put(table, rules.stream().flatMap(rule -> rule.decode().stream()).toList()));
   }
 
   private Stream<Account> needed() {
@@ -121,14 +124,12 @@ public final class Counters implements Runnable {
         labels.values().stream()
             .filter(PORTS_LABEL.asMatchPredicate())
             .flatMap(label -> Account.bothWays(label, 0)),
-        outside.stream()
+        outside.values().stream()
+            .flatMap(List::stream)
             .flatMap(
-                match ->
-                    Stream.ofNullable(labels.get(match.value(InterfaceMap.MARK)))
-                        .flatMap(
-                            label ->
-                                Account.bothWays(
-                                    label, (int) match.value(Question.ADDRESS.field())))));
+                rule ->
+                    Stream.ofNullable(labels.get(rule.match().value(InterfaceMap.MARK)))
+                        .flatMap(label -> Account.bothWays(label, rule))));
   }
 
   private static long now() {

@@ -4,12 +4,10 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.universal.Question;
-import io.netty.util.NetUtil;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -82,7 +80,7 @@ final class MetricsPage {
 
   /** One at a time, so that no number of clients can burden the switch more. */
   private synchronized MetricSnapshots read() throws IOException {
-    Map<String, CounterSnapshot.Builder> metrics = new HashMap<>();
+    Map<String, Map<Labels, Double>> metrics = new HashMap<>();
     for (MatchResult rule : RULE.matcher(ovs.counters(Question.QUIET)).results().toList()) {
       var account = Account.ofNote(HexFormat.ofDelimiter(".").parseHex(rule.group("note")));
       for (String unit : List.of("packets", "bytes")) {
@@ -94,16 +92,21 @@ final class MetricsPage {
                 account.sent() ? "sent" : "received",
                 unit);
         metrics
-            .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(name))
-            .dataPoint(
-                CounterDataPointSnapshot.builder()
-                    .labels(labels(account))
-                    .value(Double.parseDouble(rule.group(unit)))
-                    .build());
+            .computeIfAbsent(name, _ -> new HashMap<>())
+            .merge(labels(account), Double.valueOf(rule.group(unit)), Double::sum);
       }
     }
-    return new MetricSnapshots(
-        metrics.values().stream().<MetricSnapshot>map(CounterSnapshot.Builder::build).toList());
+    var page = MetricSnapshots.builder();
+    metrics.forEach(
+        (name, counts) -> {
+          var metric = CounterSnapshot.builder().name(name);
+          counts.forEach(
+              (labels, count) ->
+                  metric.dataPoint(
+                      CounterDataPointSnapshot.builder().labels(labels).value(count).build()));
+          page.metricSnapshot(metric.build());
+        });
+    return page.build();
   }
 
   private static Labels labels(Account account) {
@@ -111,9 +114,6 @@ final class MetricsPage {
     return account.ip() == 0
         ? Labels.of("iface_id", label)
         : Labels.of(
-            "external_network",
-            label.substring(label.indexOf('/') + 1),
-            "ip",
-            NetUtil.intToIpAddress(account.ip()));
+            "external_network", label.substring(label.indexOf('/') + 1), "ip", account.address());
   }
 }

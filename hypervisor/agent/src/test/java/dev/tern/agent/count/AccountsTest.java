@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AccountsTest {
-  private final Account account = new Account(true, 0, "vm");
+  private final Account account = new Account(true, 0, "vm", null);
   private final List<FlowCommand> edits = new ArrayList<>();
   private final Accounts accounts = new Accounts((command, _) -> edits.add(command));
 

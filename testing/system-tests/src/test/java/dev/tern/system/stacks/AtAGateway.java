@@ -62,6 +62,13 @@ abstract class AtAGateway {
     assertThat(vm.overheard()).anyMatch(Frames::isIp);
   }
 
+  /** What the agent of hv-1 serves at port 9472, or why it does not. */
+  static String metricsPage() {
+    String read =
+        "python3 -c 'import http.client as h; c = h.HTTPConnection(\"127.0.0.1:9472\"); c.request(\"GET\", \"/metrics\"); print(c.getresponse().read().decode())' || true";
+    return site.shell("hv-1", read);
+  }
+
   static String hex(byte[] frame) {
     return HexFormat.of().formatHex(frame);
   }

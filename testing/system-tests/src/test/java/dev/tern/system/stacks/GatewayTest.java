@@ -309,11 +309,8 @@ class GatewayTest extends AtAGateway {
                         line.formatted("received_packets", received),
                         line.formatted("received_bytes", 634 * received)))
             .toList();
-    String read =
-        "python3 -c 'import http.client as h; c = h.HTTPConnection(\"127.0.0.1:9472\"); c.request(\"GET\", \"/metrics\"); print(c.getresponse().read().decode())' || true";
-    Waiting.until(
-        Duration.ofMinutes(1), () -> site.shell("hv-1", read).lines().toList().containsAll(lines));
-    String page = site.shell("hv-1", read);
+    Waiting.until(Duration.ofMinutes(1), () -> metricsPage().lines().toList().containsAll(lines));
+    String page = metricsPage();
     assertThat(page.lines()).containsAll(lines);
     String manual =
         Files.readString(Path.of(System.getProperty("tern.root"), "docs/monitoring.md"));

@@ -260,6 +260,27 @@ class Ipv6Test extends AtAGateway {
     } finally {
       site.shell(first, "ip link set out up");
     }
+    Site.await("the link is back", () -> !site.troubles().contains("has no link"));
+  }
+
+  @Test
+  void aPublicPrefixHasExactCountsOfItsOwn() {
+    site.rack().attachWith("hv-1", "--limits-only", "--metrics", "127.0.0.1:9472");
+    Vm vm = guest("vm", "10.0.1.2", "hv-1", OUT6);
+    awaitCounts(A + ":/64", 0, 0);
+    assertThat(List.of(UPSTREAM, FAR6)).allMatch(host -> vm.pings(host, 56));
+    assertThat(outside.pings(ip(vm), 56, Site.UNTIL_OVERTAKEN)).isFalse();
+    awaitCounts(A + ":/64", 2, 3);
+    awaitCounts(B + ":/64", 0, 0);
+    awaitCounts(Outside.ROUTER, 0, 0);
+    site.rack().attachWith("hv-1", "--limits-only", "--metrics", "none");
+  }
+
+  private static void awaitCounts(String ip, int sent, int received) {
+    String line =
+        "tern_outside_%s_packets_total{external_network=\"public\",ip=\"" + ip + "\"} %d.0";
+    var lines = List.of(line.formatted("sent", sent), line.formatted("received", received));
+    Site.await(lines.toString(), () -> metricsPage().lines().toList().containsAll(lines));
   }
 
   private static void solicitRouter(Vm vm, String from) {
