@@ -83,6 +83,7 @@ public final class Counters implements Runnable {
   }
 
   private void count(SwitchLink link) throws IOException {
+    outside.clear();
     var accounts = new Accounts((command, rule) -> Messages.flowMod(link.out(), 1, command, rule));
     var quiet = new TableWatch(link.out(), Question.QUIET, accounts::tableHas);
     var addresses = List.of(watch(link, Question.OUTSIDE), watch(link, Question.PREFIXES));
@@ -105,7 +106,12 @@ public final class Counters implements Runnable {
       addresses.forEach(TableWatch::tick);
     }
     accounts.closeUnusedSince(Long.MAX_VALUE);
-    link.flush();
+    // The switch discards what it has not yet read from a connection that has closed.
+    Messages.barrier(link.out(), 1);
+    Reply reply;
+    do {
+      reply = link.receive(IDLE_MILLIS);
+    } while (!(reply instanceof Reply.Barrier));
   }
 
   private TableWatch watch(SwitchLink link, int table) {

@@ -274,6 +274,13 @@ class Ipv6Test extends AtAGateway {
     awaitCounts(B + ":/64", 0, 0);
     awaitCounts(Outside.ROUTER, 0, 0);
     site.rack().attachWith("hv-1", "--limits-only", "--metrics", "none");
+    Site.await(
+        "nothing counts any more",
+        () ->
+            site.rack()
+                .appctl("hv-1", "bridge/dump-flows", "br-int")
+                .lines()
+                .noneMatch(rule -> rule.matches("table_id=245,.*note:.*")));
   }
 
   private static void awaitCounts(String ip, int sent, int received) {
