@@ -26,6 +26,7 @@ The agent watches the table that has one rule for each port, and remembers only 
   So the agent first asks the switch whether the port is still admitted.
 - **The first version could tell of an address that had just gone.** A table is read up to 250 ms after its edit, and a repeat that came due in between used the old reading. The first run with real guests showed one
   with a deprecated address that it should never have had. Now nothing is sent between an edit's notice and the reading, and each reading sends what is due, so constant edits starve nobody.
+- **A rule could come and go between two readings.** A guest that had solicited meanwhile kept its router, in one run of about ten. The agent now remembers such answers too.
 - At most 128 go out in one turn, so 5,000 guests hold up no answer.
 
 No library was taken for the formats. The agent needs four messages of neighbour discovery and a server with no memory, and Netty's buffers, which it has, check every bound. Reverse names use dnsjava.
@@ -48,6 +49,17 @@ Neutron has a subnet for each family, each with a router interface of its own. T
 A wrong guess: that Neutron's default gateway is `PREFIX::1`. It is `PREFIX::`, so the first run refused every default subnet. Gateways now answer at both, by a shorter mask on the same rules.
 
 Of tempest's 8 scenarios for IPv6, 2 pass. The other 6 need two prefixes on a network, or a port with no IPv4 address, and are refused with that reason.
+
+## What it costs
+
+One run each of `tern bench --scale 0.05 --duration 20s --warm-up 15s`, with and without `--dual-stack`, on three cores of a busy machine. The counts are exact. The CPU figures differ by no more than noise.
+
+| | IPv4 | Dual-stack |
+| --- | --- | --- |
+| Rules on the 200 switches | 175,036 | 222,962 |
+| Rules written for a new port; a group's edit; a subnet's move | 39; 12; 1,260 | 81; 51; 2,497 |
+| Cores of the input, logical and chassis layers | 1.46; 0.32; 0.67 | 1.55; 0.35; 0.61 |
+| The controllers' memory | 2,863 MB | 3,110 MB |
 
 ## A counter's first packet
 
