@@ -18,7 +18,11 @@ final class KnownFaults {
   record Case(Way way, boolean reply, Dialogue dialogue, Memory memory) {}
 
   private static final Map<String, Predicate<Case>> FAULTS =
-      Map.of("openers-fragments-teach-no-gateway", KnownFaults::fragmentsCorrectAGateway);
+      Map.of(
+          "openers-fragments-teach-no-gateway",
+          KnownFaults::fragmentsCorrectAGateway,
+          "revocation-goes-by-a-guess",
+          KnownFaults::fragmentsHideThePorts);
 
   private KnownFaults() {}
 
@@ -30,6 +34,16 @@ final class KnownFaults {
                 ways.stream()
                     .anyMatch(way -> FAULTS.get(name).test(new Case(way, reply, dialogue, memory))))
         .findAny();
+  }
+
+  private static boolean fragmentsHideThePorts(Case packet) {
+    return packet.reply
+        && packet.way.inPieces()
+        && packet.dialogue.toldByPorts()
+        && !packet.way.translated()
+        && packet.way.stations.stream().noneMatch(packet.memory::mayKnow)
+        && Groups.allow(packet.way, true, packet.dialogue.service(false))
+        && Groups.allow(packet.way, false, packet.dialogue.service(true));
   }
 
   private static boolean fragmentsCorrectAGateway(Case packet) {
