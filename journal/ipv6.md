@@ -18,6 +18,7 @@ used all six visits that the user-space tracker allows. A second pipeline would 
 ## Cost
 
 A tenant with no IPv6 has the rules that it had, and a `Port` is no larger, since the fields that most ports lack now share one object.
+Applying a change to such a port allocates 6,856 bytes against 6,780, and compiling it 7,312 against 7,240; the times differ by less than their noise.
 Every switch has more base rules: 317 became 495, and then 457 once a rule that uses nothing of IP served both families instead of getting a twin.
 To send them only to switches with IPv6, the chassis layer would have to count tenants for a rule. That was not tried.
 
@@ -30,6 +31,14 @@ To send them only to switches with IPv6, the chassis layer would have to count t
 - **An alias is no identity.** A port can change its IPv4 address while an IPv6 connection lasts, so a noted alias may be another port's. It now says only whether the peer was a port.
 - **An unknown alias must lie in its subnet.** The check for forged sources asks whether the alias is on one of the router's networks, so a free address stands for its subnet's last.
 - **A later fragment does not show its protocol.** The tracker tells it for associations. A router's ping is not tracked, so it sends any later fragment back to a sender that may ping.
+
+## What the packet model has shown
+
+It draws 705 pairs of features in about 150,000 packets. On a busy machine a run took 211 s, against 162 and 192 s with IPv4 alone.
+Of four fresh seeds in user space, two passed. Two met [a known guess](bugs/revocation-goes-by-a-guess.md) in a new form, one in each family, and one of them also
+an error that the model demanded and the manual does not.
+
+On the kernel, a run with only IPv6's conversations and without metadata and names was stopped after 19 rounds and 9,700 packets, with nothing wrong. No run there has been finished.
 
 ## Not done
 

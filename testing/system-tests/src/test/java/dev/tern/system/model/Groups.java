@@ -36,7 +36,10 @@ public final class Groups {
   }
 
   static boolean letIn(Way way, boolean reply, Service service) {
-    String remote = way.packet.body().peer(way.packet);
+    return letIn(way, reply, service, way.packet.body().peer(way.packet));
+  }
+
+  static boolean letIn(Way way, boolean reply, Service service, String remote) {
     return way.receiver.stream()
         .allMatch(port -> passes(way, way.view(), port, reply, service, way.cameFrom, remote));
   }

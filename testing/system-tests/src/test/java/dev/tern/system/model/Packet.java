@@ -58,6 +58,11 @@ public record Packet(
       return false;
     }
 
+    /** Whether a server's groups may judge this error by its own source. */
+    default boolean isJudgedBySource() {
+      return false;
+    }
+
     /** Whether an outside address may give it another source port, as its own is taken. */
     default boolean mayBeRenumbered() {
       return false;

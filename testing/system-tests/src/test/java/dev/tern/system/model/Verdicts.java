@@ -114,7 +114,10 @@ final class Verdicts {
       // An error from a router on the way may also pass as that router's own packet.
       return Verdict.of(Groups.letInAnything(way), false);
     }
-    return verdict == Verdict.REQUIRED && !due(way) ? Verdict.PERMITTED : verdict;
+    boolean misjudged =
+        body.isJudgedBySource()
+            && !Groups.letIn(way, reply, dialogue.service(false), way.packet.from().address());
+    return verdict == Verdict.REQUIRED && (misjudged || !due(way)) ? Verdict.PERMITTED : verdict;
   }
 
   private boolean due(Way way) {

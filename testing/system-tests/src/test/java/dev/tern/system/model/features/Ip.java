@@ -86,6 +86,11 @@ abstract class Ip implements Family {
     }
 
     @Override
+    public boolean isJudgedBySource() {
+      return family instanceof Ipv6 && !isVital();
+    }
+
+    @Override
     public String peer(Packet carrier) {
       return quoted.to().address();
     }
