@@ -27,4 +27,16 @@ A stream in place of long polls would save a request for each event. It was not 
 
 ## Figures
 
-On a busy shared machine, before sleepers were kept by topic, 15,000 followers got their events 67 ms late at the median and 340 ms at p99.
+On a quiet machine of 32 cores, with 4,000 simulated switches and 2,000 changes a second. Each row is one run of 15 s, after 25 s of warm-up.
+
+| Run | Install p50; p99 | Events late: p50; p99; worst | Input controllers |
+| --- | --- | --- | --- |
+| no followers | 3.6; 11.5 ms | | 3.1 cores, 2.4 GB |
+| no followers | 3.4; 9.7 ms | | 2.9 cores, 2.4 GB |
+| 15,000 | 4.3; 14.6 ms | 24; 45; 104 ms | 6.8 cores, 6.9 GB |
+| 15,000, and the leader is killed | 5.6; 75 ms | 28; 209; 590 ms | 8.1 cores, 6.0 GB |
+
+The kill failed 5,001 polls, and no follower had to list again. Every copy was right in both runs.
+
+Events meet their aim. Install p99 misses it: it rose by 27% over one run without followers, and by 51% over the other. The followers ran on the same machine,
+and what part of the rise is theirs is not known.
