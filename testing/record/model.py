@@ -162,7 +162,7 @@ def apply(state, ops, revision, deleted, shown=lambda key: {}):
         current = 0 if was is None else revision if key in fresh else old(key)["revision"]
         if op.get("if_revision", current) != current:
             raise Refused(412, key)
-        if was and key not in fresh and op.get("revision", current) != current:
+        if was is not None and key not in fresh and op.get("revision", current) != current:
             stale.add(key)
         if (
             "revision" in op
