@@ -20,3 +20,97 @@ The first set answered all but the last, whose code was not ready. A second set 
 
 8. Does the mended wait shorten the return from a total loss of power? The fault grows with the square of the size.
 9. Do the heap's new aim and its huge pages remove the calm stalls, or add to them, on machines whose fresh memory is slow?
+
+## Method
+
+On one machine, a quarter of the region passed: 3,750 switches and 8.0 million rules, at a mean fan-out of 43. The machine was busy with other work, so its times say nothing, and no larger part was tried.
+The steps were rehearsed on loopback addresses, and then on 13 small machines. There one core for 200 switches was full at 7,300 bundles a second, so the region's hosts of switches got two.
+
+```sh
+tools/fleet plan --shape region --zones 3 --generators 3 --logical 6 --chassis 24 HOST...      # D and E: --shared-rules
+tools/fleet floor -- --warm-up 16 --turn 10 --rounds 2 --base rate=5000,drivers=2 --try rest=0 --try rest=4000
+tools/fleet load -- --wait-reachable --outages --warm-up 45s --duration 1h --retry-for 5m      # A and C, ended by finish --now
+tools/fleet load -- --rate 20000 --sample 0.05 --warm-up 30s --duration 300s --retry-for 3m    # B
+tools/fleet load -- --wait --warm-up 45s --duration 180s --retry-for 3m --giant-ports 100000 --giant-switches 5000   # D
+tools/fleet load -- ... --duration 150s --giant-rate 10 --giant-steps change,join,grow,delete  # E
+```
+
+Each run is a new cluster, with its own seed. Controllers had their start-up caches. The generators stood in no zone. The tunnel's least round trip is 2 ms, so zones got no added delay, and a zone's own hosts were no nearer.
+A machine without power answers with resets, and one that is cut off is silent. Hosts took up to a third of a machine's time, and at moments half. A few controllers were profiled for 20 or 30 s of each run:
+outside the calm stretches, but within the end of B, both returns from the total loss, and D's last seconds of changes.
+
+| run | set; commit | what | changes | bundles checked |
+| --- | --- | --- | --- | --- |
+| A | first; `38b73791` | calm, 10 ms, and all faults | 4,720,106 | 151 million |
+| B | first | 20,000 a second | 6,661,211 | 134 million |
+| C | second; `bccb210a` | calm, the total loss and a cut | 1,852,816 | 52 million |
+| D | second | the giant, at 100 a second | 1,164,099 | 65 million |
+| E | second | the giant, at 10 a second | 1,027,426 | 43 million |
+
+The checker passed all five, on all 15,000 switches.
+A and C were checked with `--max-delay 3m`, since a minute without controllers breaks the usual bound. Their other times are below. Clocks differ, so `installed` was not judged.
+
+## Figures
+
+Times are p50 / p99 / worst, in ms at the client.
+
+| | first set | second set | must; aim |
+| --- | --- | --- | --- |
+| floor, groups 4 ms apart | 39 / 111 before A; 38 / 94 after, and 36 / 105 with no rest | 34 / 75 before C | |
+| calm | 77 / 1,118 / 2,284 in 65 s, with 643 429s; its first 50 s: 70 / 218 / 635 | 51 / 122 / 953 in 120 s | 1.75; 1.15 times |
+| calm at 10 ms, for 40 s; the floor | 146 / 407 / 783; 68 / 129 | | |
+| 20,000 a second | 182 / 972 / 2,607; 19,887 429s and 3,869 503s | | p99 500; 150 |
+| the leader's zone without power for 60 s | 69 / 908 / 1,759 | | worst 3 s; 1 s |
+| its return: all current; slowest change | 12.2 s; 3.9 s | | 60 s; 15 s |
+| the leader's zone cut off, for 60 s and 20 s | 64 / 1,360 / 2,869; 2,831 429s | 64 / 2,078 / 2,826 | worst 3 s; 1 s |
+| its return: all current; slowest change | 9.7 s; 4.5 s, and 1,464 429s | 5.8 s; 3.3 s | 60 s; 15 s |
+| a chassis controller's machine destroyed, and a new node added | 79 / 283 / 689 | | worst 3 s; 1 s |
+| the leader's machine destroyed, and back with an empty disk | 61 / 313 / 823 | | the same |
+| all controllers back: first answer; all switches current; backlog gone | 14 s; 40 s; 59 s | 12 s; 30 s; 48 s | flow 30 s, gone 60 s; 10 s, 25 s |
+| the giant, 100 changes a second | | 744 / 1,318 / 1,819 | p99 1 s; 250 ms |
+| the giant, 10 a second | | 256 / 839 / 1,040 | the same |
+
+The first answers after the total loss came before any chassis controller had loaded, so they are no flow. Thousands of changes a second were saved only from about 40 s in A, and about 25 s in C, going by samples 5 s apart.
+A change at a zone's return waits for the returning switches, which is why those are the slowest.
+
+The giant's billion rules took 59 and 66 s to write. It joined a switch in 0.6 and 0.9 s, grew by 20,000 ports in 10.5 s, and was deleted in 2.2 s.
+Its subnet's move got a 413, for 28 million rules where 23 are allowed, which ended D's steps.
+
+## The bottlenecks
+
+**1. Every wait looked at every switch. Mended.** A chassis controller that has just started cannot tell whose changes a switch lacks, so it names any tenant. Each of up to 15,000 waits then tested each of 12,800
+such switches against the log's departures, at every look. That was 83% of the samples of the `installs` thread, which was full for about 18 s. The reports that would have ended it could not get in,
+and their TLS handshakes timed out. `BlindSwitches` now finds them by tenant. In C that path was 13%, and no handshake timed out. C also had other changes and other machines, so the 11 s gained are not this one's alone.
+
+**2. The rest of a cold start is in series.** In C the input controllers had loaded their snapshots at 7 s, the logical shards were loaded at 10 s, and the chassis controllers at 20 s.
+In A's like stretch, the logical threads were up to 86% busy sending snapshots, at 50 to 60 MB a second each, and two of the six nodes sent almost nothing. The backlog then drained at what the apply thread allows.
+In C the leader twice asked to hand over, as one that had stopped applying, while it was loading its snapshot.
+
+**3. Fresh memory, again.** A's calm stall came while the leader grew from 2.0 to 2.8 GB, and its minor collections from 170 to 900 ms. With the heap's new aim and huge pages, C had no such stall in 120 s, which is too short to prove it gone.
+Their thread took 0.25 to 0.65 cores for 45 s after a restart, and a snapshot loaded in 5 s where A's took 2.5.
+
+**4. A follower that falls behind refuses.** At 20,000 a second the leader's mean time to a commit was mostly 20 to 30 ms, and the slower follower's often 100 to 470, with its apply thread 70% busy. Every 429 that one generator got in the measured time came from a follower, in three short bursts.
+Our reading of the code is that such a member counts its own changes as unsaved until it has applied them, so its window shuts, and its queue is taken for an overload. That is not yet reproduced on one machine.
+The hosts of switches were also 81% busy, and a round trip to them had a p99 of 37 ms. No floor was run at this rate.
+
+**5. Takeovers make large tables be read.** While the giant was written, shards changed hands about 400 times with no fault, and 500 to 800 switches were then listed, those that we saw as being checked. Under the giant's changes only two checks a second ended.
+A switch took a mean of 57 ms, and a change, which waits for the slowest of 5,000, took 744. After the changes ended, the others' p99 was still 344 ms while the list drained.
+We suspect the reads, and have not shown it. At 100 a second the giant also nearly doubles the bundles, to 371,000 a second, and `installs` was 70% busy.
+
+**6. A silent zone.** An election took about 0.5 s. Most waiting changes were answered together 1.8 to 2.1 s after the cut, which fits a takeover and then the 1.2 s of silence that puts a switch out of reach. So these are times of answers, and the installs may be far earlier.
+A member that is cut off takes requests for 9 s before it refuses.
+
+**7. Healing takes many steps.** A zone's return made 66 maps in 40 s. A chassis node loaded up to three whole feeds in half a minute, and grew to 3.3 GB. The p99 was up to 1 s meanwhile.
+
+## The check on many machines
+
+The checker compiles each touched tenant after each group, at over a millisecond a change. Every host of switches meets every wide tenant, so each would have needed hours.
+
+| option | |
+| --- | --- |
+| Each host checks its own logs, or the chassis hosts do | The compiling is repeated on each. Removed |
+| Share the tenants | The eight widest are most of the work, and one tenant cannot be split. Not built |
+| Check a sample of the groups | A weaker verdict. Not built |
+| Share the groups | Each host replays up to its stretch, and compiles that for all switches. A table's digest is a sum, so the stretches join end to end. Chosen |
+
+A and B were checked side by side in 7 minutes, on the 51 hosts of switches and the generators. The last stretch's host must replay everything, and sets that time.

@@ -68,7 +68,7 @@ def show_fault(changes, nodes, first, back, last):
                   default=math.inf)
     cleared = max([back, *(answered(change) for change in during + after if change.ms > 1000)])
     current = max(current_at(samples, back) for name, samples in nodes.items() if name.startswith("input"))
-    print(f"  changes flowed after {flowing - back:.1f} s, the last that took over a second ended after {cleared - back:.1f} s,",
+    print(f"  the first change was answered after {flowing - back:.1f} s, the last that took over a second ended after {cleared - back:.1f} s,",
           f"and every input controller saw all switches current after {current - back:.1f} s")
 
 
