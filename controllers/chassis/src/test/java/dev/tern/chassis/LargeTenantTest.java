@@ -136,6 +136,20 @@ class LargeTenantTest {
     assertThat(machine.saveByHand()).hasSize(machine.rules().size() + 1);
   }
 
+  @Test
+  void aLateDeletionIsNotTradedForAReadingOfAllThatItDeletes() {
+    start(101_000, NO_AUDITS);
+    int dumps = machine.fullDumps();
+    holdUpBundles();
+    bed.unplug(2, 1);
+    bed.world.run(ofMillis(400));
+    long group = bed.plug(2, 2, 4);
+    bed.world.run(ofMillis(10));
+    machine.host().resume();
+    bed.install(group, 2);
+    assertThat(machine.fullDumps()).isEqualTo(dumps);
+  }
+
   private void holdUpBundles() {
     machine.host().pause();
     bed.plug(2, 2, 3);
