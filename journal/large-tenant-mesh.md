@@ -51,6 +51,8 @@ The store refuses a rule with another tenant's cookie. `RandomFaultsTest` compar
 | ten small changes in one bundle: cached hashes of keys | 122 to 146 | 87 to 93 | 292 | 87 |
 
 The last row is for ordinary loads. At 9,000 changes a second on a starved machine, cancelling removals against additions was 16% of the drivers' time. In a small, calm cluster it was 5%.
+No gain showed there. On 400 switches at 2,000 changes a second, drivers took 0.49, 0.41 and 0.32 cores before, and 0.39, 0.30 and 0.43 after.
+Other work shared those five cores, and the answers' p99 was 20, 47 and 2,277 ms before, and 1,351, 1,832 and 62 after. The two were not compared on a quiet machine.
 
 `tern bench --scenario giant --duration 15s` ran three times in turn on each build, on a quiet machine. The last row above, and the index that needs no rule's bytes, came later.
 The checker was run on two of the new build's runs, and passed.
