@@ -20,7 +20,7 @@ The machine has 32 cores, of which the switches get about 11, and three chassis 
 | the tenant is deleted, rule by rule | 240 million flow-mods | 7 s | 49 s |
 | the same by mask | 3,000 flow-mods | the switches' own | 3.4 s |
 
-So the switches set the limit, and a real one has cores of its own. On 5,000 switches a bundle for each change would need 32 cores; the [rest between bundles](chassis-turns.md) would merge them. That size was not run.
+So the switches set the limit, and a real one has cores of its own. On 5,000 switches a bundle for each change would need 32 cores; the [rest between bundles](chassis-turns.md) would merge them.
 
 Open vSwitch 3.1, with 200,000 rules, takes 1.7 s to fill, 1.6 s to delete them one by one and 0.13 s by mask. It takes 0.46 s to list them, and commits nothing meanwhile.
 **A large tenant's change waits for its slowest switch, so whatever stalls any one of 1,000 switches now and then is its p99.**
@@ -97,3 +97,4 @@ With a real Open vSwitch beside 99 simulated ones, on five busy cores, the tenan
 - If both replicas of a shard start anew, or a switch reconnects, its whole table is read before a change counts.
 - Replicas that race to fill a switch both send it all, and the loser reads it: one switch in seven at most, in one run.
 - After a takeover a node checks 200,000 rules a second, so such tables are listed as unchecked for about three minutes.
+- One run on 5,000 switches, on separate machines, missed by far: single changes took 744 ms at p50. About 500 tables were being checked meanwhile, which is the likely cause, but was not shown.
