@@ -39,7 +39,10 @@ Profiles do not lessen the compiler's work: it took 8 to 10 cores with them too.
 | A busy member sends its commands once a millisecond | Not timed alone. Sending was a quarter of the Raft loop's time at 8,000 a second |
 | The heap's aim follows the mean time of a collection, and not the last | Not timed. On separate machines, heaps gave memory back and took it again within seconds |
 
-In these runs the heap was moved to huge pages from the first second. It now waits 15 s, which was not timed: on separate machines that thread took up to 0.65 cores after a power loss, and a snapshot loaded in 4 to 5 s, against 2.6 on other machines before.
+In these runs the heap was moved to huge pages from the first second. **That is not in the product,** and is kept as `experiments/backlog/collapsed-heap.patch`.
+`MADV_COLLAPSE` overrides the host's `shmem_enabled`, which was `never` on these machines, and that choice is the operator's. The JVM's own option obeys it, and stays.
+Also, on separate machines that thread took up to 0.65 cores after a power loss, and a snapshot loaded in 4 to 5 s, against 2.6 on other machines before.
+The region's second set of runs had it too.
 
 The clusters with less inlining also ran with fewer loop optimizations. Those saved another 7% of compiling, and were left out, because few people run the compiler so.
 

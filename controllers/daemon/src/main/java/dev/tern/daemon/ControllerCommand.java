@@ -58,7 +58,6 @@ public abstract class ControllerCommand implements Callable<Integer> {
   public final Integer call() throws InterruptedException, IOException {
     LogQueue.install();
     HeapTarget.start();
-    HugePages.start();
     Hosts.followMoves();
     ClusterFile cluster = clusterFile.read();
     Member self = cluster.member(name);
