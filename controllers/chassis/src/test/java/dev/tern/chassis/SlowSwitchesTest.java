@@ -88,9 +88,8 @@ class SlowSwitchesTest {
     return times.stream().max(Duration::compareTo).orElseThrow();
   }
 
-  @Test
-  void afterARestartOfBothReplicasRulesAreWrittenFirstAndAwaitedTablesReadFirst() {
-    var bed = new Bed(1, 20, LITTLE_MEMORY);
+  /** Tenant 1 is on every switch. Gives the switches whose tables have not been read since. */
+  private static Predicate<Integer> restartBothReplicas(Bed bed) {
     for (int key = 1; key <= 20; key++) {
       bed.cloud.ports.put(new Cloud.Slot(key, 1), 1);
     }
@@ -105,6 +104,25 @@ class SlowSwitchesTest {
     bed.start("chassis-0");
     bed.start("chassis-1");
     bed.until(() -> bed.ready("chassis-0") && bed.ready("chassis-1"));
+    return unread;
+  }
+
+  @Test
+  void afterARestartOfBothReplicasATenantOnEverySwitchGetsItsRulesBeforeTheTablesAreRead() {
+    var bed = new Bed(1, 20, LITTLE_MEMORY);
+    Predicate<Integer> unread = restartBothReplicas(bed);
+    long began = bed.world.nanoTime();
+    long group = bed.plug(1, 1, 2);
+    bed.until(() -> bed.cloud.liveSwitches().stream().allMatch(key -> bed.versionOf(key) == group));
+    assertThat(Duration.ofNanos(bed.world.nanoTime() - began)).isLessThan(Duration.ofMillis(1500));
+    assertThat(bed.cloud.liveSwitches()).anyMatch(unread);
+    bed.install(group, 1);
+  }
+
+  @Test
+  void afterARestartOfBothReplicasRulesAreWrittenFirstAndAwaitedTablesReadFirst() {
+    var bed = new Bed(1, 20, LITTLE_MEMORY);
+    Predicate<Integer> unread = restartBothReplicas(bed);
     long began = bed.world.nanoTime();
     long group = bed.plug(2, 20, 2);
     bed.until(() -> bed.versionOf(20) == group);

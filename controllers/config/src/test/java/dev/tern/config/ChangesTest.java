@@ -10,6 +10,7 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Switch;
+import dev.tern.node.FeatureLevel;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -221,13 +222,19 @@ class ChangesTest {
 
   @Test
   void refusesATenantThatWouldNeedTooManyRules() {
-    assertThat(
-            driver.refuse(
-                IntStream.range(0, 15)
-                    .mapToObj(i -> rangesIn("acme/g" + i, 1_000))
-                    .toArray(String[]::new)))
+    assertThat(driver.refuse(fullGroups(15)))
         .startsWith("413")
-        .contains("rules on a switch, and the limit is");
+        .contains("rules on a switch, and the limit is 400000");
+    assertThat(Driver.atLevel(FeatureLevel.MENDED).addTenants().refuse(fullGroups(9)))
+        .as("an older log replays to the same refusal")
+        .startsWith("413")
+        .contains("rules on a switch, and the limit is 250000");
+  }
+
+  private static String[] fullGroups(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> rangesIn("acme/g" + i, 1_000))
+        .toArray(String[]::new);
   }
 
   @Test

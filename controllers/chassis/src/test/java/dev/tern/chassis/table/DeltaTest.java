@@ -23,16 +23,20 @@ class DeltaTest {
 
   @Test
   void anyMixOfLargeAndSmallEditsGivesTheNetDifferenceOnEachSwitch() {
-    Seeds.play(80, seed -> play(new Random(seed)));
+    Seeds.play(40, seed -> play(new Random(seed), false));
   }
 
-  private static void play(Random random) {
+  @Test
+  void soDoEditsThatOnlyAddOrOnlyRemove() {
+    Seeds.play(40, seed -> play(new Random(seed), true));
+  }
+
+  private static void play(Random random, boolean oneWay) {
     var rules = new HashMap<Integer, UniversalRule>();
     edit(rules, KEYS, random);
     var first = Map.copyOf(rules);
     var edits = new ArrayList<RuleEdit>();
-    boolean oneWay = random.nextBoolean();
-    boolean removes = random.nextBoolean();
+    boolean removes = oneWay && random.nextBoolean();
     for (int left = 1 + random.nextInt(6); left > 0; left--) {
       RuleEdit edit = edit(rules, random.nextBoolean() ? KEYS : 20, random);
       if (oneWay) {
