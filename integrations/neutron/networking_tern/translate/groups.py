@@ -42,11 +42,12 @@ def _is_ipv4(rule: Row) -> bool:
 
 def _traffic(rule: Row) -> Fields:
     number = int(constants.IP_PROTOCOL_MAP.get(rule.protocol, rule.protocol or 0))
-    family = {} if _is_ipv4(rule) else {'family': 'ipv6'}
+    family: Fields = {} if _is_ipv4(rule) else {'family': 'ipv6'}
     if not number:
         return family
     require(not family or number not in _EXTENSION_HEADERS, 'the extension headers of IPv6 cannot be filtered by')
-    protocol = 'icmp' if family and number == constants.PROTO_NUM_IPV6_ICMP else _PROTOCOLS.get(number, number)
+    is_icmp6 = family and number == constants.PROTO_NUM_IPV6_ICMP
+    protocol: str | int = 'icmp' if is_icmp6 else _PROTOCOLS.get(number) or number
     names = ('icmp_type', 'icmp_code') if protocol == 'icmp' else ('port_min', 'port_max')
     bounds = {name: bound for name, bound in zip(names, (rule.port_range_min, rule.port_range_max))
               if bound is not None}

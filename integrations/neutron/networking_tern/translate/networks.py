@@ -88,7 +88,7 @@ def _check_range(row: Row) -> None:
     cidr = addresses.prefix(row.cidr)
     require(8 <= cidr.prefixlen <= 30, f'the prefix of {cidr} must be from /8 to /30')
     addresses.require_unicast(row.cidr, 'the range')
-    require(not row.gateway_ip or cidr[0] < ipaddress.IPv4Address(row.gateway_ip) < cidr[-1],
+    require(not row.gateway_ip or int(cidr[0]) < int(ipaddress.IPv4Address(row.gateway_ip)) < int(cidr[-1]),
             f'the gateway {row.gateway_ip} must be a host of {cidr}')
 
 

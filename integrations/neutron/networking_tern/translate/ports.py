@@ -46,7 +46,8 @@ def port(db: Snapshot, name: str) -> Fields | None:
 
 
 def fixed(db: Snapshot, name: str, version: int) -> list[Row]:
-    return [row for row in db.rows('ipallocations', port_id=name) if addresses.is_ipv4(row.ip_address) == (version == 4)]
+    rows = db.rows('ipallocations', port_id=name)
+    return [row for row in rows if addresses.is_ipv4(row.ip_address) == (version == 4)]
 
 
 def lacks_ipv6(db: Snapshot, row: Row) -> bool:
