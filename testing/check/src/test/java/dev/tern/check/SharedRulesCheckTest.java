@@ -51,12 +51,15 @@ class SharedRulesCheckTest extends CheckTest {
                 : line;
   }
 
-  /** Every third stays text, so that one key is named in both ways. */
+  /**
+   * Every third stays text, so that one key is named in both ways. The last rule, which a test
+   * spoils, never does.
+   */
   private List<?> spell(List<String> entries, List<String> among) {
     return entries.stream()
         .map(
             it ->
-                ++spelt % 3 == 0 || !among.contains(it)
+                (++spelt % 3 == 0 && !it.equals(rules.getLast())) || !among.contains(it)
                     ? it
                     : List.of(among.lastIndexOf(it) + 1, "1"))
         .toList();
