@@ -174,6 +174,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [leader-cannot-be-replaced](leader-cannot-be-replaced.md): The manual's replacement of an input controller failed if that one led
 - [level-waits-for-replacement](level-waits-for-replacement.md): After an input controller was replaced in mid-upgrade, the feature level never rose
 - [living-switch-is-called-deleted](living-switch-is-called-deleted.md): After its datapath id was corrected, the status called a living switch deleted
+- [local-switch-taken-for-the-kernels](local-switch-taken-for-the-kernels.md): On a local cluster's switches, a peer reached all of a guest's SCTP ports
 - [local-upgrade-empties-switches](local-upgrade-empties-switches.md): `tern upgrade` emptied every switch of a local cluster
 - [long-pause-applies-change-again](long-pause-applies-change-again.md): A member that was paused for 11 minutes applied a retried change again
 - [removed-nodes-take-the-cluster-back](removed-nodes-take-the-cluster-back.md): Removed nodes took the cluster back

@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the database says of Tern's bridge.
  *
- * @param datapathType {@code system} for the kernel's
+ * @param datapathType {@code system} for the kernel's, and for a local cluster's in user space
+ * @param onKernel whether the datapath is known to be the kernel's
  * @param protocols the versions of OpenFlow that it is limited to, if any
  * @param geneve the interfaces of any bridge that receive Geneve on the usual UDP port
  * @param keys null unless the bridge listens with TLS
  */
 public record Bridge(
     String datapathType,
+    boolean onKernel,
     String failMode,
     List<String> protocols,
     Map<String, String> externalIds,

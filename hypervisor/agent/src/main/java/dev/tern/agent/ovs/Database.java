@@ -60,7 +60,7 @@ public final class Database implements Runnable {
 
   /** Whether the bridge is known to use the kernel's datapath. */
   public synchronized boolean onKernel() {
-    return bridge != null && bridge.datapathType().equals("system");
+    return bridge != null && bridge.onKernel();
   }
 
   /** Asks for a reading that has everything written so far. */

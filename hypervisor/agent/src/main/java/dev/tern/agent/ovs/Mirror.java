@@ -15,11 +15,16 @@ final class Mirror {
   /** What to monitor. Counters change often, and are left out. */
   static final Map<String, Object> COLUMNS =
       Map.of(
-          "Bridge", columns("name datapath_type fail_mode protocols external_ids ports controller"),
+          "Bridge",
+              columns(
+                  "name datapath_type datapath_version fail_mode protocols external_ids ports controller"),
           "Port", columns("interfaces"),
           "Interface", columns(Interface.COLUMNS),
           "Controller", columns("target"),
           "SSL", columns("private_key certificate ca_cert"));
+
+  /** The versions of a datapath that has not started, and of one in user space under any name. */
+  private static final List<String> NO_MODULE = List.of("", "<built-in>");
 
   private final Map<String, JsonNode> bridges = new HashMap<>();
   private final Map<String, List<String>> ports = new HashMap<>();
@@ -64,11 +69,13 @@ final class Mirror {
 
   private Bridge bridge(JsonNode row) {
     String type = Datum.text(row.path("datapath_type"));
+    String version = Datum.text(row.path("datapath_version"));
     boolean tls =
         Datum.uuids(row.path("controller")).stream()
             .anyMatch(uuid -> listeners.getOrDefault(uuid, "").startsWith("pssl:"));
     return new Bridge(
         type.isEmpty() ? "system" : type,
+        (type.isEmpty() || type.equals("system")) && !NO_MODULE.contains(version),
         Datum.text(row.path("fail_mode")),
         Datum.texts(row.path("protocols")),
         Datum.map(row.path("external_ids")),

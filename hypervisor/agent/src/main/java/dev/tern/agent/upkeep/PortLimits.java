@@ -36,7 +36,6 @@ final class PortLimits implements Upkeep.Chore {
 
   @Override
   public @Nullable String tend(Bridge bridge) throws IOException {
-    boolean onKernel = bridge.datapathType().equals("system");
     Map<String, LimitsNote> rows = new HashMap<>();
     Map<String, Long> packets = new HashMap<>();
     String complaint = null;
@@ -44,7 +43,7 @@ final class PortLimits implements Upkeep.Chore {
       Interface row = each.getKey();
       LimitsNote limits = each.getValue();
       boolean policed = limits.egressKbps() > 0 || limits.egressKpps() > 0;
-      if ((policed && !onKernel) || (!row.inSight() && !limits.equals(LimitsNote.NONE))) {
+      if ((policed && !bridge.onKernel()) || (!row.inSight() && !limits.equals(LimitsNote.NONE))) {
         complaint =
             "it cannot hold a port to its limits, which need the kernel datapath and a device on the host";
       } else if (limits.egressKbps() > 0 && limits.egressKpps() > 0 && row.ofport() > 0) {

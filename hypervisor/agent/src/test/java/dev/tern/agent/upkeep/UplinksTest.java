@@ -33,7 +33,8 @@ class UplinksTest {
   }
 
   private static Bridge bridge(List<Interface> rows) {
-    return new Bridge("system", "secure", List.of(), Map.of(), rows, List.of(), null);
+    return new Bridge(
+        "system", /* onKernel= */ true, "secure", List.of(), Map.of(), rows, List.of(), null);
   }
 
   /** What a controller hears. */
