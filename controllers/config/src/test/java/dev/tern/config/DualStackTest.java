@@ -160,6 +160,19 @@ class DualStackTest {
     driver.accept(TAKE.formatted("bolt"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void autoComesBackToItsPrefixUnlessThatWasTaken(boolean taken) {
+    driver.accept("patch subnet acme/web {router: null}");
+    driver.settle();
+    if (taken) {
+      driver.accept(TAKE.formatted("bolt"));
+    }
+    driver.accept("patch subnet acme/web {router: 'edge', cidr6: 'auto'}");
+    assertThat(driver.field("subnet acme/web", "cidr6"))
+        .isEqualTo(taken ? "2001:db8:1::/64" : "2001:db8:1:1::/64");
+  }
+
   @Test
   void afterARestoreNoPrefixIsGivenOutUntilTheGatewaysHaveConfirmed() {
     driver.restore();

@@ -104,10 +104,18 @@ final class Prefixes {
     if (range == null) {
       throw Refusal.invalid("auto needs a router whose external network has a pool6").in(CIDR6);
     }
-    Cidr had = it.continued() instanceof Subnet old ? old.cidr6() : null;
+    Cidr had = it.continued() instanceof Subnet old ? keepable(old) : null;
     Cidr prefix = had != null && range.serves(had) ? had : search(it, range);
     drafts.spellOut(it.draft(), CIDR6, prefix);
     return prefix;
+  }
+
+  /** A prefix that was not routed outside may be another subnet's there. */
+  private @Nullable Cidr keepable(Subnet old) {
+    Cidr had = old.cidr6();
+    return had != null && old.outside() == null && store.isTaken(SubnetSchema.publicClaim(had))
+        ? null
+        : had;
   }
 
   /**
