@@ -7,6 +7,8 @@ import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static dev.tern.system.stacks.Rules.in;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -162,6 +164,35 @@ class Ipv6Test extends AtAGateway {
   }
 
   @Test
+  @KnownBug(value = "packet-too-big-outlives-a-revocation", sometimes = true)
+  void aRevokedClientSendsNoPacketTooBig() {
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", OUT6);
+    String another = "{'direction':'ingress','family':'ipv6','protocol':'udp','port_min':9}";
+    Vm server = site.vm("red", "server", "10.0.1.3", "hv-0", IN6);
+    var way = new Frames6(client.port().mac(), ip(client), server.port().mac(), ip(server));
+    client.inject(way.plain(UDP, "13880050000aSSSS600d"));
+    heardUntil(server, "600d");
+    site.install(
+        "{'op':'put','kind':'security_group','tenant':'red','name':'narrow','rules':[%s]}"
+            .formatted(another));
+    server.port().patch("'security_groups':['narrow']");
+    String quote = "60000000000c1140" + Frames6.hex(ip(server)) + Frames6.hex(ip(client));
+    client.inject(way.plain(ICMP, "0200SSSS00000500" + quote + "00501388000c00010badc0de"));
+    client.inject(way.plain(UDP, "13880009000aSSSS600e"));
+    List<String> heard = heardUntil(server, "600e");
+    KnownBugs.demand(() -> assertThat(heard).noneMatch(frame -> frame.endsWith("0badc0de")));
+  }
+
+  private static List<String> heardUntil(Vm vm, String end) {
+    List<String> heard = new ArrayList<>();
+    Site.await(
+        "an honest packet passes",
+        () ->
+            heard.addAll(vm.overheard()) && heard.stream().anyMatch(frame -> frame.endsWith(end)));
+    return heard;
+  }
+
+  @Test
   void aGuestForgesNoAddressAndPosesAsNoRouterOrNeighbourInAnyDisguise() {
     Vm rogue = site.vm("red", "rogue", "10.0.1.2", "hv-0", IN6, OUT6, ALL_IN, ALL_OUT);
     List<Vm> others =
@@ -212,12 +243,7 @@ class Ipv6Test extends AtAGateway {
         }
         rogue.inject(
             new Frames6(mac, own, other.port().mac(), to).plain(UDP, datagram + "600d600d600d"));
-        List<String> heard = new ArrayList<>();
-        Site.await(
-            "an honest packet passes",
-            () ->
-                heard.addAll(other.overheard())
-                    && heard.stream().anyMatch(frame -> frame.endsWith("600d600d")));
+        List<String> heard = heardUntil(other, "600d600d");
         assertThat(
                 heard.stream()
                     .filter(frame -> frame.contains(sign) && !Frames6.isLaterFragment(frame))
