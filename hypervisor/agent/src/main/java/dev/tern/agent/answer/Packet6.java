@@ -97,7 +97,7 @@ record Packet6(
     ByteBuf summed = addresses.copy().writeInt(length).writeInt(protocol).writeBytes(payload);
     int checksum = HEADER_BYTES + (protocol == UDP ? 6 : 2);
     Headers.seal(summed, checksum);
-    if (summed.getShort(checksum) == 0) {
+    if (protocol == UDP && summed.getShort(checksum) == 0) {
       summed.setShort(checksum, -1); // The same sum. For UDP, 0 would say that there is none.
     }
     ByteBuf out = Headers.ethernet(to.mac, from.mac, ETHER_TYPE).writeInt(6 << 28);
