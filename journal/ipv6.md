@@ -27,7 +27,7 @@ To send them only to switches with IPv6, the chassis layer would have to count t
 - **Packet Too Big never reached the sender of fragments,** for two reasons that the packet model found in its first rounds. The user-space tracker calls an error invalid
   if it quotes a fragment, so the agent now leaves the fragment header out of its quote. And an error for a server is judged by a note that only a whole reply
   leaves. IPv4 never needed one there, since its fragments are cut again. With no note, any IPv6 rule of that direction now lets the error in.
-- **The note holds 32 bits of address.** The first design passed every Packet Too Big for a connection that the port owns. Now only a rule's range is waived.
+- **The note holds 32 bits of address.** The first design passed every Packet Too Big for a connection that the port owns. Now it takes a rule with a range, which is [still too much](bugs/ipv6-errors-go-by-their-source.md).
 - **An alias is no identity.** A port can change its IPv4 address while an IPv6 connection lasts, so a noted alias may be another port's. It now says only whether the peer was a port.
 - **An unknown alias must lie in its subnet.** The check for forged sources asks whether the alias is on one of the router's networks, so a free address stands for its subnet's last.
 - **A later fragment does not show its protocol.** The tracker tells it for associations. A router's ping is not tracked, so it sends any later fragment back to a sender that may ping.
@@ -35,7 +35,7 @@ To send them only to switches with IPv6, the chassis layer would have to count t
 ## What the packet model has shown
 
 It draws 705 pairs of features in about 150,000 packets. On a busy machine a run took 211 s, against 162 and 192 s with IPv4 alone.
-Of four fresh seeds in user space, two passed. Two met [a known guess](bugs/revocation-goes-by-a-guess.md) in a new form, one in each family, and one of them also
+Of four fresh seeds in user space, two passed. Two met [a fault that is fixed now](bugs/fragments-hide-a-tcp-servers-port.md), one in each family, and one of them also
 an error that the model demanded and the manual does not.
 
 On the kernel, a run with only IPv6's conversations and without metadata and names was stopped after 19 rounds and 9,700 packets, with nothing wrong. No run there has been finished.

@@ -12,11 +12,11 @@ When its own switch forgot the flow too, the answers stopped.
 **Fixed in part.** A switch that knows its port to be the opener says so in every fragment, and the gateway notes that. It now also knows once a whole answer has come that its ingress rules would not let in.
 That mends the case above: `OpenersTest.aGatewayThatHasForgottenLearnsTheOpenerFromItsFragments` fails without it.
 
+A guest that called its own floating IP lost the datagram that would teach the gateway. The copies that make the note and the fragments that came back in met in one zone, with
+one key, and the user-space tracker took them for duplicates. The copies now get the guest's inside address again: `OpenersTest.fragmentsForAGuestsOwnFloatingIpPassAGatewayThatHasForgotten` fails without that.
+
 **What is left.** The guest's switch has forgotten too, or has heard no whole answer, when it sends the fragments, and then forgets once more.
 Only its first fragment can tell an opener from a reply, but the user-space tracker commits a datagram by the actions of its last.
-
-A guest that calls its own floating IP loses the datagram that would teach the gateway. The copies that make the note and the fragments that come back in meet in one zone, with
-one key, and the user-space tracker takes them for duplicates. The model found this; the cause is read from Open vSwitch's source.
 
 | Rejected | Why |
 | --- | --- |

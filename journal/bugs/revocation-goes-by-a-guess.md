@@ -9,7 +9,7 @@ No packet passes that today's rules forbid: the server may open that very flow. 
 
 **When.** The groups must allow the flow in reverse, and its server must speak first. Then either of these leaves no end that knows:
 
-- Both ends forget, by migration, restart or failover, with no packet in between. A migration counts from its first step. For TCP the guess goes by the ports, and is wrong if the client's is below 32768, or if the server first speaks in fragments. The packet model found that, and its `KnownFaults` sends no such fragments.
+- Both ends forget, by migration, restart or failover, with no packet in between. A migration counts from its first step. For TCP the guess goes by the ports, and is wrong if the client's is below 32768.
 - The flow was never answered, and the server's end forgets. The rule is revoked before the server first speaks, or the server speaks only in fragments. The opener's end knows only that it
   has sent, and not that anything was let in.
 

@@ -64,7 +64,7 @@ final class Connections {
 
   static final Slice STAMP = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT, 1);
   private static final Slice MARKED_OWNER = MatchField.CT_MARK.slice(0, OWNER.slice().bits());
-  private static final Slice MARKED_REVERSED = MatchField.CT_MARK.slice(OWNER.slice().bits(), 1);
+  static final Slice MARKED_REVERSED = MatchField.CT_MARK.slice(OWNER.slice().bits(), 1);
   static final Action TRACK = Action.track(ZONE.slice(), Table.TRACKED.id());
 
   /**
@@ -187,6 +187,18 @@ final class Connections {
   static Action[] rejoin(Action... first) {
     return Stream.concat(Stream.of(first), Stream.of(JUDGED.set(1), Action.set(STAMP, 1), TRACK))
         .toArray(Action[]::new);
+  }
+
+  /**
+   * Sets a bit of the mark by a copy. The packet does not wait for the tracker, since the
+   * user-space datapath allows six visits, and one between two guests has used them.
+   */
+  static Action note(Slice inMark, Action... toTheCopy) {
+    return new Action.Clone(
+        Steps.of(
+            List.of(toTheCopy),
+            Action.set(STAMP, 1),
+            Action.commit(ZONE.slice(), Action.Ct.NO_TABLE, Action.set(inMark, 1))));
   }
 
   /** Drops the entry to which the packet is a reply, and goes on in that table. */

@@ -9,6 +9,7 @@ import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A sender's switch that has forgotten a flow passes its fragments as an opener's, since only the
@@ -29,6 +30,44 @@ final class FirstFragments {
   private FirstFragments() {}
 
   static List<Rule> base() {
+    return Stream.concat(carryingTheClaim().stream(), toldByPorts().stream()).toList();
+  }
+
+  /**
+   * TCP fragments have just made a new entry that names their sender as the opener. If the first is
+   * like a server's, and allowed as a reply at both ends, copies turn the entry round. The tracker
+   * acts on them only once the first's has come. Otherwise they expire, once for a connection.
+   */
+  private static List<Rule> toldByPorts() {
+    Match learnt =
+        Connections.VALID
+            .and(Register.JUDGED.is(1))
+            .and(Register.FRAGMENTED.is(1))
+            .and(Register.PROTOCOL.is(Packets.TCP))
+            .and(Register.INBOUND.is(1))
+            .and(Register.FIRST_INBOUND.is(1))
+            .and(Register.UNKNOWN.is(1))
+            .and(Register.STORE.is(1));
+    Match first =
+        learnt
+            .with(Fragment.NOT_LATER)
+            .with(EITHER, 1)
+            .with(MatchField.IP_PROTO, Packets.TCP)
+            .with(MatchField.CT_NW_PROTO, Packets.TCP);
+    Action turn = Connections.note(Connections.MARKED_REVERSED);
+    return List.of(
+        Table.CONNECTION.rule(2, learnt.with(Fragment.LATER), turn, Table.PASSED.call()),
+        Table.CONNECTION.rule(
+            2,
+            Packets.likeAServers(first, MatchField.CT_TP_SRC, MatchField.CT_TP_DST),
+            Register.INGRESS.set(0),
+            Table.JUDGE.call(),
+            Table.TURN.call(),
+            Table.PASSED.call()),
+        Table.TURN.rule(IP.and(Register.ALLOWED.is(1)), turn));
+  }
+
+  private static List<Rule> carryingTheClaim() {
     Match first = IP.with(Fragment.FIRST);
     return List.of(
         Table.FILTER.rule(7, IP.with(Fragment.YES).with(EITHER, 1)),

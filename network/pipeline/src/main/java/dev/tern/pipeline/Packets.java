@@ -82,6 +82,16 @@ public final class Packets {
     return WHOLE_TCP.with(MatchField.TCP_FLAGS, flags, SYN | ACK | FIN | RST);
   }
 
+  /**
+   * A segment in the middle of a connection, to a port of the range that clients draw from, and
+   * from one below it. Where both ends have forgotten the opener, that is the best sign left.
+   */
+  static Match likeAServers(Match tcp, MatchField sourcePort, MatchField destinationPort) {
+    return tcp.with(MatchField.TCP_FLAGS, ACK, SYN | ACK)
+        .with(sourcePort, 0, 0x8000)
+        .with(destinationPort, 0x8000, 0x8000);
+  }
+
   /** A match sees no type in a fragment. */
   static Match icmp6(int type) {
     return IP6.with(MatchField.IP_PROTO, ICMP6).with(MatchField.ICMPV6_TYPE, type);

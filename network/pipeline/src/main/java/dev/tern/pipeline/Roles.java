@@ -49,15 +49,8 @@ final class Roles {
   private static final Match WE_OPENED = UNKNOWN.is(0).and(INGRESS.is(0));
   private static final Match THEY_OPENED = UNKNOWN.is(0).and(INGRESS.is(1));
 
-  /**
-   * A segment in the middle of a connection, to a port of the range that clients draw from, and
-   * from one below it. Where both ends have forgotten the opener, that is the best sign left.
-   */
   private static final Match LIKE_A_SERVERS =
-      Packets.WHOLE_TCP
-          .with(MatchField.TCP_FLAGS, Packets.ACK, Packets.SYN | Packets.ACK)
-          .with(MatchField.TCP_SRC, 0, 0x8000)
-          .with(MatchField.TCP_DST, 0x8000, 0x8000)
+      Packets.likeAServers(Packets.WHOLE_TCP, MatchField.TCP_SRC, MatchField.TCP_DST)
           .and(Register.FRAGMENTED.is(0));
 
   private static final Action JUDGE = Table.JUDGE.call();

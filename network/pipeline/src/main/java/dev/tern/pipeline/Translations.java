@@ -1,5 +1,6 @@
 package dev.tern.pipeline;
 
+import static dev.tern.pipeline.Connections.note;
 import static dev.tern.pipeline.Packets.IP;
 import static dev.tern.pipeline.Register.ADDRESS;
 import static dev.tern.pipeline.Register.IDENTITY;
@@ -141,24 +142,18 @@ final class Translations {
   private static List<Rule> firstAnswers() {
     Match whole = OUT.with(Fragment.NO);
     Match opener = VouchedRole.OPENER.made();
+    Match fragment = OUT.with(Fragment.YES).and(opener).with(Roles.SURE_OPENER, 1);
+    // Fragments for the guest's own floating IP come straight back to this zone. The user-space
+    // tracker would take them for duplicates of their copies, so those get the inside source again.
+    Action inside = Action.move(ADDRESS.slice(), MatchField.IP_SRC.all());
     return List.of(
-        noting(whole.and(VouchedRole.EITHER.made()).with(ANSWERED, 0), OPENED_OUTSIDE),
-        noting(whole.and(opener), OPENED_INSIDE),
-        noting(OUT.with(Fragment.YES).and(opener).with(Roles.SURE_OPENER, 1), OPENED_INSIDE));
+        noting(whole.and(VouchedRole.EITHER.made()).with(ANSWERED, 0), note(OPENED_OUTSIDE)),
+        noting(whole.and(opener), note(OPENED_INSIDE)),
+        noting(fragment, note(OPENED_INSIDE, Action.CT_CLEAR, inside)),
+        noting(Twins.twin(fragment), note(OPENED_INSIDE)));
   }
 
-  /**
-   * The packet does not wait for the tracker, since the user-space datapath allows six visits, and
-   * one between two guests has used them.
-   */
-  private static Action note(Slice inMark) {
-    return new Action.Clone(
-        List.of(
-            Action.set(Connections.STAMP, 1),
-            Action.commit(Register.ZONE.slice(), Action.Ct.NO_TABLE, Action.set(inMark, 1))));
-  }
-
-  private static Rule noting(Match match, Slice opener) {
+  private static Rule noting(Match match, Action note) {
     return Table.TRANSLATED.rule(
         REFUSAL_PRIORITY,
         match
@@ -166,7 +161,7 @@ final class Translations {
             .withCtState(CtState.REPLY, CtState.RELATED)
             .with(OPENED_INSIDE, 0)
             .with(OPENED_OUTSIDE, 0),
-        note(opener),
+        note,
         Register.NOTED.set(1),
         VouchedRole.EITHER.make(),
         Table.TRANSLATED.call());

@@ -60,6 +60,17 @@ public final class Groups {
         .anyMatch(port -> rules(way.view(), port).anyMatch(way.family()::covers));
   }
 
+  /** Whether an error is about no port, and a rule of its receiver's for that part has a range. */
+  static boolean hasRangeToWaive(Way way, boolean reply) {
+    Intent view = way.view();
+    String peer = way.packet.body().peer(way.packet);
+    return way.receiver.stream()
+        .filter(port -> view.owner(way.family(), port.tenant(), way.cameFrom, peer).isEmpty())
+        .flatMap(port -> rules(view, port))
+        .filter(rule -> text(rule, "direction").equals(reply ? "egress" : "ingress"))
+        .anyMatch(rule -> way.family().covers(rule) && rule.has("remote_cidr"));
+  }
+
   private static boolean passes(
       Way way,
       Intent view,

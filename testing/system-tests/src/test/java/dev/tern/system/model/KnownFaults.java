@@ -18,11 +18,7 @@ final class KnownFaults {
   record Case(Way way, boolean reply, Dialogue dialogue, Memory memory) {}
 
   private static final Map<String, Predicate<Case>> FAULTS =
-      Map.of(
-          "openers-fragments-teach-no-gateway",
-          KnownFaults::fragmentsCorrectAGateway,
-          "revocation-goes-by-a-guess",
-          KnownFaults::fragmentsHideThePorts);
+      Map.of("openers-fragments-teach-no-gateway", KnownFaults::fragmentsCorrectAGateway);
 
   private KnownFaults() {}
 
@@ -36,16 +32,6 @@ final class KnownFaults {
         .findAny();
   }
 
-  private static boolean fragmentsHideThePorts(Case packet) {
-    return packet.reply
-        && packet.way.inPieces()
-        && packet.dialogue.toldByPorts()
-        && !packet.way.translated()
-        && packet.way.stations.stream().noneMatch(packet.memory::mayKnow)
-        && Groups.allow(packet.way, true, packet.dialogue.service(false))
-        && Groups.allow(packet.way, false, packet.dialogue.service(true));
-  }
-
   private static boolean fragmentsCorrectAGateway(Case packet) {
     List<Station> stations = packet.way.stations;
     return !packet.reply
@@ -53,7 +39,7 @@ final class KnownFaults {
         && stations.size() > 1
         && stations.get(1).kind() == Station.Kind.ENTRANCE
         && packet.memory.mayKnow(stations.get(1))
-        && (!packet.memory.sure(0) || stations.lastIndexOf(stations.get(1)) > 1)
+        && !packet.memory.sure(0)
         && !packet.memory.sure(1);
   }
 }

@@ -106,7 +106,7 @@ final class Verdicts {
     if (verdict == Verdict.FORBIDDEN
         && body.isVital()
         && (leaves(way, reply, false) || leaves(way, reply, true))
-        && Groups.hasAnyRule(way)) {
+        && mayBeWaived(way, reply)) {
       return Verdict.PERMITTED;
     }
     if (verdict == Verdict.FORBIDDEN
@@ -116,8 +116,28 @@ final class Verdicts {
     }
     boolean misjudged =
         body.isJudgedBySource()
+            && !judgedExactly(way, reply)
             && !Groups.letIn(way, reply, dialogue.service(false), way.packet.from().address());
     return verdict == Verdict.REQUIRED && (misjudged || !due(way)) ? Verdict.PERMITTED : verdict;
+  }
+
+  /** See journal/bugs/ipv6-errors-go-by-their-source.md. */
+  private boolean mayBeWaived(Way way, boolean reply) {
+    return !judgedExactly(way, reply)
+        && (settled(way, reply) ? Groups.hasRangeToWaive(way, reply) : Groups.hasAnyRule(way));
+  }
+
+  /** Whether an error's receiver has last sent a whole packet, in a part that is beyond doubt. */
+  private boolean settled(Way way, boolean reply) {
+    return memory.passedAll(!reply)
+        && way.promised
+        && way.receiver.stream().noneMatch(Machine::migrating)
+        && !(guessed || inherited || inDoubt());
+  }
+
+  /** Whether an error is for a client whose switch has known the connection from its start. */
+  private boolean judgedExactly(Way way, boolean reply) {
+    return reply && memory.upsets() <= 1 && memory.mirrors(way) && settled(way, reply);
   }
 
   private boolean due(Way way) {

@@ -11,6 +11,7 @@ import java.util.zip.CRC32C;
 final class Frames {
   private static final int IP_AT = 14;
   private static final int UDP_AT = IP_AT + 20;
+  private static final int TCP = 6;
   private static final int SCTP = 132;
   private static final int SCTP_TAG = 7;
   private static final AtomicInteger IDS = new AtomicInteger();
@@ -63,6 +64,9 @@ final class Frames {
           .putInt(payload * fragments - 12);
       sealSctp(frames);
     }
+    if (protocol == TCP) {
+      makeSegment(frames);
+    }
     // The later fragments of a refused datagram wait in the tracker for any first with their id.
     short id = (short) IDS.incrementAndGet();
     for (byte[] frame : frames) {
@@ -74,6 +78,22 @@ final class Frames {
               .array());
     }
     return frames;
+  }
+
+  /** Writes the header of a segment from the middle of a connection. */
+  private static void makeSegment(byte[]... fragments) {
+    var first = ByteBuffer.wrap(fragments[0]);
+    first.position(UDP_AT + 4).putInt(1).putInt(1).putInt(0x5010_ffff).putInt(0);
+    int sum = TCP + words(fragments[0], IP_AT + 12, UDP_AT);
+    for (byte[] each : fragments) {
+      sum += each.length - UDP_AT + words(each, UDP_AT, each.length);
+    }
+    first.putShort(UDP_AT + 16, (short) ~(sum % 0xffff));
+  }
+
+  private static int words(byte[] bytes, int from, int to) {
+    var frame = ByteBuffer.wrap(bytes);
+    return IntStream.range(from / 2, to / 2).map(word -> frame.getChar(2 * word)).sum();
   }
 
   static boolean hasProtocol(String frame, int protocol) {
@@ -114,7 +134,7 @@ final class Frames {
 
   private static byte[] sealed(byte[] bytes) {
     var frame = ByteBuffer.wrap(bytes);
-    int sum = IntStream.range(0, 10).map(word -> frame.getChar(IP_AT + 2 * word)).sum();
+    int sum = words(bytes, IP_AT, UDP_AT);
     return frame.putShort(IP_AT + 10, (short) ~(sum % 0xffff)).array();
   }
 

@@ -12,6 +12,7 @@ import dev.tern.node.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,11 @@ class Ipv6Test extends AtAGateway {
   private static final String FAR6 = "2001:db8:fa::2";
   private static final String IN6 = six(ALL_IN);
   private static final String OUT6 = six(ALL_OUT);
+
+  /** The physical router drops what is sent to it, and says nothing. */
+  private static final String CLIENT6 = "2001:db8:fb::2";
+
+  private static final String SIGN = "600d600d";
 
   /** With these, a guest takes its addresses at once. */
   private static final String HASTY = "accept_dad=0 router_solicitation_delay=0";
@@ -51,6 +57,8 @@ class Ipv6Test extends AtAGateway {
             ip address add %s/64 dev eth0 nodad
             ip route add 2001:db8:100::/48 dev eth0
             ip link add narrow up mtu 1280 type veth peer narrow mtu 1500 netns %d
+            ip route add 2001:db8:fb::/64 via fe80::9 dev narrow
+            ip neighbour add fe80::9 lladdr 02:00:00:00:00:09 dev narrow
             ip address add 2001:db8:fa::1/64 dev narrow"""
                 .formatted(UPSTREAM, far));
     site.shell(
@@ -287,6 +295,69 @@ class Ipv6Test extends AtAGateway {
       site.shell(first, "ip link set out up");
     }
     Site.await("the link is back", () -> !site.troubles().contains("has no link"));
+  }
+
+  @Test
+  @KnownBug("ipv6-errors-go-by-their-source")
+  void noPacketTooBigPassesForARevokedConnection() {
+    Vm server = answering();
+    byte[] tooBig = errorFor(server, CLIENT6, "0200SSSS00000500");
+    awaitPassing(outside::inject, server.device(), tooBig);
+    server.port().allow(ofRange("2001:db8:dead::/64"));
+    KnownBugs.demand(() -> assertThat(entersAtOnce(server, tooBig)).isFalse());
+  }
+
+  @Test
+  @KnownBug("ipv6-errors-go-by-their-source")
+  void aRoutersErrorPassesForAnAllowedConnection() {
+    Vm server = answering();
+    String noRoute = "0100SSSS00000000";
+    awaitPassing(outside::inject, server.device(), errorFor(server, CLIENT6, noRoute));
+    byte[] routers = errorFor(server, UPSTREAM, noRoute);
+    KnownBugs.demand(() -> assertThat(entersAtOnce(server, routers)).isTrue());
+  }
+
+  /** A server with no stack, which lets in only its client's range and has answered it. */
+  private static Vm answering() {
+    Vm server = site.vm("red", "server", "10.0.1.2", "hv-0", ofRange(CLIENT6 + "/128"));
+    byte[] question = inward(server, CLIENT6).plain(UDP, "00090035000cSSSS" + SIGN);
+    awaitPassing(outside::inject, server.device(), question);
+    awaitPassing(server::inject, Outside.MACHINE, answerOf(server));
+    return server;
+  }
+
+  private static String ofRange(String range) {
+    return IN6.replace("{", "{'remote_cidr':'%s',".formatted(range));
+  }
+
+  private static Frames6 inward(Vm server, String from) {
+    return new Frames6(Outside.as(from, 0).mac(), from, Outside.router(0).mac(), ip(server));
+  }
+
+  private static byte[] answerOf(Vm server) {
+    return new Frames6(server.port().mac(), ip(server), GATEWAY_MAC, CLIENT6)
+        .plain(UDP, "00350009000cSSSS" + SIGN);
+  }
+
+  private static byte[] errorFor(Vm server, String from, String header) {
+    return inward(server, from).plain(ICMP, header + hex(answerOf(server)).substring(2 * 14));
+  }
+
+  private static void awaitPassing(Consumer<byte[]> in, String machine, byte[] frame) {
+    in.accept(frame);
+    Site.await("it passes", () -> hasHeardTheSign(machine));
+  }
+
+  private static boolean entersAtOnce(Vm server, byte[] frame) {
+    outside.inject(frame);
+    return hasHeardTheSign(server.device());
+  }
+
+  private static boolean hasHeardTheSign(String machine) {
+    return site.rack()
+        .call("overheard", machine)
+        .valueStream()
+        .anyMatch(frame -> frame.asString().endsWith(SIGN));
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Who counts as the opener of a flow that has no handshake, and so whose rules it needs. */
 @RealStacks
 class OpenersTest extends AtAGateway {
+  private static final int TCP = 6;
   private static final int UDP = 17;
   private static final int ESP = 50;
 
@@ -217,6 +218,20 @@ class OpenersTest extends AtAGateway {
   }
 
   @Test
+  void fragmentsForAGuestsOwnFloatingIpPassAGatewayThatHasForgotten() {
+    Vm vm = floating(Rules.in("udp", 53), ALL_OUT);
+    var talk =
+        new Talk(
+            RawFlow.routed(UDP, vm, 9, vm, Outside.FLOATING, 53),
+            RawFlow.routed(UDP, vm, 53, vm, Outside.FLOATING, 9));
+    talk.isOpen();
+    forget(outside.gateway());
+    assertThat(talk.answers().arrives(1)).isTrue();
+    assertThat(talk.asks().arrives(3)).isTrue();
+    talk.reversed().isOpen();
+  }
+
+  @Test
   @KnownBug("openers-fragments-teach-no-gateway")
   @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   void aGatewayLearnsTheOpenerFromTheFragmentsOfASwitchThatHasForgottenToo() {
@@ -233,13 +248,24 @@ class OpenersTest extends AtAGateway {
   @Test
   @KnownBug("revocation-goes-by-a-guess")
   void aFlowThatBothEndsHaveForgottenEndsWithItsRule() {
+    Talk talk = revokedAfterItsServerSpokeFirst(UDP, 1);
+    KnownBugs.demand(talk::isShut);
+  }
+
+  @ParameterizedTest(name = "it first speaks in {0} pieces")
+  @ValueSource(ints = {1, 3})
+  void aTcpServerThatBothEndsHaveForgottenIsToldByItsPort(int fragments) {
+    revokedAfterItsServerSpokeFirst(TCP, fragments).isShut();
+  }
+
+  private static Talk revokedAfterItsServerSpokeFirst(int protocol, int fragments) {
     Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
     Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN, ALL_OUT);
-    Talk talk = Talk.between(UDP, client, 9, server);
+    Talk talk = Talk.between(protocol, client, 45000, server);
     talk.isOpen();
     forget("hv-0", "hv-2");
-    assertThat(talk.answers().passes()).isTrue();
+    assertThat(talk.answers().arrives(fragments)).isTrue();
     server.port().allow(ALL_OUT);
-    KnownBugs.demand(talk::isShut);
+    return talk;
   }
 }
