@@ -38,18 +38,20 @@ final class GatewayAnswers {
               rivals.addressesAre(rules, now);
             });
     desk.reads(Question.NEIGHBOURS, neighbours::tableHas);
-    desk.reads(
-        Question.PREFIXES,
-        (rules, _) -> {
-          addresses.prefixesAre(rules);
-          if (!rules.isEmpty()) {
-            neighbours.askForRouters();
-          }
-        });
+    var prefixes =
+        desk.reads(
+            Question.PREFIXES,
+            (rules, _) -> {
+              addresses.prefixesAre(rules);
+              rivals.prefixesAre(rules);
+              if (!rules.isEmpty()) {
+                neighbours.askForRouters();
+              }
+            });
     desk.overhears(
         (reply, now) -> {
           if (reply instanceof Reply.Flows version && version.xid() == InterfaceMap.VERSION) {
-            rivals.versionIs(version, outside.current(), now);
+            rivals.versionIs(version, outside.current(), prefixes.current(), now);
           }
         });
     desk.answers(Question.NEIGHBOUR_WANTED, neighbours::wanted);

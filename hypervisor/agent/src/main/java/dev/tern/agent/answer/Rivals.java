@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * telling its external networks which addresses it has, and at which group. A group gives an
  * address to one gateway, so whoever hears of its own at a later group has lost it. Its router has
  * then moved, and all of that router's addresses stay shut until a controller writes to this
- * switch.
+ * switch. An IPv6 prefix counts as one of its router's addresses.
  */
 final class Rivals {
   static final long ROUND_MILLIS = 2000;
@@ -42,11 +43,14 @@ final class Rivals {
 
   private static final Logger LOG = LoggerFactory.getLogger(Rivals.class);
 
-  /** A claim is an ARP frame, and after that the cluster, the group and the addresses. */
+  /**
+   * A claim is an ARP frame, and after that the cluster, the group, the size of an entry, and the
+   * entries: addresses, or the high halves of prefixes.
+   */
   private static final int CLAIM_AT = 60;
 
   /** So many fit the least MTU. */
-  private static final int ADDRESSES_IN_A_CLAIM = 128;
+  private static final int BYTES_OF_ENTRIES = 512;
 
   /** Tells its rules from the others of their table. */
   private static final int PRIORITY = 0;
@@ -65,9 +69,11 @@ final class Rivals {
     }
   }
 
-  private record Place(long mark, int ip) {}
+  /** An address or a prefix on an uplink, as an entry of so many bytes. */
+  private record Place(long mark, int bytes, long entry) {}
 
-  private record Held(Address address, long router, EncodedRule rule) {}
+  /** A prefix's address has only the uplink's mark and the router's MAC. */
+  private record Held(Place place, Address address, long router, EncodedRule rule) {}
 
   private record Clash(Place place, long cluster) {}
 
@@ -75,6 +81,7 @@ final class Rivals {
   private final ObjLongConsumer<List<EncodedRule>> served;
   private final RestoreNotices notices;
   private Map<Place, Held> held = Map.of();
+  private Map<Place, Held> prefixes = Map.of();
 
   /** By router, the group at which this switch stood when it yielded. */
   private final Map<Long, Long> yielded = new HashMap<>();
@@ -92,6 +99,9 @@ final class Rivals {
 
   /** It is claimed only with addresses that were read after it, which are no older. */
   private @Nullable Version unclaimed;
+
+  /** The same for the prefixes, whose table is read at other times. */
+  private @Nullable Version unclaimedForPrefixes;
 
   private boolean asking;
   private long askedAt;
@@ -137,17 +147,7 @@ final class Rivals {
   /** Takes the rules of {@link Question#OUTSIDE}. */
   void addressesAre(List<EncodedRule> rules, long now) {
     Set<Place> before = held.keySet();
-    held = new HashMap<>();
-    for (EncodedRule encoded : rules) {
-      for (Rule rule : encoded.decode().stream().toList()) {
-        OutsideAddresses.given(rule)
-            .forEach(
-                address ->
-                    held.put(
-                        new Place(address.mark(), address.ip()),
-                        new Held(address, Question.loadedBy(rule, Question.ROUTER), encoded)));
-      }
-    }
+    held = read(rules, (address, _) -> new Place(address.mark(), Integer.BYTES, address.ip()));
     yielded
         .keySet()
         .retainAll(held.values().stream().map(Held::router).collect(Collectors.toSet()));
@@ -158,13 +158,48 @@ final class Rivals {
     }
   }
 
+  /** Takes the rules of {@link Question#PREFIXES}. */
+  void prefixesAre(List<EncodedRule> rules) {
+    Set<Place> before = prefixes.keySet();
+    prefixes =
+        read(
+            rules,
+            (address, match) ->
+                new Place(address.mark(), Long.BYTES, match.value(Question.HOP6_HIGH)));
+    claimPrefixes();
+    if (busy() && !before.containsAll(prefixes.keySet())) {
+      askForVersion();
+    }
+  }
+
+  private static Map<Place, Held> read(
+      List<EncodedRule> rules, BiFunction<Address, Match, Place> placing) {
+    Map<Place, Held> found = new HashMap<>();
+    for (EncodedRule encoded : rules) {
+      for (Rule rule : encoded.decode().stream().toList()) {
+        for (Address address : OutsideAddresses.given(rule).toList()) {
+          Place place = placing.apply(address, rule.match());
+          found.put(
+              place, new Held(place, address, Question.loadedBy(rule, Question.ROUTER), encoded));
+        }
+      }
+    }
+    return found;
+  }
+
+  private @Nullable Held at(Place place) {
+    return (place.bytes == Long.BYTES ? prefixes : held).get(place);
+  }
+
   void heard(PacketIn packet) {
     ByteBuf claim = Unpooled.wrappedBuffer(packet.frame()).skipBytes(CLAIM_AT);
     long cluster = claim.readLong();
     long group = claim.readLong();
-    while (claim.isReadable(Integer.BYTES)) {
-      var place = new Place(packet.fields().value(InterfaceMap.MARK), claim.readInt());
-      Held own = held.get(place);
+    int bytes = claim.readUnsignedByte();
+    while (claim.isReadable(bytes)) {
+      long entry = bytes == Long.BYTES ? claim.readLong() : claim.readInt();
+      var place = new Place(packet.fields().value(InterfaceMap.MARK), bytes, entry);
+      Held own = at(place);
       if (own != null && (!yielded.containsKey(own.router) || toRestored.containsKey(own.router))) {
         clashes.merge(new Clash(place, cluster), group, Math::max);
         askForVersion();
@@ -183,8 +218,9 @@ final class Rivals {
    * Takes the answer to a request for the version.
    *
    * @param addressesCurrent whether the switch has told of no edit since the addresses were read
+   * @param prefixesCurrent the same for the prefixes
    */
-  void versionIs(Reply.Flows answer, boolean addressesCurrent, long now) {
+  void versionIs(Reply.Flows answer, boolean addressesCurrent, boolean prefixesCurrent, long now) {
     asking = false;
     unclaimed =
         answer.rules().stream()
@@ -192,10 +228,15 @@ final class Rivals {
             .map(Version::of)
             .findAny()
             .orElse(null);
-    // Otherwise a controller is writing, and any rival will speak again.
+    unclaimedForPrefixes = unclaimed;
+    // Where a table is not current, a controller is writing, and any rival will speak again.
+    clashes.keySet().removeIf(clash -> !prefixesCurrent && clash.place.bytes == Long.BYTES);
     if (addressesCurrent && unclaimed != null) {
       settle(unclaimed, now);
       claim();
+    }
+    if (prefixesCurrent) {
+      claimPrefixes();
     }
     clashes.clear();
   }
@@ -203,7 +244,7 @@ final class Rivals {
   private void settle(Version own, long now) {
     boolean changed = yielded.values().removeIf(group -> group != own.group);
     for (Map.Entry<Clash, Long> clash : clashes.entrySet()) {
-      Held lost = held.get(clash.getKey().place);
+      Held lost = at(clash.getKey().place);
       boolean ours = clash.getKey().cluster == own.cluster;
       if (lost != null
           && clash.getValue() > own.group
@@ -224,13 +265,13 @@ final class Rivals {
     }
   }
 
-  private List<Held> kept() {
-    return held.values().stream().filter(each -> !yielded.containsKey(each.router)).toList();
+  private List<Held> kept(Map<Place, Held> all) {
+    return all.values().stream().filter(each -> !yielded.containsKey(each.router)).toList();
   }
 
   private void obey(long now) {
     write();
-    served.accept(kept().stream().map(Held::rule).toList(), now);
+    served.accept(kept(held).stream().map(Held::rule).toList(), now);
   }
 
   private void write() {
@@ -265,25 +306,41 @@ final class Rivals {
     Version version = unclaimed;
     unclaimed = null;
     if (version != null) {
-      List<Address> addresses = kept().stream().map(Held::address).toList();
+      List<Held> kept = kept(held);
       notices.listen(version.cluster);
       if (version.group >= LEAST_RESTORED_GROUP) {
-        notices.send(version.cluster, addresses);
+        notices.send(version.cluster, kept.stream().map(Held::address).toList());
       }
-      addresses.stream().collect(Collectors.groupingBy(Address::mark)).values().stream()
-          .flatMap(all -> all.stream().gather(Gatherers.windowFixed(ADDRESSES_IN_A_CLAIM)))
-          .forEach(some -> out.toInterface(some.getFirst().mark(), claimOf(some, version)));
+      send(kept, Integer.BYTES, version);
     }
   }
 
-  private static byte[] claimOf(List<Address> addresses, Version version) {
-    long from = addresses.getFirst().asker();
+  private void claimPrefixes() {
+    Version version = unclaimedForPrefixes;
+    unclaimedForPrefixes = null;
+    if (version != null) {
+      send(kept(prefixes), Long.BYTES, version);
+    }
+  }
+
+  private void send(List<Held> kept, int bytes, Version version) {
+    kept.stream().collect(Collectors.groupingBy(each -> each.place.mark)).values().stream()
+        .flatMap(all -> all.stream().gather(Gatherers.windowFixed(BYTES_OF_ENTRIES / bytes)))
+        .forEach(
+            some -> out.toInterface(some.getFirst().place.mark, claimOf(some, bytes, version)));
+  }
+
+  private static byte[] claimOf(List<Held> some, int bytes, Version version) {
+    long from = some.getFirst().address.asker();
     ByteBuf frame =
         Unpooled.buffer()
             .writeBytes(Headers.arp(Headers.BROADCAST, Question.ARP_CLAIM, from, 0, 0, 0))
             .writeLong(version.cluster)
-            .writeLong(version.group);
-    addresses.forEach(address -> frame.writeInt(address.ip()));
+            .writeLong(version.group)
+            .writeByte(bytes);
+    for (Held each : some) {
+      frame.writeBytes(Unpooled.copyLong(each.place.entry), Long.BYTES - bytes, bytes);
+    }
     return ByteBufUtil.getBytes(frame);
   }
 }

@@ -11,6 +11,7 @@ import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RivalsTest {
   private static final long CLUSTER = 7;
   private static final long UPLINK = 0x55;
+  private static final long PREFIX = 0x2001_0db8_0100_000aL;
   private static final List<EncodedRule> ALL = List.of(address(1, 1), address(1, 2), address(2, 3));
 
   private long now;
@@ -95,21 +97,75 @@ class RivalsTest {
     assertThat(served).hasSameElementsAs(ALL);
   }
 
+  @Test
+  void aRestoredClustersClaimOfAPrefixShutsItsRouter() {
+    rivals.prefixesAre(List.of(prefix(1, PREFIX)));
+    hearOfPrefix(CLUSTER + 1, 1_800_000_000_000_000L, PREFIX ^ 1L << 40);
+    standAt(10, true);
+    assertThat(served).hasSameElementsAs(ALL);
+
+    hearOfPrefix(CLUSTER + 1, 1_800_000_000_000_000L, PREFIX);
+    out.bytes().clear();
+    standAt(10, true);
+    assertThat(served).containsExactly(address(2, 3));
+    assertThat(ByteBufUtil.hexDump(out.bytes())).doesNotContain(Long.toHexString(PREFIX));
+  }
+
+  /** The prefix may have left by that group, and a claim of it would shut its heir. */
+  @Test
+  void prefixesThatAreOutOfDateAreNeitherClaimedNorYielded() {
+    rivals.prefixesAre(List.of(prefix(1, PREFIX)));
+    hearOfPrefix(CLUSTER, 13, PREFIX);
+    standAt(12, true, false);
+    rivals.prefixesAre(List.of(prefix(1, PREFIX + 1)));
+
+    assertThat(served).hasSameElementsAs(ALL);
+    assertThat(ByteBufUtil.hexDump(out.bytes()))
+        .doesNotContain(Long.toHexString(PREFIX))
+        .containsOnlyOnce("000000000000000c" + "08" + Long.toHexString(PREFIX + 1));
+  }
+
+  private void hearOfPrefix(long cluster, long group, long prefix) {
+    hear(UPLINK, cluster, group, Unpooled.buffer().writeByte(8).writeLong(prefix));
+  }
+
   private void hear(long uplink, long cluster, long group, int ip) {
+    hear(uplink, cluster, group, Unpooled.buffer().writeByte(4).writeInt(ip));
+  }
+
+  private void hear(long uplink, long cluster, long group, ByteBuf entries) {
     var claim =
         Unpooled.buffer()
             .writeBytes(Headers.arp(Headers.BROADCAST, Question.ARP_CLAIM, 2, 0, 0, 0))
             .writeLong(cluster)
             .writeLong(group)
-            .writeInt(ip);
+            .writeBytes(entries);
     Match fields = Match.ANY.with(InterfaceMap.MARK, uplink);
     rivals.heard(new PacketIn(0, ByteBufUtil.getBytes(claim), fields, new byte[0]));
   }
 
   private void standAt(long group, boolean addressesCurrent) {
+    standAt(group, addressesCurrent, true);
+  }
+
+  private void standAt(long group, boolean addressesCurrent, boolean prefixesCurrent) {
     Match version = Match.ANY.with(MatchField.METADATA, group).with(MatchField.XREG1, CLUSTER);
     var rules = List.of(Rule.of(InterfaceMap.VERSION, 1, version).encode());
-    rivals.versionIs(new Reply.Flows(InterfaceMap.VERSION, rules, false), addressesCurrent, now);
+    rivals.versionIs(
+        new Reply.Flows(InterfaceMap.VERSION, rules, false),
+        addressesCurrent,
+        prefixesCurrent,
+        now);
+  }
+
+  private static EncodedRule prefix(int router, long high) {
+    return Rule.of(
+            Question.PREFIXES,
+            router,
+            Match.ANY.with(InterfaceMap.MARK, UPLINK).with(Question.HOP6_HIGH, high),
+            Action.set(Question.ROUTER, router),
+            Action.set(Question.MAC.field(), 0x0a74_0000_0000L | router))
+        .encode();
   }
 
   private static EncodedRule address(int router, int ip) {

@@ -5,10 +5,12 @@ import static dev.tern.system.stacks.Outside.FLOATING;
 import static dev.tern.system.stacks.Rules.in;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.Json;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +49,12 @@ abstract class AtAGateway {
             .orElseThrow();
     assertThat(flow.ways()).allMatch(way -> way.carries(100));
     return flow;
+  }
+
+  /** Does not wait for the switches. */
+  static void save(String patch) {
+    String op = "{'op':'patch'," + patch + "}";
+    site.client().change(List.of(Json.MAPPER.readTree(op.replace('\'', '"'))));
   }
 
   static void forget(String... switchNames) {

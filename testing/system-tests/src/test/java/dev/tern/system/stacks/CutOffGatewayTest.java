@@ -5,12 +5,15 @@ import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Waiting;
-import dev.tern.node.Json;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram.End;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +30,23 @@ class CutOffGatewayTest extends AtAGateway {
 
   private static final String NOTICE_FOR_THE_FLOATING_IP =
       "ffffffffffff 1a74cb00711e 0806 0001080006040019 1a74cb00711e 00000000 000000000007 cb00711e";
+
+  private static final String UPSTREAM6 = "2001:db8:ff::1";
+  private static final String PREFIX = "2001:db8:100:a::";
+  private static final String SIGN = "600dcafe";
+  private static final String END_OF_A_CLAIM_OF_THE_PREFIX = "0820010db80100000a";
+
+  private static final String RESTORED_CLAIM_OF_THE_PREFIX =
+      "ffffffffffff 1a74cb007163 0806 0001080006040018 1a74cb007163"
+          + "00".repeat(32)
+          + "0000000000000007 7000000000000000"
+          + END_OF_A_CLAIM_OF_THE_PREFIX;
+
+  @BeforeAll
+  static void giveTheOutsideIpv6() {
+    outside.run("sysctl -qw net.ipv6.conf.eth0.accept_dad=0 net.ipv6.conf.all.disable_ipv6=0");
+    outside.run("ip address add " + UPSTREAM6 + "/64 dev eth0 nodad");
+  }
 
   @AfterEach
   void heal() {
@@ -76,16 +96,13 @@ class CutOffGatewayTest extends AtAGateway {
   void withoutItsAgentItYieldsToARestoredClusterUntilTheAgentFindsThatGone() {
     RawFlow call = RawFlow.inward(17, outside, 9, floating(ALL_IN, ALL_OUT), FLOATING_AT_ALL);
     assertThat(call.arrives(1)).isTrue();
-    Site.await(
-        "the agent has prepared the switch",
-        () ->
-            site.rack().appctl("hv-1", "bridge/dump-flows", "br-int").contains("learn(table=247"));
+    awaitTheRuleForNotices();
 
     site.withoutAgent(
         "hv-1",
         () -> {
           assertThat(call.arrives(1)).isTrue();
-          outside.inject(HexFormat.of().parseHex(NOTICE_FOR_THE_FLOATING_IP.replace(" ", "")));
+          send(NOTICE_FOR_THE_FLOATING_IP);
           Site.await("it is shut", () -> !call.passes());
           assertThat(arpAnswers()).isZero();
         });
@@ -93,19 +110,134 @@ class CutOffGatewayTest extends AtAGateway {
     Site.await("it serves again", call::passes);
   }
 
-  /** Does not wait for the switches. */
-  private static void save(String patch) {
-    String op = "{'op':'patch'," + patch + "}";
-    site.client().change(List.of(Json.MAPPER.readTree(op.replace('\'', '"'))));
+  @ParameterizedTest(name = "the notice reaches it, but no agent has left a rule for that: {0}")
+  @ValueSource(booleans = {false, true})
+  @KnownBug("unlisted-gateway-without-agent-keeps-serving")
+  void itYieldsAnAddressThoughItMissesTheNotice(boolean unprepared) {
+    RawFlow call = RawFlow.inward(17, outside, 9, floating(ALL_IN, ALL_OUT), FLOATING_AT_ALL);
+    assertThat(call.arrives(1)).isTrue();
+    awaitTheRuleForNotices();
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          if (unprepared) {
+            site.shell("hv-1", "ovs-ofctl del-flows br-int table=247,arp,arp_op=25");
+            send(NOTICE_FOR_THE_FLOATING_IP);
+          } else {
+            // The outside's bridge passes on no frame for the sender's own MAC.
+            send(NOTICE_FOR_THE_FLOATING_IP.replace("ffffffffffff", Outside.MAC.replace(":", "")));
+          }
+          boolean served = call.arrives(1);
+          KnownBugs.demand(() -> assertThat(served).isFalse());
+        });
+  }
+
+  @Test
+  void itYieldsAPrefixToItsHeir() {
+    Vm vm = publicGuest();
+    String former = vm.port().ip6();
+    site.rack().call("hold_controllers", "hv-1", true);
+    save("'kind':'external_network','name':'public','switches':['hv-1','hv-2']");
+    Site.await("the heir takes over", () -> outside.gateway().equals("hv-2"));
+    save("'kind':'port','tenant':'red','name':'vm','ip6':'%s9'".formatted(PREFIX));
+    Site.await("it is shut", () -> !enters(vm, former) && !leaves(vm, former));
+
+    heal();
+    site.install(
+        "{'op':'patch','kind':'external_network','name':'public','switches':['hv-1'],'down_switches':[]}");
+    awaitService(vm, PREFIX + 9);
+  }
+
+  @Test
+  void itYieldsToARestoredClusterThatHasOnlyItsPrefix() {
+    Vm vm = publicGuest();
+    String ip = vm.port().ip6();
+    Site.await(
+        "it is shut",
+        () -> {
+          send(RESTORED_CLAIM_OF_THE_PREFIX);
+          return !enters(vm, ip) && !leaves(vm, ip);
+        });
+
+    vm.port().patch("'ip6':'%s9'".formatted(PREFIX));
+    awaitService(vm, PREFIX + 9);
+    Site.await(
+        "it claims the prefix itself",
+        () -> heardOutside().anyMatch(frame -> frame.endsWith(END_OF_A_CLAIM_OF_THE_PREFIX)));
+  }
+
+  @Test
+  @KnownBug("unlisted-gateway-without-agent-keeps-serving")
+  void itYieldsThatPrefixWithoutItsAgentToo() {
+    Vm vm = publicGuest();
+    String ip = vm.port().ip6();
+    awaitTheRuleForNotices();
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          send(RESTORED_CLAIM_OF_THE_PREFIX);
+          vm.overheard();
+          Duration patience = Duration.ofSeconds((long) Site.PATIENCE_SECONDS);
+          boolean served = Waiting.until(patience, () -> enters(vm, ip));
+          KnownBugs.demand(() -> assertThat(served).isFalse());
+        });
+  }
+
+  /** A guest on the gateway itself, in a public prefix. Its own stack has no IPv6. */
+  private static Vm publicGuest() {
+    site.install(
+        "{'op':'patch','kind':'external_network','name':'public','cidr6':'2001:db8:ff::/64','pool6':'2001:db8:100::/48'}");
+    site.install(
+        "{'op':'patch','kind':'subnet','tenant':'red','name':'a','cidr6':'%s/64'}"
+            .formatted(PREFIX));
+    String[] rules =
+        Stream.of(ALL_IN, ALL_OUT)
+            .map(rule -> rule.replace("{", "{'family':'ipv6',"))
+            .toArray(String[]::new);
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-1", rules);
+    awaitService(vm, vm.port().ip6());
+    return vm;
+  }
+
+  private static void awaitService(Vm vm, String ip) {
+    Site.await("packets enter", () -> enters(vm, ip));
+    Site.await("packets leave", () -> leaves(vm, ip));
+  }
+
+  private static void awaitTheRuleForNotices() {
+    Site.await(
+        "the agent has prepared the switch",
+        () ->
+            site.rack().appctl("hv-1", "bridge/dump-flows", "br-int").contains("learn(table=247"));
+  }
+
+  private static void send(String frame) {
+    outside.inject(HexFormat.of().parseHex(frame.replace(" ", "")));
+  }
+
+  /** The packet reaches both gateways, whatever the outside's bridge has learned. */
+  private static boolean enters(Vm vm, String ip) {
+    outside.inject(
+        new Frames6(Outside.MAC, UPSTREAM6, "ff:ff:ff:ff:ff:ff", ip)
+            .plain(17, "00090035000cSSSS" + SIGN));
+    return vm.overheard().stream().anyMatch(frame -> frame.matches(".{108}00090035.*" + SIGN));
+  }
+
+  private static boolean leaves(Vm vm, String ip) {
+    vm.inject(
+        new Frames6(vm.port().mac(), ip, GATEWAY_MAC, UPSTREAM6)
+            .plain(17, "000a0035000cSSSS" + SIGN));
+    return heardOutside().anyMatch(frame -> frame.matches(".{108}000a0035.*" + SIGN));
+  }
+
+  private static Stream<String> heardOutside() {
+    return site.rack().call("overheard", Outside.MACHINE).valueStream().map(JsonNode::asString);
   }
 
   private static long arpAnswers() {
     outside.overheard();
-    outside.inject(HexFormat.of().parseHex(WHO_HAS_THE_FLOATING_IP.replace(" ", "")));
-    return site.rack()
-        .call("overheard", Outside.MACHINE)
-        .valueStream()
-        .map(JsonNode::asString)
+    send(WHO_HAS_THE_FLOATING_IP);
+    return heardOutside()
         .filter(frame -> frame.startsWith("525400ff00010a74cb00711e08060001080006040002"))
         .count();
   }

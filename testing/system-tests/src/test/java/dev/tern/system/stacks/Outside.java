@@ -20,7 +20,7 @@ record Outside(Site site) {
   static final String FLOATING = "203.0.113.30";
 
   private static final String LABEL = "uplink/public";
-  private static final String MAC = "52:54:00:ff:00:01";
+  static final String MAC = "52:54:00:ff:00:01";
 
   /** Makes it, once for the site. */
   void build() {
