@@ -15,7 +15,7 @@ This page adds what has no such test: limits that follow from the design, misses
 | The cluster file's token ends only with its hash in that file | It must work with no log |
 | A forgotten switch that returns with its old rules can reach another tenant's network. A port that 0.2.0 bound serves whichever interface has its number | Both are the operator's word |
 | Beside a switch that is not adopted yet, a restored cluster can repeat a tunnel key, if the old one made over 4 million networks after the backup | It cannot know what a lost cluster gave out |
-| After a restore or a recovery, an outside address can still lead to the tenant that [lost it](bugs/lost-gateway-keeps-an-address.md), if an operator names it for another, or if its gateway joined the network in the lost history and is [not listed again](bugs/unlisted-gateway-without-agent-keeps-serving.md). Until the cluster has feature level 7, only the gateways in the backup count. It ends when the old gateway hears the new one | The log cannot tell such a gateway from a dead hypervisor, and a member of 0.5.0 would not hold more back |
+| After a restore or a recovery, an outside address can still lead to the tenant that [lost it](bugs/lost-gateway-keeps-an-address.md), if an operator names it for another, or if its gateway joined the network in the lost history and is [not listed again](bugs/unlisted-gateway-without-agent-keeps-serving.md). Until the cluster has feature level 7, only the gateways in the backup count. It ends when the old gateway hears the new one, for an IPv6 prefix only if its agent runs | The log cannot tell such a gateway from a dead hypervisor, and a member of 0.5.0 would not hold more back |
 | A switch that stays away takes about 16,000 new ports, and the cluster 8 million new networks and routers meanwhile. Later ones can get a 503 `unsettled`, and so can earlier ones if it has been away since before level 7 | The switch may hold [another tenant's rules](absent-switches.md) |
 | Until a switch has the new rules, packets to and from it have the faults of the release that wrote them | Finish the upgrade |
 | Tunnels are neither encrypted nor authenticated | That would be a new feature |

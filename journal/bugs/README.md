@@ -32,6 +32,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
+- [unlisted-gateway-without-agent-keeps-serving](unlisted-gateway-without-agent-keeps-serving.md): After a restore, a lost gateway that nobody lists again serves its old tenant while its agent is down
 
 ## Fixed
 
@@ -73,6 +74,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [crashed-client-cannot-reconnect-from-its-port](crashed-client-cannot-reconnect-from-its-port.md): A crashed client could not connect again from the same port
 - [crossed-announcements-leave-no-owner](crossed-announcements-leave-no-owner.md): Two announcements at once left a shared address with no owner
 - [cut-driver-hides-dead-agent](cut-driver-hides-dead-agent.md): An input controller that did not hear a switch's driver showed none of that switch's trouble
+- [cut-off-gateway-serves-a-lost-prefix](cut-off-gateway-serves-a-lost-prefix.md): After a restore, a cut-off gateway went on serving an IPv6 prefix that another tenant had
 - [cut-off-gateway-serves-moved-addresses](cut-off-gateway-serves-moved-addresses.md): A gateway that was cut off from the controllers went on serving addresses that had moved
 - [cut-off-replica-counts-as-spare](cut-off-replica-counts-as-spare.md): The status counted on controllers whose links were cut
 - [cut-off-shard-gets-all-refused](cut-off-shard-gets-all-refused.md): A chassis shard that had lost only the logical layer got every tenant refused
@@ -409,7 +411,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unescaped-label-matches-nothing](unescaped-label-matches-nothing.md): A filter with an accent, as curl sends it, silently matched nothing
 - [unfiltered-fragments-contest-a-flow](unfiltered-fragments-contest-a-flow.md): An unfiltered server's first answer in fragments makes its client need an ingress rule
 - [unheard-switch-counts-as-idle](unheard-switch-counts-as-idle.md): An input controller that had not heard of an unadopted switch let its running guests be cut off
-- [unlisted-gateway-without-agent-keeps-serving](unlisted-gateway-without-agent-keeps-serving.md): After a restore, a lost gateway that nobody lists again serves its old tenant while its agent is down
 - [unread-table-confirms](unread-table-confirms.md): After a restart, a change was called installed on a table that nobody had read
 - [untagged-rule-outlives-repair](untagged-rule-outlives-repair.md): A rule that was added by hand for untagged frames was never removed, and never reported
 - [unwitnessed-restart-undoes-revocation](unwitnessed-restart-undoes-revocation.md): Revoked traffic passed again after an `ovs-ctl restart` that no agent saw
