@@ -11,6 +11,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
+- [ipv6-errors-go-by-their-source](ipv6-errors-go-by-their-source.md): An IPv6 error for a server is not judged exactly as its connection
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
@@ -126,6 +127,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [forwarding-test-loses-count](forwarding-test-loses-count.md): The forwarding test lost count of its frames, and failed with more seeds
 - [fragment-bursts-pass-closed-groups](fragment-bursts-pass-closed-groups.md): Bursts of fragments passed any security group
 - [fragmented-replies-turn-floating-flow](fragmented-replies-turn-floating-flow.md): Replies in fragments turned a floating IP's flow round at a failover
+- [fragments-hide-a-tcp-servers-port](fragments-hide-a-tcp-servers-port.md): A TCP server that first spoke in fragments was taken for the opener
 - [fragments-lost-between-floating-ips](fragments-lost-between-floating-ips.md): Large datagrams between two addresses of one gateway were lost if the external network had the smaller MTU
 - [fragments-lost-for-guest-on-gateway](fragments-lost-for-guest-on-gateway.md): A guest on its gateway got no fragmented datagram from outside
 - [fragments-open-closed-ports](fragments-open-closed-ports.md): Fragmented UDP passed between two ports that let nothing in

@@ -172,7 +172,7 @@ class Ipv6Test extends AtAGateway {
   }
 
   @Test
-  @KnownBug(value = "packet-too-big-outlives-a-revocation", sometimes = true)
+  @KnownBug("packet-too-big-outlives-a-revocation")
   void aRevokedClientSendsNoPacketTooBig() {
     Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", OUT6);
     String another = "{'direction':'ingress','family':'ipv6','protocol':'udp','port_min':9}";
