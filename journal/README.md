@@ -5,7 +5,7 @@ failed. Figures are those of the time; [performance.md](../docs/performance.md) 
 Options that were built and lost are in [experiments/](../experiments).
 
 Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describes the mechanisms for a maintainer, and
-[figures-0.2.0](figures-0.2.0.md), [figures-0.3.0](figures-0.3.0.md) and [figures-0.4.0](figures-0.4.0.md) keep those releases' runs, and [bound](bound.md) those of 0.5.0. [hypervisor-state](hypervisor-state.md) lists what a hypervisor remembers. [open-faults](open-faults.md) lists what is known to be wrong, [bugs/](bugs/README.md) has a file for each bug, and [known-in-0.4.0](known-in-0.4.0.md) says what became of the faults known then.
+[figures-0.2.0](figures-0.2.0.md), [figures-0.3.0](figures-0.3.0.md), [figures-0.4.0](figures-0.4.0.md) and [figures-0.6.0](figures-0.6.0.md) keep those releases' runs, and [bound](bound.md) those of 0.5.0. [hypervisor-state](hypervisor-state.md) lists what a hypervisor remembers. [open-faults](open-faults.md) lists what is known to be wrong, [bugs/](bugs/README.md) has a file for each bug, and [known-in-0.4.0](known-in-0.4.0.md) says what became of the faults known then.
 
 | entry | decision |
 | --- | --- |
