@@ -60,7 +60,7 @@ class RulesVersionTest {
     QUESTIONS("5cda4195d3d30eab", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "5d3f9ec73ab59fa1",
+        "325028c389484ce9",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -77,7 +77,7 @@ class RulesVersionTest {
     IPV6("ab95acc8c7fae006", EnumSet.range(Table.ADMIT6, Table.TARGET)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("1de8db6e38f92cb5"),
+    CONNECTIONS("7f52b5c3f15f5b2e"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");
