@@ -241,18 +241,20 @@ class Judge:
 
     def trials(self, request, low, high):
         """What the model makes of a request in each state that it may have met."""
-        homes, tried = {None, *(home(key_of(op)) for op in request["ops"])}, set()
-        for revision in range(low, high + 1):
+        homes = {None, *(home(key_of(op)) for op in request["ops"])}
+
+        def repeats(revision):
+            return revision > low and all(self.states[revision].get(h) is self.states[revision - 1].get(h) for h in homes)
+
+        # Other tenants seldom matter, so the states in which only they differ come last.
+        for revision in sorted(range(low, high + 1), key=repeats):
             state = self.states[revision]
-            mark = tuple(id(state.get(h)) for h in homes)
-            if mark not in tried:
-                tried.add(mark)
-                try:
-                    self.precondition(state, request)
-                    new, reached, _ = apply(state, request["ops"], revision + 1, self.deleted)
-                    yield state, new, reached, list(violations(new, state, reached))
-                except Refused as refusal:
-                    yield state, None, None, [refusal.args]
+            try:
+                self.precondition(state, request)
+                new, reached, _ = apply(state, request["ops"], revision + 1, self.deleted)
+                yield state, new, reached, list(violations(new, state, reached))
+            except Refused as refusal:
+                yield state, None, None, [refusal.args]
 
     def answers(self):
         self.claims, faults = [], self.by["fault"]

@@ -304,7 +304,7 @@ def apply(state, ops, revision, deleted, shown=lambda key: {}):
 def violations(state, before, reached):
     """What the manual forbids in the end state of a change."""
     homes = {home(key) for key in reached}
-    for tenant in state if None in homes else homes:
+    for tenant in state if None in homes else {None, *homes}:
         part, taken = state.get(tenant, {}), set()
         subnets = [(k, it) for k, it in part.items() if k[0] == "subnet"]
         for key, it in part.items():
