@@ -34,6 +34,8 @@ One commit passed the full run on a quiet machine, and then failed two tests in 
 - **The audit had found [a wait that was not counted](bugs/wait-to-be-parsed-is-not-counted.md).** With that fixed, one overload in five still had a late 429 on a machine with 126 runnable threads,
   where a trip through the log took over a second. CI had given the audit 100, since it ran beside the three lanes that start processes.
   It now runs at the start, beside the first lane, which yields its cores.
+- **The record twice called a right refusal wrong,** in about a dozen runs of one seed, whose requests differ with their timing. Its model took a resource for absent after a put with no fields.
+  And it skipped states in which only other tenants differed, though a change of an external network depends on those.
 
 So a pass says little about a test with a race in it, and a few passes do not say much more: these had passed every full run before.
 Running the suites over and over on a machine with twice as many runnable threads as cores is a cheap way to find such tests.
