@@ -36,6 +36,8 @@ One commit passed the full run on a quiet machine, and then failed two tests in 
   It now runs at the start, beside the first lane, which yields its cores.
 - **The record twice called a right refusal wrong,** in about a dozen runs of one seed, whose requests differ with their timing. Its model took a resource for absent after a put with no fields.
   And it skipped states in which only other tenants differed, though a change of an external network depends on those.
+- **`AssociationsTest` waited for the switches to rest while it flooded them.** That ends only if a gap in the flood is seen, and once none was for two minutes.
+  Under a flood the rack now waits half a second at most. The test's packet must still pass while the flood lasts.
 
 So a pass says little about a test with a race in it, and a few passes do not say much more: these had passed every full run before.
 Running the suites over and over on a machine with twice as many runnable threads as cores is a cheap way to find such tests.

@@ -105,7 +105,8 @@ class Rack:
         # An agent that waits for anything but its switch may have packets queued, or have no switch.
         agents = [each for host in self._hypervisors.values() for each in host.answerers()]
         wait_for(lambda: threads.all_asleep(watched, agents), 0.5)
-        if not wait_for(lambda: threads.all_asleep(watched), 120):
+        # Under a flood they rest only by luck.
+        if not self._floods and not wait_for(lambda: threads.all_asleep(watched), 120):
             raise RuntimeError("the switches never came to rest")
 
     def _waiting(self, seconds):
