@@ -1,6 +1,6 @@
 # Known faults and gaps
 
-The open bugs are the README's [known issues](../README.md#known-issues). Each has a file in [bugs/](bugs/README.md#open), and most have a test that is expected to fail.
+The open bugs are the [known issues](../docs/known-issues.md). Each has a file in [bugs/](bugs/README.md#open), and most have a test that is expected to fail.
 This page adds what has no such test: limits that follow from the design, misses of speed, and what was never tried.
 
 ## Limits
