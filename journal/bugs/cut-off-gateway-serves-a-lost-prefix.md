@@ -16,7 +16,7 @@ Prefixes have a table of their own, which the agent reads at other times. It cla
 
 **Cost** One broadcast every 2 s for each 64 prefixes.
 
-**What is left** [The old gateway's agent must run, and hear the claim](unlisted-gateway-without-agent-keeps-serving.md).
+**What is left** [The old gateway must hear the new one](unlisted-gateway-without-agent-keeps-serving.md).
 
 **Test** `CutOffGatewayTest.itYieldsToARestoredClusterThatHasOnlyItsPrefix` sends a real gateway such a claim, and fails without the fix. No test does it in a whole restore.
 `itYieldsAPrefixToItsHeir` has the failover, and `RivalsTest` the readings that are out of date.

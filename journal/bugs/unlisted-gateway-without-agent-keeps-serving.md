@@ -11,12 +11,12 @@ Before agents yielded to a restored cluster, the former tenant got 16 of 20 conn
 
 **What is fixed** Rules cannot read the list in a claim. So a restored cluster's gateways also send a notice for each address, as ARP with operation 25: once when they get it, and then four every 2 s in turn.
 Each gateway's agent leaves a `learn` rule behind, by which the switch itself shuts the router of an address that another cluster gives notice of. An agent that has run for 10 s lifts that, and goes by the claims.
+A notice for an IPv6 prefix has its 64 bits in ARP's two addresses, and no sender's MAC. One base rule joins the halves and looks the prefix up, and the same `learn` rule does the rest.
 
 **Not built** To hold every external network until every switch has confirmed the restore. [One dead hypervisor would then stop all allocations](../absent-switches.md#what-was-chosen), and a switch that was registered after the backup would still be missed.
 
-**What is left** The notices must reach the old gateway, and an agent of 0.6.0 must have run there since its switch started. They name no IPv6 prefix, since ARP's target holds 32 bits.
-A running agent [hears claims of prefixes](cut-off-gateway-serves-a-lost-prefix.md), but without it a prefix is shut only with one of its router's addresses. A notice for prefixes needs new rules, and was not tried.
+**What is left** The notices must reach the old gateway, and an agent of 0.6.0 must have run there since its switch started.
 So [the manual](../../docs/recovery.md#restore) still has the operator list such gateways again.
 
 **Test** `CutOffGatewayTest.withoutItsAgentItYieldsToARestoredClusterUntilTheAgentFindsThatGone` has a real switch obey a notice, and `RivalsTest` has a gateway send one. No test does both in one restore.
-In `CutOffGatewayTest`, `itYieldsAnAddressThoughItMissesTheNotice` and `itYieldsThatPrefixWithoutItsAgentToo` are expected to fail.
+In `CutOffGatewayTest`, `itYieldsThatPrefixWithoutItsAgentToo` does the same for a prefix, and `itYieldsAnAddressThoughItMissesTheNotice` is expected to fail.

@@ -29,7 +29,7 @@ class RulesVersionTest {
 
   /** A part of the output, and its digest. Blank lines let changes to neighbours merge. */
   enum Feature {
-    ADMISSION("8feb590eb887c8c4", Table.ENTER, Table.ADMIT),
+    ADMISSION("9eea5c269856b96c", Table.ENTER, Table.ADMIT),
 
     DHCP("6a330f345746151f", Table.LEASE, Table.DHCP, Table.MTU),
 

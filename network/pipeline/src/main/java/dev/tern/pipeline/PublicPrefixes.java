@@ -46,6 +46,10 @@ final class PublicPrefixes {
   private static final Slice HOP_LOW = Question.HOP6_LOW.all();
   private static final int LAST_ICMP_ERROR = 4;
 
+  /** A restored cluster's word that it has a prefix. The agent's rules then shut its router. */
+  private static final Match NOTICE =
+      Packets.ARP.with(MatchField.ARP_OP, Question.ARP_NOTICE).with(MatchField.ARP_SHA, 0);
+
   /** The link-local addresses of the outside MACs. */
   private static final Cidr OWN_LINK_LOCAL =
       Cidr.around(IpAddress.ofMac(Cidr.LINK_LOCAL, WayOut.OUTSIDE_MACS), 80);
@@ -57,6 +61,13 @@ final class PublicPrefixes {
     List<Rule> ways =
         List.of(
             Table.ADMIT6.rule(0, IP6, hop(IPV6_DST), find),
+            Table.ADMIT.rule(
+                1,
+                NOTICE,
+                Action.move(
+                    MatchField.ARP_SPA.all(), Question.HOP6_HIGH.slice(Integer.SIZE, Integer.SIZE)),
+                Action.move(MatchField.ARP_TPA.all(), Question.HOP6_HIGH.slice(0, Integer.SIZE)),
+                find),
             Table.OUTSIDE.rule(1, OUT, find),
             WayOut.beyond(Table.PREFIXES),
             Table.ENTRANCE.rule(

@@ -99,7 +99,10 @@ public enum Question {
   /** An operation of ARP that is set aside for experiments, and that hosts ignore. */
   public static final int ARP_CLAIM = 24;
 
-  /** The other such operation. By it, a restored cluster says that it has the target address. */
+  /**
+   * The other such operation. By it, a restored cluster says that it has the target address. If the
+   * sender's MAC is 0, the two addresses are the halves of an IPv6 prefix instead.
+   */
   public static final int ARP_NOTICE = 25;
 
   /**

@@ -8,6 +8,7 @@ import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.Association;
 import dev.tern.universal.Question;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -16,10 +17,15 @@ import java.util.stream.Stream;
 
 /**
  * Makes a gateway of a lost history yield while its agent is down. Rules cannot read the claims of
- * {@link Rivals}, so a restored cluster's gateways also send a notice for each address. An agent
- * leaves a rule behind by which the switch then shuts that address's router by itself.
+ * {@link Rivals}, so a restored cluster's gateways also send a notice for each address and prefix.
+ * An agent leaves a rule behind by which the switch then shuts its router by itself.
  */
 final class RestoreNotices {
+  /** The entry is an IPv4 address, or the high half of a prefix. */
+  record Notice(Address from, boolean prefix, long entry) {}
+
+  private static final int SENDERS_MAC_AT = 22;
+
   /** Each notice goes out when its address comes, and is repeated in its turn. */
   private static final int REPEATED_EACH_ROUND = 4;
 
@@ -32,7 +38,7 @@ final class RestoreNotices {
   private final Outbox out;
 
   /** The one that has waited longest comes first. */
-  private final SequencedSet<Address> noticed = new LinkedHashSet<>();
+  private final SequencedSet<Notice> noticed = new LinkedHashSet<>();
 
   private List<EncodedRule> shut = List.of();
   private List<EncodedRule> listening = List.of();
@@ -41,22 +47,30 @@ final class RestoreNotices {
     this.out = out;
   }
 
-  void send(long cluster, List<Address> addresses) {
-    noticed.retainAll(Set.copyOf(addresses));
-    Stream<Address> fresh = addresses.stream().filter(address -> !noticed.contains(address));
-    for (Address address :
+  void send(long cluster, List<Notice> all) {
+    noticed.retainAll(Set.copyOf(all));
+    Stream<Notice> fresh = all.stream().filter(notice -> !noticed.contains(notice));
+    for (Notice notice :
         Stream.concat(fresh, noticed.stream().limit(REPEATED_EACH_ROUND)).toList()) {
-      noticed.addLast(address);
-      out.toInterface(
-          address.mark(),
-          Headers.arp(
-              Headers.BROADCAST,
-              Question.ARP_NOTICE,
-              address.asker(),
-              0,
-              inAMac(cluster),
-              address.ip()));
+      noticed.addLast(notice);
+      out.toInterface(notice.from.mark(), frameOf(notice, cluster));
     }
+  }
+
+  private static byte[] frameOf(Notice notice, long cluster) {
+    int high = (int) (notice.entry >>> Integer.SIZE);
+    byte[] frame =
+        Headers.arp(
+            Headers.BROADCAST,
+            Question.ARP_NOTICE,
+            notice.from.asker(),
+            high,
+            inAMac(cluster),
+            (int) notice.entry);
+    if (notice.prefix) {
+      Arrays.fill(frame, SENDERS_MAC_AT, SENDERS_MAC_AT + 6, (byte) 0);
+    }
+    return frame;
   }
 
   /** Takes the rules of {@link Question#FLAGS}. */

@@ -24,6 +24,7 @@ import java.util.function.BiFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +74,11 @@ final class Rivals {
   private record Place(long mark, int bytes, long entry) {}
 
   /** A prefix's address has only the uplink's mark and the router's MAC. */
-  private record Held(Place place, Address address, long router, EncodedRule rule) {}
+  private record Held(Place place, Address address, long router, EncodedRule rule) {
+    RestoreNotices.Notice notice() {
+      return new RestoreNotices.Notice(address, place.bytes == Long.BYTES, place.entry);
+    }
+  }
 
   private record Clash(Place place, long cluster) {}
 
@@ -309,7 +314,9 @@ final class Rivals {
       List<Held> kept = kept(held);
       notices.listen(version.cluster);
       if (version.group >= LEAST_RESTORED_GROUP) {
-        notices.send(version.cluster, kept.stream().map(Held::address).toList());
+        notices.send(
+            version.cluster,
+            Stream.concat(kept.stream(), kept(prefixes).stream()).map(Held::notice).toList());
       }
       send(kept, Integer.BYTES, version);
     }

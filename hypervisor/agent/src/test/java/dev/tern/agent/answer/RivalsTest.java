@@ -74,11 +74,16 @@ class RivalsTest {
   @Test
   void onlyARestoredClustersGatewaySendsNoticesThatRulesCanRead() {
     String notice = "0001080006040019" + "1a7400000003" + "00000000" + "000000000007" + "00000003";
-    assertThat(ByteBufUtil.hexDump(out.bytes())).doesNotContain(notice);
+    String ofPrefix =
+        "0001080006040019" + "000000000000" + "20010db8" + "000000000007" + "0100000a";
+    rivals.prefixesAre(List.of(prefix(1, PREFIX)));
+    assertThat(ByteBufUtil.hexDump(out.bytes())).doesNotContain(notice, ofPrefix);
 
     standAt(1_800_000_000_000_000L, true);
 
-    assertThat(ByteBufUtil.hexDump(out.bytes())).containsOnlyOnce(notice);
+    assertThat(ByteBufUtil.hexDump(out.bytes()))
+        .containsOnlyOnce(notice)
+        .containsOnlyOnce(ofPrefix);
   }
 
   /** The claimant is then the one that lags. */

@@ -31,6 +31,9 @@ class CutOffGatewayTest extends AtAGateway {
   private static final String NOTICE_FOR_THE_FLOATING_IP =
       "ffffffffffff 1a74cb00711e 0806 0001080006040019 1a74cb00711e 00000000 000000000007 cb00711e";
 
+  private static final String NOTICE_FOR_THE_PREFIX =
+      "ffffffffffff 1a74cb007163 0806 0001080006040019 000000000000 20010db8 000000000007 0100000a";
+
   private static final String UPSTREAM6 = "2001:db8:ff::1";
   private static final String PREFIX = "2001:db8:100:a::";
   private static final String SIGN = "600dcafe";
@@ -167,7 +170,6 @@ class CutOffGatewayTest extends AtAGateway {
   }
 
   @Test
-  @KnownBug("unlisted-gateway-without-agent-keeps-serving")
   void itYieldsThatPrefixWithoutItsAgentToo() {
     Vm vm = publicGuest();
     String ip = vm.port().ip6();
@@ -175,12 +177,15 @@ class CutOffGatewayTest extends AtAGateway {
     site.withoutAgent(
         "hv-1",
         () -> {
-          send(RESTORED_CLAIM_OF_THE_PREFIX);
+          send(NOTICE_FOR_THE_PREFIX.replace("20010db8", "20010db9"));
+          send(NOTICE_FOR_THE_PREFIX.replace("0100000a", "0100000b"));
           vm.overheard();
-          Duration patience = Duration.ofSeconds((long) Site.PATIENCE_SECONDS);
-          boolean served = Waiting.until(patience, () -> enters(vm, ip));
-          KnownBugs.demand(() -> assertThat(served).isFalse());
+          awaitService(vm, ip);
+          send(NOTICE_FOR_THE_PREFIX);
+          Site.await("it is shut", () -> !enters(vm, ip) && !leaves(vm, ip));
         });
+
+    awaitService(vm, ip);
   }
 
   /** A guest on the gateway itself, in a public prefix. Its own stack has no IPv6. */
