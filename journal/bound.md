@@ -5,7 +5,7 @@
 These are all the runs on late code: 4,000 simulated switches, on a machine of 32 cores that ran nothing else. One controller of each layer was hit for 12 s. The checker passed in all 34.
 The later sections are older.
 
-### At the brief's load, and at twice that
+### At 2,000 changes a second, and at twice that
 
 `tern bench --scenario FAULT --rate RATE --duration 24s --hold 12s --seed SEED`. Every change was saved, and none got a 429.
 The first six rows have [the last fix of admission](bugs/cut-off-shard-gets-all-refused.md), but not the log's second fsync (`692a7d66`). The others are of `64933229`, which has both.
