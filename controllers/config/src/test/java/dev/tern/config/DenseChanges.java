@@ -83,6 +83,10 @@ public final class DenseChanges {
     op("put", Kind.FLOATING_IP, tenant, "floating_ip0")
         .put("external_network", "external_network0")
         .put("port", "port0");
+    if (chance(50)) {
+      op("put", Kind.PORT, tenant, "port2").put("subnet", "subnet0");
+      fillBalancer(op("put", Kind.LOAD_BALANCER, tenant, "load_balancer0"), true);
+    }
   }
 
   private void step(String tenant) {
@@ -165,12 +169,38 @@ public final class DenseChanges {
         maybe(put ? 0 : 50, () -> rules(op.putArray("remove_rules"), 3));
       }
       case PORT -> fillPort(op, needed);
+      case LOAD_BALANCER -> fillBalancer(op, put);
       case FLOATING_IP -> {
         maybe(needed, () -> op.put("external_network", name(Kind.EXTERNAL_NETWORK)));
         maybe(70, () -> op.put("port", nameOrNull(Kind.PORT)));
         maybe(20, () -> op.put("ip", outside()));
       }
     }
+  }
+
+  private void fillBalancer(ObjectNode op, boolean put) {
+    maybe(put ? 100 : 10, () -> op.put("port", pick("port2", "port2", name(Kind.PORT))));
+    maybe(
+        put ? 90 : 20,
+        () -> op.putArray("members").add("port0").add(pick("port1", name(Kind.PORT))));
+    maybe(
+        put ? 90 : 20,
+        () ->
+            op.putArray("listeners")
+                .addObject()
+                .put("protocol", pick("tcp", "tcp", "udp"))
+                .put("port", pick(80, 81))
+                .put("target_port", pick(80, 8080, null)));
+    maybe(
+        30,
+        () ->
+            op.putObject("health_check")
+                .put("protocol", pick("tcp", "http", null))
+                .put("port", pick(80, null))
+                .put("path", pick("/up", null)));
+    maybe(
+        put ? 0 : 70,
+        () -> names(op, pick("add_members", "remove_members", "found_down"), Kind.PORT));
   }
 
   private void fillPort(ObjectNode op, int needed) {

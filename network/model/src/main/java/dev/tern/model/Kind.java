@@ -19,7 +19,8 @@ public enum Kind implements StoredId {
   SUBNET(4, "subnets", FeatureLevel.FIRST, 10_000, Subnet::read),
   SECURITY_GROUP(5, "security-groups", FeatureLevel.FIRST, 10_000, SecurityGroup::read),
   PORT(6, "ports", FeatureLevel.FIRST, 128_000, Port::read),
-  FLOATING_IP(8, "floating-ips", FeatureLevel.GUESTS, 10_000, FloatingIp::read);
+  FLOATING_IP(8, "floating-ips", FeatureLevel.GUESTS, 10_000, FloatingIp::read),
+  LOAD_BALANCER(9, "load-balancers", FeatureLevel.REGION, 1_000, LoadBalancer::read);
 
   /** Every stored id is below this. */
   public static final int IDS = 63;

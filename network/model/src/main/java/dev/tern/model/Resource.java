@@ -20,7 +20,8 @@ public sealed interface Resource
         Subnet,
         SecurityGroup,
         Port,
-        FloatingIp {
+        FloatingIp,
+        LoadBalancer {
   /** The tenant that owns the switches and the external networks. */
   int SYSTEM_TENANT = 0;
 

@@ -3,6 +3,7 @@ package dev.tern.pipeline;
 import dev.tern.model.Extent;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.FloatingIp;
+import dev.tern.model.LoadBalancer;
 import dev.tern.model.Network;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -91,7 +92,7 @@ public final class Pipeline {
       case SecurityGroup group -> new GroupRecipe(group);
       case Network network -> new NetworkRecipe(network);
       case FloatingIp floating -> new FloatingIpRecipe(floating);
-      case Switch _, Tenant _, ExternalNetwork _ -> NO_RULES;
+      case Switch _, Tenant _, ExternalNetwork _, LoadBalancer _ -> NO_RULES;
     };
   }
 

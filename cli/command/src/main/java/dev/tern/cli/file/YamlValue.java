@@ -212,6 +212,11 @@ public record YamlValue(String file, int line, Node node, int depth) {
           .set("add_rules", properties.get("rules"))
           .set("remove_rules", properties.get("rules"));
     }
+    if (properties.has("members")) {
+      properties
+          .set("add_members", properties.get("members"))
+          .set("remove_members", properties.get("members"));
+    }
     properties.set(Avoided.MEMBER, Avoided.typeFor(kind).describe().apply(Form.ITEM));
     properties.putObject("if_revision").put("type", "integer");
     properties.putObject("revision").put("type", "integer");

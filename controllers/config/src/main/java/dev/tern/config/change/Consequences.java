@@ -60,6 +60,7 @@ final class Consequences {
         reachIpv6Subnets(drafts.of(Kind.NETWORK).get(i));
       }
     }
+    Balancers.reach(drafts, store);
   }
 
   /** Unlike other subnets, they repeat their router's outlet and depend on their network's MTU. */

@@ -24,6 +24,7 @@ import dev.tern.config.store.Catalog;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.Store;
 import dev.tern.model.Kind;
+import dev.tern.model.LoadBalancer;
 import dev.tern.model.Resource;
 import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
@@ -499,9 +500,12 @@ public final class Drafts {
    */
   private @Nullable Resource weigh(@Nullable Resource saved) {
     entries +=
-        saved instanceof SecurityGroup group
-            ? group.rules().size()
-            : saved instanceof Router router ? router.routes().size() : 0;
+        switch (saved) {
+          case SecurityGroup group -> group.rules().size();
+          case Router router -> router.routes().size();
+          case LoadBalancer balancer -> balancer.members().size() * balancer.listeners().size();
+          case null, default -> 0;
+        };
     if (entries > Limits.ENTRIES_PER_CHANGE && level >= FeatureLevel.MENDED) {
       throw new Refusal(
           Code.TOO_LARGE,

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Resolves the references of drafts against the change's end state. Every live draft must have its
  * key, and those of earlier kinds must be in the store.
  *
- * @param keptSlots the slots of shared addresses that drafted ports have and still need
+ * @param keptSlots the slots of shared addresses that drafted ports have and still need, and the
+ *     places of drafted balancers
  */
 public record Resolver(
     Store store,

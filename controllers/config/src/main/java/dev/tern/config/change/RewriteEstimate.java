@@ -9,6 +9,7 @@ import dev.tern.config.store.RuleEstimate;
 import dev.tern.config.store.Store;
 import dev.tern.config.table.SmallMap;
 import dev.tern.model.Kind;
+import dev.tern.model.LoadBalancer;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
@@ -27,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,6 +229,11 @@ final class RewriteEstimate {
         kept = sameAddress(old, now) || sameLocation(old, now) ? 1 : 0;
       } else if (continued instanceof SecurityGroup old && after instanceof SecurityGroup now) {
         spread(now.tenant(), now.key()).unchanged = 2L * RuleEstimate.filters(shared(old, now));
+      } else if (continued instanceof LoadBalancer old
+          && after instanceof LoadBalancer now
+          && store.sameFields(old.with(List.of()), now.with(List.of()))) {
+        count(withOtherMembers(old, now), withOtherMembers(now, old), null);
+        return;
       }
     }
     // A port that keeps its seats keeps most of its own rules.
@@ -240,7 +247,25 @@ final class RewriteEstimate {
     count(after, 1, kept);
   }
 
+  /** The balancer with only those members whose rules the other lacks. */
+  private static LoadBalancer withOtherMembers(LoadBalancer one, LoadBalancer other) {
+    Set<LoadBalancer.Member> same = new HashSet<>(other.members());
+    if (allDown(one) != allDown(other)) {
+      same.clear();
+    }
+    return one.with(one.members().stream().filter(member -> !same.contains(member)).toList());
+  }
+
+  private static boolean allDown(LoadBalancer balancer) {
+    return balancer.members().stream().allMatch(LoadBalancer.Member::down);
+  }
+
   private void countLocal(@Nullable Resource resource) {
+    if (resource instanceof LoadBalancer balancer) {
+      for (LoadBalancer.Member member : balancer.members()) {
+        member.seats().forEach(at -> local.addTo(at.switchKey(), RuleEstimate.perSeat(balancer)));
+      }
+    }
     List<Port.Binding> bindings = resource == null ? List.of() : resource.bindings();
     for (int i = 0; resource != null && i < bindings.size(); i++) {
       local.addTo(bindings.get(i).switchKey(), localRules(resource) / bindings.size());

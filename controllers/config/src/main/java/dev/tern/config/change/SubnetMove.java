@@ -74,6 +74,7 @@ final class SubnetMove {
       if (!(resource instanceof Port port
           && move.fits(port, range, gateway)
           && keepsItsPlace(state, port)
+          && !Balancers.anyNames(port, state.store)
           && !(move.shifts
               && state.levels.current() >= FeatureLevel.MENDED
               && Consequences.hasFollowers(PortSchema.IP, port, state.store)))) {

@@ -543,6 +543,8 @@ public final class Transaction {
     }
     if (kind == Kind.PORT) {
       ports.allocate(drafts.of(kind), resolver);
+    } else if (kind == Kind.LOAD_BALANCER) {
+      Balancers.prepare(drafts.of(kind), resolver);
     }
     // What the change left alone goes first, so that a clash is laid to an operation that made it.
     for (boolean written : new boolean[] {false, true}) {

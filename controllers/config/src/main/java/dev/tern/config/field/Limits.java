@@ -40,6 +40,8 @@ public final class Limits {
   public static final int ROUTES_PER_ROUTER = 1_000;
   public static final int PAIRS_PER_PORT = 10;
   public static final int EARLIER_SOURCES = 15;
+  public static final int LISTENERS = 16;
+  public static final int CHECK_PATH_LENGTH = 255;
   public static final int DNS_SERVERS = 5;
   public static final int HOST_ROUTES = 20;
   public static final int UPLINKS = 64;

@@ -35,7 +35,22 @@ public final class Literals {
 
   private static final int MARKED_NAME_LENGTH = 3 * Limits.NAME_LENGTH;
 
+  static final String URL_PATH = "/[!-~]*";
+
   private Literals() {}
+
+  /** It goes into a request's first line as it is. */
+  static String urlPath(String text) {
+    if (text.length() > Limits.CHECK_PATH_LENGTH) {
+      throw invalid("a path has at most " + Limits.CHECK_PATH_LENGTH + " characters");
+    }
+    if (!text.matches(URL_PATH)) {
+      throw invalid(
+          quote(text)
+              + " is not a path: start with /, and percent-encode spaces and all that is not ASCII");
+    }
+    return text;
+  }
 
   /**
    * A name, composed so that the two ways to type an accent give one name. Composing splits some

@@ -63,6 +63,11 @@ public record ValueType<T>(
       text(Literals::domain, name -> name, Wire::writeString, Wire::readString)
           .described(_ -> keyword("type", "string").put("maxLength", Limits.DOMAIN_LENGTH))
           .with("pattern", "^" + Literals.LABELS + "[.]?$");
+  public static final ValueType<String> URL_PATH =
+      text(Literals::urlPath, path -> path, Wire::writeString, Wire::readString)
+          .described(_ -> keyword("type", "string").put("maxLength", Limits.CHECK_PATH_LENGTH))
+          .with("pattern", "^" + Literals.URL_PATH + "$")
+          .example("/healthy");
   public static final ValueType<String> DESCRIPTION =
       text(Literals::description, text -> text, Wire::writeString, Wire::readString)
           .described(_ -> keyword("type", "string").put("maxLength", Limits.DESCRIPTION_LENGTH));
@@ -254,7 +259,7 @@ public record ValueType<T>(
         level);
   }
 
-  private ValueType<T> described(Function<Form, ObjectNode> schema) {
+  public ValueType<T> described(Function<Form, ObjectNode> schema) {
     return new ValueType<>(parse, print, encode, decode, schema, level);
   }
 

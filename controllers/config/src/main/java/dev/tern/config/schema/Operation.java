@@ -97,13 +97,15 @@ public record Operation(
     json.writeEndObject();
   }
 
-  /** Whether it disables a port or takes rules from a group, which shows without the state. */
+  /** Whether it disables a port or takes out rules or members, which shows without the state. */
   public boolean plainlyRevokes() {
     return verb == Verb.PATCH
         && switch (target.kind()) {
           case PORT -> !fields.getOr(PortSchema.ENABLED, true);
           case SECURITY_GROUP ->
               !fields.getOr(SecurityGroupSchema.REMOVE_RULES, List.of()).isEmpty();
+          case LOAD_BALANCER ->
+              !fields.getOr(LoadBalancerSchema.REMOVE_MEMBERS, List.of()).isEmpty();
           default -> false;
         };
   }

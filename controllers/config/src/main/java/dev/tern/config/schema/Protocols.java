@@ -8,7 +8,9 @@ import dev.tern.node.Json;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,6 +33,13 @@ final class Protocols {
           Protocols::decode,
           _ -> describe(),
           protocol -> COMMON.contains(protocol) ? FeatureLevel.FIRST : FeatureLevel.GUESTS);
+
+  /** For a field that then refuses the others. */
+  static final ValueType<Protocol> WITH_PORTS =
+      TYPE.described(
+          _ ->
+              Json.MAPPER.valueToTree(
+                  new TreeMap<>(Map.of("type", "string", "enum", List.of("tcp", "udp")))));
 
   private Protocols() {}
 

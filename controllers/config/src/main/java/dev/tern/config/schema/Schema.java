@@ -99,6 +99,7 @@ public abstract class Schema<R extends Resource> {
       case TENANT -> TenantSchema.INSTANCE;
       case EXTERNAL_NETWORK -> ExternalNetworkSchema.INSTANCE;
       case FLOATING_IP -> FloatingIpSchema.INSTANCE;
+      case LOAD_BALANCER -> LoadBalancerSchema.INSTANCE;
       case NETWORK -> NetworkSchema.INSTANCE;
       case ROUTER -> RouterSchema.INSTANCE;
       case SUBNET -> SubnetSchema.INSTANCE;

@@ -4,6 +4,7 @@ import dev.tern.config.table.SharedTable;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.FloatingIp;
 import dev.tern.model.IpAddress;
+import dev.tern.model.LoadBalancer;
 import dev.tern.model.Network;
 import dev.tern.model.Outlet;
 import dev.tern.model.Port;
@@ -35,6 +36,10 @@ public final class RuleEstimate {
   private static final int LOCAL_PER_OUTLET = 8;
   private static final int SHARED_PER_MTU = 2;
   private static final int SHARED_PER_SERVICES = 4;
+  private static final int SHARED_PER_BALANCER = 3;
+  private static final int SHARED_PER_MEMBER = 3;
+  private static final int LOCAL_PER_TARGET = 3;
+  private static final int LOCAL_PER_CHECK = 3;
   private static final int PER_GROUP6 = 5;
   private static final int LOCAL_PER_IP6 = 2;
   private static final int SHARED_PER_CIDR6 = 4;
@@ -218,6 +223,9 @@ public final class RuleEstimate {
       case Router router ->
           router.routes().size() + (router.outlet() == null ? 0 : SHARED_PER_OUTLET);
       case Network network -> network.mtuOrDefault() == Network.DEFAULT_MTU ? 0 : SHARED_PER_MTU;
+      case LoadBalancer balancer ->
+          SHARED_PER_BALANCER * (1 + balancer.listeners().size())
+              + SHARED_PER_MEMBER * balancer.members().size();
       case Switch _, Tenant _, ExternalNetwork _, SecurityGroup _, FloatingIp _ -> 0;
     };
   }
@@ -227,8 +235,19 @@ public final class RuleEstimate {
     if (resource instanceof Subnet subnet) {
       return subnet.outside() == null ? 0 : LOCAL_PER_PUBLIC6;
     }
+    if (resource instanceof LoadBalancer balancer) {
+      // An unbound member counts too, so that no limit refuses its binding.
+      return perSeat(balancer)
+          * balancer.members().stream().mapToInt(each -> Math.max(1, each.seats().size())).sum();
+    }
     return resource.bindings().size()
         * (resource instanceof Port port ? localRules(port) : localRules(Outlet.of(resource)));
+  }
+
+  /** What a balancer puts on a switch for each member there. */
+  public static int perSeat(LoadBalancer balancer) {
+    return LOCAL_PER_TARGET * balancer.listeners().size()
+        + (balancer.check() == null ? 0 : LOCAL_PER_CHECK);
   }
 
   private static int localRules(@Nullable Outlet outlet) {

@@ -191,7 +191,7 @@ public final class Store implements Resources {
     return id(resource.kind(), resource.key());
   }
 
-  static Kind kindOf(long id) {
+  public static Kind kindOf(long id) {
     return Operation.KINDS.get((int) (id >>> Integer.SIZE));
   }
 

@@ -1,0 +1,144 @@
+package dev.tern.config.schema;
+
+import dev.tern.config.field.Field;
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
+import dev.tern.model.Kind;
+import dev.tern.model.LoadBalancer;
+import dev.tern.model.LoadBalancer.End;
+import dev.tern.model.LoadBalancer.Member;
+import dev.tern.model.Port;
+import dev.tern.model.Subnet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the ports that a written balancer names, and gives them their places and slots. */
+public final class BalancedPorts {
+  final Port holder;
+  private final Written it;
+
+  /** What the balancer had before, by the port's key. */
+  private final Map<Integer, Member> former = new HashMap<>();
+
+  private final Map<Integer, Integer> formerPlaces = new HashMap<>();
+
+  BalancedPorts(Written it) {
+    this.it = it;
+    holder = (Port) it.saved(Kind.PORT, it.keyOf(LoadBalancerSchema.PORT));
+    if (it.continued() instanceof LoadBalancer old) {
+      old.members().forEach(member -> former.put(member.end().port(), member));
+      ends(old).forEach(end -> formerPlaces.put(end.port(), end.place()));
+    }
+  }
+
+  public static List<Claim> places(LoadBalancer balancer) {
+    return ends(balancer)
+        .map(end -> LoadBalancerSchema.PLACES.claim(end.port(), end.place()))
+        .toList();
+  }
+
+  private static Stream<End> ends(LoadBalancer balancer) {
+    return Stream.concat(
+        Stream.of(balancer.address()), balancer.members().stream().map(Member::end));
+  }
+
+  End address() {
+    if (holder.binding() != null) {
+      throw new Refusal(
+              Problem.Code.CONFLICT,
+              "port "
+                  + holder.name()
+                  + " cannot both hold a balancer's address and be bound to a switch")
+          .in(LoadBalancerSchema.PORT);
+    }
+    return end(holder, LoadBalancerSchema.PORT);
+  }
+
+  List<Member> members(boolean checked) {
+    List<Integer> keys = it.keysOf(LoadBalancerSchema.MEMBERS);
+    var free = freeSlots(keys).iterator();
+    List<Member> members = new ArrayList<>(keys.size());
+    for (int key : keys) {
+      var port = (Port) it.saved(Kind.PORT, key);
+      check(port);
+      Member old = former.get(key);
+      List<Port.Binding> seats = seats(port);
+      members.add(
+          new Member(
+              end(port, LoadBalancerSchema.MEMBERS),
+              old == null ? free.nextInt() : old.slot(),
+              seats,
+              seats.isEmpty() || isDown(port, old, checked)));
+    }
+    return List.copyOf(members);
+  }
+
+  private static List<Port.Binding> seats(Port port) {
+    Port.Binding at = port.binding();
+    Port.Binding next = port.migratingTo();
+    return at == null || !port.enabled()
+        ? List.of()
+        : next == null ? List.of(at) : List.of(at, next);
+  }
+
+  /** One that joins others must pass the check first. Those of a new balancer start together. */
+  private boolean isDown(Port port, @Nullable Member old, boolean checked) {
+    List<String> found = it.fields().get(LoadBalancerSchema.FOUND_DOWN);
+    if (found != null) {
+      return found.contains(port.name());
+    }
+    return old == null || old.seats().isEmpty() ? checked && it.continued() != null : old.down();
+  }
+
+  /** Those that the change frees come last. */
+  private IntStream freeSlots(List<Integer> staying) {
+    var used = new BitSet();
+    var freed = new BitSet();
+    former.forEach(
+        (key, member) -> {
+          used.set(member.slot());
+          freed.set(member.slot(), !staying.contains(key));
+        });
+    used.flip(0, LoadBalancer.SLOTS);
+    return IntStream.concat(used.stream(), freed.stream());
+  }
+
+  private void check(Port member) {
+    if (member.key() == holder.key()) {
+      throw Refusal.invalid("port " + member.name() + " holds the balancer's own address")
+          .in(LoadBalancerSchema.MEMBERS);
+    }
+    if (member.subnet() != holder.subnet() && networkOf(member) != networkOf(holder)) {
+      throw new Refusal(
+              Problem.Code.CONFLICT,
+              "port " + member.name() + " must be on the same network as port " + holder.name())
+          .in(LoadBalancerSchema.MEMBERS);
+    }
+  }
+
+  private int networkOf(Port port) {
+    return ((Subnet) it.referent(port, Kind.SUBNET, port.subnet())).network();
+  }
+
+  private End end(Port port, Field<?> field) {
+    Integer had = formerPlaces.get(port.key());
+    if (had != null) {
+      return End.of(port, had);
+    }
+    for (int place = 0; place < LoadBalancer.PLACES; place++) {
+      if (it.mayTake(LoadBalancerSchema.PLACES.claim(port.key(), place))) {
+        return End.of(port, place);
+      }
+    }
+    throw new Refusal(
+            Problem.Code.TOO_LARGE,
+            "at most " + LoadBalancer.PLACES + " balancers may name port " + port.name())
+        .in(field);
+  }
+}
