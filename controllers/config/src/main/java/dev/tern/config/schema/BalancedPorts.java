@@ -93,7 +93,9 @@ public final class BalancedPorts {
     if (found != null) {
       return found.contains(port.name());
     }
-    return old == null || old.seats().isEmpty() ? checked && it.continued() != null : old.down();
+    return (old == null || old.seats().isEmpty())
+        ? (checked && it.continued() != null)
+        : old.down();
   }
 
   /** Those that the change frees come last. */
