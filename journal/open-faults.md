@@ -49,20 +49,17 @@ These have no test yet.
 
 ## Speed
 
-None of this was worked on for 0.5.0. [bound](bound.md) has its runs at and above the brief's load.
+The current figures and their misses are in [performance](../docs/performance.md) and [scaling](../docs/scaling.md). [rate](rate.md) and [region](region.md) give the causes.
+These misses are of 0.4.0, and have not been measured since:
 
-- The misses on one machine are in [figures-0.4.0](figures-0.4.0.md), and those on many in [ten-times](ten-times.md).
-- An input controller stalls for up to seconds while its heap grows on a virtual machine. At ten times the size that sets the p99, and the thread for confirmations is two thirds full.
-- The controllers take 2.3 times the floor's cores. On 55 machines the p99 is two to four times the floor's, and far more if some machines of switches are short of CPU.
 - Beside bullies, changes on other switches took up to 1.06 s, where 500 ms is wanted. Of eight simultaneous moves of 19,900 ports on the same switches, most get a 429.
 - Applying a change takes 14 µs at 1.5 million ports, where 10 is wanted: see [state-as-bytes](state-as-bytes.md).
-- A cluster is slow in its first seconds, and for six seconds after killed controllers return: see [cheap-groups](cheap-groups.md).
 - On real Open vSwitch, the first packet takes 28 ms and a hypervisor 3.4% of a core, where 25 and 3 are wanted: see [binding](binding.md).
 - Changes that are sent to an input controller on a slow path still pay its delay.
 
 ## Never tried
 
-- Guests were namespaces and taps, never libvirt or QEMU. Nor were vhost-user, or Open vSwitch before 3.0, tried.
+- Guests were namespaces, taps, and Debian under emulated QEMU. Neither libvirt nor a real Nova was tried, nor vhost-user, nor Open vSwitch before 3.0.
 - The controllers' units have never run under systemd.
 - `tools/kernel-test` has never run in one piece. Class by class, all but three passed on 0.5.0's last rules (`c182e154`), at commits from that one to `d50d84be`, while the controllers and the agent still changed.
   That includes SCTP and keepalived. The tests that run only on request in `ForwardingTest` and `LiveMigrationTest` were left out.
@@ -71,5 +68,5 @@ None of this was worked on for 0.5.0. [bound](bound.md) has its runs at and abov
   They include the holds on devices, the wait after a restart that no agent saw, and a gateway that yields. `AssociationsTest` does not run there, and the upgrade from 0.5.0 has run only in user space.
 - The packet model has never finished a run on the kernel datapath, and [missed three of 16 old bugs](packet-model.md#bugs-that-it-finds-again).
 - No procedure of `testing/manual` goes on from an absent member that has the changes [and is not elected](../docs/recovery.md#the-log-has-gone-back).
-- 0.5.0 has run on one machine only.
+- On separate machines the switches were always simulated, so no packet has crossed a physical network.
 - The audit does not try `up`. JRaft itself is never simulated, and neither the gate's simulation nor its model has unsynced names in a folder.
