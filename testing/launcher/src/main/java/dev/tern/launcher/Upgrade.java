@@ -38,7 +38,6 @@ public final class Upgrade {
       Resize.startTier(cluster, chaos, spec, Resize.newTier(cluster, spec));
       Takeover.awaitWritten(client, excused, new ProgressNotes(progress));
       Resize.finish(cluster, chaos, oldTier);
-      attachAgain(cluster); // Now that the rules are this release's, the guard of 0.3.0 can go.
     }
   }
 

@@ -5,10 +5,8 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.ExpiringNote;
 import dev.tern.openflow.FlowCommand;
 import dev.tern.openflow.FlowEvent;
-import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
-import dev.tern.openflow.Rule;
 import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.AgentReport;
 import dev.tern.universal.InterfaceMap;
@@ -48,7 +46,6 @@ public final class MapWatch {
   private @Nullable Sighting reported;
   private boolean asked;
   private boolean askAgain;
-  private boolean seeding;
 
   /** Open vSwitch before 3.0 has no monitor, so its map is read at each tick. */
   private boolean unmonitored;
@@ -85,11 +82,6 @@ public final class MapWatch {
       case Reply.Edits edits when edits.events().stream().anyMatch(MapWatch::mayChangeMap) -> {
         read();
         return false;
-      }
-      case Reply.Bundle _ when seeding -> {
-        seeding = false;
-        entries = null;
-        read();
       }
       case Reply.Flows flows when flows.xid() == XID -> reading.addAll(flows.rules());
       case Reply.Barrier(int xid) when xid == XID -> finishReading();
@@ -151,7 +143,7 @@ public final class MapWatch {
     }
     Set<Long> plugged = new HashSet<>();
     entries.forEach(entry -> plugged.add(entry.mark()));
-    report(new Sighting(seeding ? null : plugged, trouble(entries)));
+    report(new Sighting(plugged, trouble(entries)));
   }
 
   private @Nullable String trouble(List<Entry> fitting) {
@@ -178,47 +170,5 @@ public final class MapWatch {
 
   private @Nullable SwitchPort at(int number) {
     return ports.get(number);
-  }
-
-  /**
-   * What the bundle that takes a switch over must add, so that no guest loses a packet. Release
-   * 0.3.0 moved each interface to its seat's number, and named its mark in a cookie of table 0. So
-   * an interface gets only the port that those rules give it already.
-   *
-   * <p>The version cannot tell whose rules they are, since a claim raises it and changes no rule.
-   *
-   * @param table as the switch lists it, before the bundle
-   */
-  public List<EncodedRule> seed(List<EncodedRule> table) {
-    List<Rule> entrance =
-        table.stream()
-            .filter(each -> each.table() == 0)
-            .flatMap(each -> each.respelled().decode().stream())
-            .toList();
-    if (entrance.stream().anyMatch(InterfaceMap::calledBy)) {
-      return List.of();
-    }
-    List<EncodedRule> seeds = new ArrayList<>();
-    for (Rule rule : entrance) {
-      SwitchPort port = at((int) rule.match().value(MatchField.IN_PORT));
-      if (port != null && givesSeat(rule) && !port.muted()) {
-        Entry device = Entry.ofDevice(port, rule.cookie());
-        seeds.addAll(
-            (device.fits(port) ? device : Entry.madeBySwitch(port, rule.cookie())).rules());
-      }
-    }
-    if (!entrance.isEmpty()) {
-      seeding = true;
-      look();
-    }
-    return seeds;
-  }
-
-  /** It was the rule for a port's ARP requests. A rule that was added by hand may have a cookie. */
-  private static boolean givesSeat(Rule rule) {
-    long mac = rule.match().value(MatchField.ETH_SRC);
-    return rule.cookie() != Seat.UNMARKED
-        && mac != 0
-        && rule.match().value(MatchField.ARP_SHA) == mac;
   }
 }

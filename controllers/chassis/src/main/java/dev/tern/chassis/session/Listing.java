@@ -15,9 +15,6 @@ final class Listing {
 
   final List<EncodedRule> versionTable = new ArrayList<>(1);
 
-  /** Table 0, as listed. */
-  final List<EncodedRule> entrance = new ArrayList<>(0);
-
   private final @Nullable TableComparison comparison;
   private int rules;
   private long heldBytes;
@@ -40,7 +37,6 @@ final class Listing {
       kept = versionTable.add(asListed.respelled());
     } else if (comparison != null) {
       kept = !comparison.listed(asListed);
-      kept |= table == 0 && entrance.add(asListed);
     }
     heldBytes += kept ? Job.LISTED_BYTES + asListed.bytes().length : 0;
   }

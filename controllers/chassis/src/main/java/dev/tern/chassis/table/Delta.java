@@ -67,12 +67,6 @@ public final class Delta {
     return new Delta(first, tenants.values().intStream().sum(), ownDeletes, shared, ownAdds);
   }
 
-  public Delta adding(List<EncodedRule> more) {
-    var adds = new ArrayList<>(ownAdds);
-    adds.addAll(more);
-    return new Delta(masks, masked, ownDeletes, shared, adds);
-  }
-
   /**
    * Encodes what is shared, so that the thread that sends it only copies. A page is small, and is
    * encoded while the switch reads those before it.
