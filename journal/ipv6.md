@@ -26,9 +26,9 @@ To send them only to switches with IPv6, the chassis layer would have to count t
 
 - **Packet Too Big never reached the sender of fragments,** for two reasons that the packet model found in its first rounds. The user-space tracker calls an error invalid
   if it quotes a fragment, so the agent now leaves the fragment header out of its quote. And an error for a server is judged by a note that only a whole reply
-  leaves. IPv4 never needed one there, since its fragments are cut again. With no note, any IPv6 rule of that direction now lets the error in.
-- **The note holds 32 bits of address.** The first design passed every Packet Too Big for a connection that the port owns. Now it takes a rule with a range, which is [still too much](bugs/ipv6-errors-go-by-their-source.md).
-- **An alias is no identity.** A port can change its IPv4 address while an IPv6 connection lasts, so a noted alias may be another port's. It now says only whether the peer was a port.
+  leaves. IPv4 never needed one there, since its fragments are cut again. Waiving the rules where there was no note [leaked](bugs/packet-too-big-outlives-a-revocation.md).
+- **The note holds 32 bits of address.** The first design passed every Packet Too Big for a connection that the port owns. The second took a rule with a range, which was [still too much](bugs/ipv6-errors-go-by-their-source.md). Now the agent reads the address from the quoted packet.
+- **An alias is no identity.** A port can change its IPv4 address while an IPv6 connection lasts, so a noted alias may be another port's. A filtered port no longer goes by it.
 - **An unknown alias must lie in its subnet.** The check for forged sources asks whether the alias is on one of the router's networks, so a free address stands for its subnet's last.
 - **A later fragment does not show its protocol.** The tracker tells it for associations. A router's ping is not tracked, so it sends any later fragment back to a sender that may ping.
 

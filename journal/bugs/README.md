@@ -11,13 +11,11 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
-- [ipv6-errors-go-by-their-source](ipv6-errors-go-by-their-source.md): An IPv6 error for a server is not judged exactly as its connection
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member or witness is in reach
 - [openers-fragments-teach-no-gateway](openers-fragments-teach-no-gateway.md): A gateway learns no opener from the fragments of a switch that has forgotten too
-- [packet-too-big-outlives-a-revocation](packet-too-big-outlives-a-revocation.md): A revoked IPv6 client can still send its server Packet Too Big
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): On the kernel datapath, a GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
@@ -162,6 +160,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [installed-is-forgotten-at-chassis-restart](installed-is-forgotten-at-chassis-restart.md): After a restart of the chassis controllers, an installed change read as not installed
 - [interface-ids-with-one-mark](interface-ids-with-one-mark.md): Two ports could have interface ids that rules cannot tell apart
 - [internal-device-reads-as-up](internal-device-reads-as-up.md): An internal device that was set down read as up
+- [ipv6-errors-go-by-their-source](ipv6-errors-go-by-their-source.md): An IPv6 error for a server is not judged exactly as its connection
 - [kept-answers-outgrow-a-small-heap](kept-answers-outgrow-a-small-heap.md): The room for kept answers did not shrink with the heap
 - [kernel-drops-errors-to-the-outside](kernel-drops-errors-to-the-outside.md): On the kernel datapath, ICMP errors about a connection to the outside never left
 - [late-fragments-end-an-heirs-flows](late-fragments-end-an-heirs-flows.md): Late fragments for a former port ended its heir's flows through the router's address
@@ -182,6 +181,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [local-switch-taken-for-the-kernels](local-switch-taken-for-the-kernels.md): On a local cluster's switches, a peer reached all of a guest's SCTP ports
 - [local-upgrade-empties-switches](local-upgrade-empties-switches.md): `tern upgrade` emptied every switch of a local cluster
 - [long-pause-applies-change-again](long-pause-applies-change-again.md): A member that was paused for 11 minutes applied a retried change again
+- [packet-too-big-outlives-a-revocation](packet-too-big-outlives-a-revocation.md): A revoked IPv6 client can still send its server Packet Too Big
 - [removed-nodes-take-the-cluster-back](removed-nodes-take-the-cluster-back.md): Removed nodes took the cluster back
 - [repeated-revocation-needs-room](repeated-revocation-needs-room.md): With no room for answers, a repeated revocation gets a 429
 - [long-revocation-waits-for-room](long-revocation-waits-for-room.md): A tenant that has filled twice its room for kept answers cannot take a rule from a large group

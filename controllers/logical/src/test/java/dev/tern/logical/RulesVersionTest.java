@@ -53,11 +53,11 @@ class RulesVersionTest {
     SHARED_ADDRESSES("dd22fcb8f6a73a2a", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
-        "59f783f6ccda2f01", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
+        "a9a77628cdd88c3c", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
     SIZES("ab228d8414bf2b04", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
-    QUESTIONS("5cda4195d3d30eab", Table.ASK, Table.ASKED, Table.RESUME),
+    QUESTIONS("6e567914c81a16c4", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
         "325028c389484ce9",
@@ -77,7 +77,7 @@ class RulesVersionTest {
     IPV6("ab95acc8c7fae006", EnumSet.range(Table.ADMIT6, Table.TARGET)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("7f52b5c3f15f5b2e"),
+    CONNECTIONS("a67566a2cd4a0597"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

@@ -14,7 +14,10 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.universal.Question;
+import dev.tern.universal.Quote;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * ICMP errors that go the way of the first packet that the tracker saw, such as those for a server.
@@ -24,10 +27,9 @@ import java.util.List;
  * leaves a note in the high half of the label, from which today's rules judge the error. It has
  * only the server's port, since reading the client's would cost a cache miss for each.
  *
- * <p>Of an IPv6 address it holds only the alias. So a rule's range is held against the error's own
- * source, and is waived for a Packet Too Big, which any router on the way may have to send.
- * Fragments leave no note and may yet be too big, so with no note any IPv6 rule of the connection's
- * direction lets that error in.
+ * <p>The note has no room for an IPv6 address. An error from the port is addressed to it. One for
+ * the port may come from any router, so the agent reads its {@link Quote}, and hands it back to the
+ * filter. No registers are free to take that across the tracker, but the stack is.
  */
 final class IcmpErrors {
   private static final Match UNREADABLE =
@@ -38,13 +40,57 @@ final class IcmpErrors {
   private static final Slice NOTED_SERVICE = inNote(32, 16);
   private static final Slice NOTED_PROTOCOL = inNote(48, 8);
 
-  private static final int PACKET_TOO_BIG = 2;
+  private static final List<Slice> QUOTE =
+      List.of(Quote.REMOTE_HIGH, Quote.REMOTE_LOW, Quote.OWN_SERVICE, Quote.REMOTE_SERVICE);
+  private static final List<Action> KEEP_QUOTE =
+      QUOTE.stream().<Action>map(Action.Push::new).toList();
+
+  /** An error that is back from the agent. Its remote address is loaded once for all groups. */
+  static final Match READ = Twins.twin(UNREADABLE).and(Register.QUOTE_READ.is(1));
+
+  private static final List<Action> LOAD_QUOTE =
+      Stream.concat(QUOTE.reversed().stream().map(Action.Pop::new), KEEP_QUOTE.stream()).toList();
 
   private IcmpErrors() {}
 
   static List<Rule> base() {
-    Match inbound6 = Packets.IP6.and(INBOUND.is(1));
-    Match tooBig = inbound6.and(Packets.icmp6(PACKET_TOO_BIG));
+    return Stream.concat(byTheNote().stream(), byTheQuote().stream()).toList();
+  }
+
+  private static List<Rule> byTheQuote() {
+    Match unread =
+        Twins.twin(UNREADABLE)
+            .and(INBOUND.is(1))
+            .and(Register.FILTERED.is(1))
+            .and(Register.QUOTE_READ.is(0));
+    return List.of(
+        Table.ROLE.rule(11, unread.and(Register.FRAGMENTED.is(0)), Asking.ask(Question.QUOTE)),
+        // An honest error fits every link.
+        Table.ROLE.rule(11, unread.and(Register.FRAGMENTED.is(1))),
+        Table.RESUME.rule(
+            0,
+            Register.QUESTION.is(Question.QUOTE.code()),
+            KEEP_QUOTE,
+            Register.QUESTION.set(0),
+            Register.QUOTE_READ.set(1),
+            Register.SURE.set(0),
+            Table.FILTER.call()),
+        Table.QUOTED.rule(1, READ, LOAD_QUOTE, ADDRESS.set(Aliases.NONE), Table.ALIAS.call()),
+        checking(0, Quote.REMOTE_SERVICE),
+        checking(1, Quote.OWN_SERVICE));
+  }
+
+  private static Rule checking(int ingress, Slice service) {
+    return Table.CHECK.rule(
+        SecurityGroups.ERROR_PRIORITY + 2,
+        READ.and(Register.INGRESS.is(ingress)),
+        LOAD_QUOTE,
+        SERVICE_PORT.copyFrom(service),
+        Table.DIGITS.call(),
+        Table.GROUPS.call());
+  }
+
+  private static List<Rule> byTheNote() {
     return List.of(
         noting(0),
         noting(1),
@@ -52,15 +98,6 @@ final class IcmpErrors {
         Table.QUOTED_END.rule(UNREADABLE.and(INBOUND.is(0)), ADDRESS.copyFrom(MatchField.IP_DST)),
         Table.QUOTED_END.rule(
             UNREADABLE.and(INBOUND.is(1)).and(ADDRESS.is(0)), ADDRESS.copyFrom(MatchField.IP_SRC)),
-        // A port may have another alias by now. It alone can send an error about its connection.
-        Table.QUOTED_END.rule(1, inbound6, Aliases.onNetwork(MatchField.IPV6_SRC)),
-        Table.QUOTED_END.rule(2, inbound6.and(ADDRESS.is(Aliases.NONE))),
-        Table.QUOTED_END.rule(3, tooBig.and(ADDRESS.is(Aliases.NONE)), Register.UNPLACED.set(1)),
-        Table.QUOTED_END.rule(
-            3,
-            tooBig.and(ADDRESS.is(0)),
-            Aliases.onNetwork(MatchField.IPV6_SRC),
-            Register.UNPLACED.set(1)),
         Table.CHECK.rule(
             SecurityGroups.ERROR_PRIORITY,
             UNREADABLE.and(NOTED.is(1)),

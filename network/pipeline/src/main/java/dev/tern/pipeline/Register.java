@@ -9,6 +9,7 @@ import dev.tern.openflow.Slice;
 import dev.tern.universal.Association;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
+import dev.tern.universal.Quote;
 
 /**
  * What the pipeline keeps beside a packet. All are 0 when it enters a switch. One that shares bits
@@ -56,9 +57,9 @@ public enum Register {
   UNREAD(Association.UNREAD, "The tracker does not read its ports, so the agent must"),
   PORTS_SEEN(Association.PORTS_SEEN, "The tracker has read them after all"),
   STRANGER(Association.STRANGER, "Such a packet may be refused, and its sender has had no answer"),
-  UNPLACED(
+  QUOTE_READ(
       MatchField.REG4.slice(26, 1),
-      "It is a Packet Too Big, and its connection's remote address cannot be read"),
+      "It is an IPv6 error, and the stack holds the connection that it quotes"),
   GROUP(MatchField.REG5.all(), "The key of the port's group being tried. IPv6 sets the top bit"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
   MEASURED_IN(
@@ -68,7 +69,7 @@ public enum Register {
       MatchField.REG7.slice(0, 16),
       "The port number that the opener called, or its ICMP type and code"),
   MTU(Question.MTU, "An MTU, for the agent"),
-  PROTOCOL(MatchField.REG7.slice(16, 8), "The connection's IP protocol"),
+  PROTOCOL(Quote.PROTOCOL, "The connection's IP protocol"),
   INGRESS(Association.SERVING, "The remote end opened the connection"),
   OWNER(Question.OWNER, "The port's key, with which its connections are marked"),
   REVERSED(MatchField.REG2.slice(31, 1), "The first packet that the tracker saw was a reply"),
@@ -88,8 +89,8 @@ public enum Register {
       "All four digits in unary; at a gateway, the high half of an IPv6 next hop"),
   LABEL_MARK(
       InterfaceMap.MARK.all(), "The hash of an interface's label, as a packet enters or leaves"),
-  LEFT(MatchField.XREG6.all(), "One side of a comparison, or the high half of an IPv6 address"),
-  RIGHT(MatchField.XREG7.all(), "The other side, or the low half");
+  LEFT(Quote.REMOTE_HIGH, "One side of a comparison, or the high half of an IPv6 address"),
+  RIGHT(Quote.REMOTE_LOW, "The other side, or the low half");
 
   @SuppressWarnings("ImmutableEnumChecker") // A slice is a record of an enum and two numbers.
   private final Slice slice;

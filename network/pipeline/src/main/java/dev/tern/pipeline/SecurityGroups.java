@@ -14,7 +14,6 @@ import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Allow rules. They name groups and never members: a packet is tried once for each pair of a group
@@ -39,7 +38,7 @@ final class SecurityGroups {
   static final int ERROR_PRIORITY = 2;
 
   /** What a group may have once for IPv6, besides the rules of its entries. */
-  static final int MOST_PER_GROUP6 = 5;
+  static final int MOST_PER_GROUP6 = 1;
 
   private static final Slice FOR_IPV6 = Register.GROUP.bits(Integer.SIZE - 1, 1);
 
@@ -71,6 +70,7 @@ final class SecurityGroups {
     rules.add(loadingRemote(2, Packets.IP6.and(Register.INBOUND.is(1)), MatchField.IPV6_SRC));
     rules.add(loadingRemote(3, error.and(Register.FIRST_INBOUND.is(0)), MatchField.CT_IPV6_DST));
     rules.add(loadingRemote(3, error.and(Register.FIRST_INBOUND.is(1)), MatchField.CT_IPV6_SRC));
+    rules.add(loadingRemote(4, IcmpErrors.READ, List.of()));
     for (int ingress = 0; ingress <= 1; ingress++) {
       for (int firstInbound = 0; firstInbound <= 1; firstInbound++) {
         rules.add(
@@ -86,12 +86,12 @@ final class SecurityGroups {
   }
 
   private static Rule loadingRemote(int priority, Match match, MatchField remote) {
+    return loadingRemote(priority, match, Aliases.load(remote));
+  }
+
+  private static Rule loadingRemote(int priority, Match match, List<Action> load) {
     return Table.GROUP.rule(
-        priority,
-        match.with(FOR_IPV6, 0),
-        Aliases.load(remote),
-        Action.set(FOR_IPV6, 1),
-        Table.GROUP.call());
+        priority, match.with(FOR_IPV6, 0), load, Action.set(FOR_IPV6, 1), Table.GROUP.call());
   }
 
   private static Rule service(int reversed, MatchField port) {
@@ -115,8 +115,7 @@ final class SecurityGroups {
     boolean ingress = rule.direction() == SecurityGroup.Direction.INGRESS;
     boolean ipv6 = rule.family() == IpAddress.Family.IPV6;
     Match own = Register.GROUP.is(group.key() | (ipv6 ? FOR_IPV6.mask() : 0));
-    Match direction = own.and(Register.INGRESS.is(ingress ? 1 : 0));
-    Match match = direction;
+    Match match = own.and(Register.INGRESS.is(ingress ? 1 : 0));
     if (!rule.protocol().equals(SecurityGroup.Protocol.ANY)) {
       boolean icmp6 = ipv6 && rule.protocol().equals(SecurityGroup.Protocol.ICMP);
       match = match.and(Register.PROTOCOL.is(icmp6 ? Packets.ICMP6 : rule.protocol().number()));
@@ -148,17 +147,7 @@ final class SecurityGroups {
     if (ingress && rule.protocol().equals(SecurityGroup.Protocol.UDP) && !rule.allPorts()) {
       rules.add(loadingPort(own));
     }
-    if (ipv6) {
-      rules.add(waiver(direction, remote));
-    }
     return rules;
-  }
-
-  /** See {@link IcmpErrors}. A group has at most two for each direction. */
-  private static Rule waiver(Match direction, @Nullable Cidr remote) {
-    Match lacking = remote != null && remote.prefix() > 0 ? Match.ANY : Register.NOTED.is(0);
-    return Table.ALLOW.rule(
-        direction.and(Register.UNPLACED.is(1)).and(lacking), Register.ALLOWED.set(1));
   }
 
   /** The same for all of a group's rules that need it. */

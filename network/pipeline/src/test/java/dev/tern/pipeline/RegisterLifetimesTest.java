@@ -77,14 +77,16 @@ class RegisterLifetimesTest {
               ""),
           new Lifetime(
               Register.LEFT,
-              "FORWARD ROUTE TARGET GROUP FILTER CONNECTION ORIENT QUOTED_END ROLE DEPART ENTRANCE INWARD SOURCE",
+              "FORWARD ROUTE TARGET GROUP FILTER CONNECTION ORIENT QUOTED QUOTED_END ROLE DEPART ENTRANCE INWARD SOURCE",
               "ALIAS SUBNET6",
               ""),
+          // A quote passes through it, from the agent to the stack and on each reading.
+          new Lifetime(Register.LEFT, "QUOTED CHECK", "RESUME QUOTED CHECK", ""),
           // An address is also looked up while no group is being tried, and then no allow rule
           // matches.
           new Lifetime(
               Register.LEFT,
-              "GROUP",
+              "GROUP CHECK",
               "ALLOW",
               "ENTRANCE FILTER LOCATE PEERS ROLE SHARER SIZED TRACKED"));
 

@@ -45,6 +45,8 @@ public enum Question {
    * note is a guest's {@link Lease6}, or one byte for an uplink.
    */
   SOLICITED(11),
+  /** An IPv6 error has come for a port, and rules cannot read its {@link Quote}. */
+  QUOTE(12),
   /**
    * Never asked. In {@link #QUIET}, the agent counts a packet from the port with this mark, or from
    * the outside {@link #ADDRESS} behind that uplink. A port's address is 0.

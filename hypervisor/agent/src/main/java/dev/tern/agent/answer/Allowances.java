@@ -45,6 +45,7 @@ final class Allowances {
         switch (question) {
           case ASSOCIATION -> like(packet, Question.ASKER, Question.CODE, Association.STRANGER);
           case ORPHAN -> like(packet, Question.ASKER, Question.CODE);
+          case QUOTE -> like(packet, Question.ASKER, Question.CODE, Question.NETWORK);
           case SOLICITED -> like(packet, Question.ASKER, Question.CODE, MatchField.IN_PORT.all());
           default -> like(packet, Question.ASKER);
         };
@@ -106,7 +107,7 @@ final class Allowances {
       case DHCP, ORPHAN -> 50_000;
       case ANNOUNCED, HOLDS -> 10_000;
       case SOLICITED -> 2_000;
-      case ASSOCIATION -> 200;
+      case ASSOCIATION, QUOTE -> 200;
       default -> 1_000;
     };
   }

@@ -46,13 +46,24 @@ record Packet6(
 
   /** It passes over the same extension headers as Open vSwitch. One that is cut short throws. */
   static Packet6 in(byte[] bytes) {
-    ByteBuf frame = Unpooled.wrappedBuffer(bytes).skipBytes(Headers.IP + Integer.BYTES);
-    int length = frame.readUnsignedShort();
-    int next = frame.readUnsignedByte();
-    int hopLimit = frame.readUnsignedByte();
-    var from = new End(Headers.mac(frame, Headers.SOURCE_MAC), readAddress(frame));
-    var to = new End(Headers.mac(frame, 0), readAddress(frame));
-    ByteBuf rest = frame.readSlice(length);
+    ByteBuf frame = Unpooled.wrappedBuffer(bytes);
+    int length = HEADER_BYTES + frame.getUnsignedShort(Headers.IP + Integer.BYTES);
+    return read(
+        frame.slice(Headers.IP, length),
+        Headers.mac(frame, Headers.SOURCE_MAC),
+        Headers.mac(frame, 0));
+  }
+
+  /** As much of a packet as this error quotes. Like a tracker, it ignores the quoted length. */
+  Packet6 quoted() {
+    return read(payload.slice().skipBytes(Long.BYTES), to.mac, from.mac);
+  }
+
+  private static Packet6 read(ByteBuf rest, long fromMac, long toMac) {
+    int next = rest.skipBytes(Integer.BYTES + Short.BYTES).readUnsignedByte();
+    int hopLimit = rest.readUnsignedByte();
+    var from = new End(fromMac, readAddress(rest));
+    var to = new End(toMac, readAddress(rest));
     long fragment = 0;
     int fragmentBytes = 0;
     while ((fragment & FRAGMENT_OFFSET) == 0) {

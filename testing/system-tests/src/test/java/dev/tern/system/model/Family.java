@@ -25,6 +25,11 @@ public interface Family extends Feature {
   /** The address of a subnet's gateway, or "" if it lacks this family. */
   String gateway(JsonNode subnet);
 
+  /** Whether an error reaches a filtered server only through its switch's agent. */
+  default boolean errorsNeedAnAgent() {
+    return false;
+  }
+
   /** Whether a router may cut its packets into fragments. */
   boolean isCutOnTheWay();
 

@@ -36,10 +36,7 @@ public final class Groups {
   }
 
   static boolean letIn(Way way, boolean reply, Service service) {
-    return letIn(way, reply, service, way.packet.body().peer(way.packet));
-  }
-
-  static boolean letIn(Way way, boolean reply, Service service, String remote) {
+    String remote = way.packet.body().peer(way.packet);
     return way.receiver.stream()
         .allMatch(port -> passes(way, way.view(), port, reply, service, way.cameFrom, remote));
   }
@@ -52,23 +49,6 @@ public final class Groups {
             port ->
                 passes(
                     way, way.view(), port, false, any, way.cameFrom, way.packet.from().address()));
-  }
-
-  /** Whether the receiver has any rule of the packet's family. */
-  static boolean hasAnyRule(Way way) {
-    return way.receiver.stream()
-        .anyMatch(port -> rules(way.view(), port).anyMatch(way.family()::covers));
-  }
-
-  /** Whether an error is about no port, and a rule of its receiver's for that part has a range. */
-  static boolean hasRangeToWaive(Way way, boolean reply) {
-    Intent view = way.view();
-    String peer = way.packet.body().peer(way.packet);
-    return way.receiver.stream()
-        .filter(port -> view.owner(way.family(), port.tenant(), way.cameFrom, peer).isEmpty())
-        .flatMap(port -> rules(view, port))
-        .filter(rule -> text(rule, "direction").equals(reply ? "egress" : "ingress"))
-        .anyMatch(rule -> way.family().covers(rule) && rule.has("remote_cidr"));
   }
 
   private static boolean passes(

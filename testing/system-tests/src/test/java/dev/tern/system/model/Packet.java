@@ -53,16 +53,6 @@ public record Packet(
       return false;
     }
 
-    /** Whether it is a Packet Too Big, which the groups may not be able to judge in full. */
-    default boolean isVital() {
-      return false;
-    }
-
-    /** Whether a server's groups may judge this error by its own source. */
-    default boolean isJudgedBySource() {
-      return false;
-    }
-
     /** Whether an outside address may give it another source port, as its own is taken. */
     default boolean mayBeRenumbered() {
       return false;

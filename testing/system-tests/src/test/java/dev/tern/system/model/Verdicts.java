@@ -96,7 +96,9 @@ final class Verdicts {
     if (way.bounces()) {
       // It is measured before it meets its receiver's groups.
       boolean leaves = leaves(way, reply, false) || leaves(way, reply, true);
-      boolean known = !reply || memory.heldByAll(false);
+      boolean known =
+          (!reply || memory.heldByAll(false))
+              && !missesErrors(way, way.stations.getFirst(), !reply);
       return Verdict.of(leaves, known && due(way) && judge(way, reply) == Verdict.REQUIRED);
     }
     if (!body.opens() && way.stations.stream().anyMatch(each -> refusesStray(each))) {
@@ -104,40 +106,20 @@ final class Verdicts {
     }
     Verdict verdict = judge(way, reply);
     if (verdict == Verdict.FORBIDDEN
-        && body.isVital()
-        && (leaves(way, reply, false) || leaves(way, reply, true))
-        && mayBeWaived(way, reply)) {
-      return Verdict.PERMITTED;
-    }
-    if (verdict == Verdict.FORBIDDEN
         && !body.peer(way.packet).equals(way.packet.from().address())) {
       // An error from a router on the way may also pass as that router's own packet.
       return Verdict.of(Groups.letInAnything(way), false);
     }
-    boolean misjudged =
-        body.isJudgedBySource()
-            && !judgedExactly(way, reply)
-            && !Groups.letIn(way, reply, dialogue.service(false), way.packet.from().address());
-    return verdict == Verdict.REQUIRED && (misjudged || !due(way)) ? Verdict.PERMITTED : verdict;
+    boolean unread = body.isError() && missesErrors(way, way.stations.getLast(), reply);
+    return verdict == Verdict.REQUIRED && (unread || !due(way)) ? Verdict.PERMITTED : verdict;
   }
 
-  /** See journal/bugs/ipv6-errors-go-by-their-source.md. */
-  private boolean mayBeWaived(Way way, boolean reply) {
-    return !judgedExactly(way, reply)
-        && (settled(way, reply) ? Groups.hasRangeToWaive(way, reply) : Groups.hasAnyRule(way));
-  }
-
-  /** Whether an error's receiver has last sent a whole packet, in a part that is beyond doubt. */
-  private boolean settled(Way way, boolean reply) {
-    return memory.passedAll(!reply)
-        && way.promised
-        && way.receiver.stream().noneMatch(Machine::migrating)
-        && !(guessed || inherited || inDoubt());
-  }
-
-  /** Whether an error is for a client whose switch has known the connection from its start. */
-  private boolean judgedExactly(Way way, boolean reply) {
-    return reply && memory.upsets() <= 1 && memory.mirrors(way) && settled(way, reply);
+  /** Only a client whose switch has known the connection from its start needs no agent. */
+  private boolean missesErrors(Way way, Station end, boolean client) {
+    return way.family().errorsNeedAnAgent()
+        && end.kind() == Kind.FILTERED
+        && !way.world.hasAgent(end.switchName())
+        && (!client || memory.upsets() > 1 || end.arriving() || guessed || inherited || inDoubt());
   }
 
   private boolean due(Way way) {

@@ -7,8 +7,6 @@ import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static dev.tern.system.stacks.Rules.in;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +33,8 @@ class Ipv6Test extends AtAGateway {
   private static final String CLIENT6 = "2001:db8:fb::2";
 
   private static final String SIGN = "600d600d";
+  private static final String TOO_BIG = "0200SSSS00000500";
+  private static final String NO_ROUTE = "0100SSSS00000000";
 
   /** With these, a guest takes its addresses at once. */
   private static final String HASTY = "accept_dad=0 router_solicitation_delay=0";
@@ -172,7 +172,6 @@ class Ipv6Test extends AtAGateway {
   }
 
   @Test
-  @KnownBug("packet-too-big-outlives-a-revocation")
   void aRevokedClientSendsNoPacketTooBig() {
     Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", OUT6);
     String another = "{'direction':'ingress','family':'ipv6','protocol':'udp','port_min':9}";
@@ -188,7 +187,9 @@ class Ipv6Test extends AtAGateway {
     client.inject(way.plain(ICMP, "0200SSSS00000500" + quote + "00501388000c00010badc0de"));
     client.inject(way.plain(UDP, "13880009000aSSSS600e"));
     List<String> heard = heardUntil(server, "600e");
-    KnownBugs.demand(() -> assertThat(heard).noneMatch(frame -> frame.endsWith("0badc0de")));
+    client.inject(way.plain(ICMP, "0200SSSS00000500" + quote + "00091388000c0001" + SIGN));
+    heard.addAll(heardUntil(server, SIGN));
+    assertThat(heard).noneMatch(frame -> frame.endsWith("0badc0de"));
   }
 
   private static List<String> heardUntil(Vm vm, String end) {
@@ -298,23 +299,29 @@ class Ipv6Test extends AtAGateway {
   }
 
   @Test
-  @KnownBug("ipv6-errors-go-by-their-source")
-  void noPacketTooBigPassesForARevokedConnection() {
+  void noErrorPassesForARevokedConnection() {
     Vm server = answering();
-    byte[] tooBig = errorFor(server, CLIENT6, "0200SSSS00000500");
-    awaitPassing(outside::inject, server.device(), tooBig);
-    server.port().allow(ofRange("2001:db8:dead::/64"));
-    KnownBugs.demand(() -> assertThat(entersAtOnce(server, tooBig)).isFalse());
+    awaitPassing(outside::inject, server.device(), errorFor(server, CLIENT6, TOO_BIG));
+    String allowed = "2001:db8:fb::3";
+    server.port().allow(ofRange(allowed + "/128"));
+    Frames6 way = inward(server, allowed);
+    awaitPassing(outside::inject, server.device(), way.plain(UDP, "00090035000cSSSS" + SIGN));
+    for (String from : List.of(CLIENT6, UPSTREAM, allowed)) {
+      outside.inject(errorFor(server, from, TOO_BIG));
+      outside.inject(errorFor(server, from, NO_ROUTE));
+    }
+    String quote = "6000000000143c40" + Frames6.hex(ip(server)) + Frames6.hex(allowed);
+    String option = "1100010400000000";
+    outside.inject(way.plain(ICMP, TOO_BIG + quote + option + "00350009000c0001600e600e"));
+    assertThat(heardUntil(server, "600e")).noneMatch(frame -> frame.endsWith(SIGN));
   }
 
   @Test
-  @KnownBug("ipv6-errors-go-by-their-source")
   void aRoutersErrorPassesForAnAllowedConnection() {
     Vm server = answering();
-    String noRoute = "0100SSSS00000000";
-    awaitPassing(outside::inject, server.device(), errorFor(server, CLIENT6, noRoute));
-    byte[] routers = errorFor(server, UPSTREAM, noRoute);
-    KnownBugs.demand(() -> assertThat(entersAtOnce(server, routers)).isTrue());
+    for (String from : List.of(CLIENT6, UPSTREAM)) {
+      awaitPassing(outside::inject, server.device(), errorFor(server, from, NO_ROUTE));
+    }
   }
 
   /** A server with no stack, which lets in only its client's range and has answered it. */
@@ -346,11 +353,6 @@ class Ipv6Test extends AtAGateway {
   private static void awaitPassing(Consumer<byte[]> in, String machine, byte[] frame) {
     in.accept(frame);
     Site.await("it passes", () -> hasHeardTheSign(machine));
-  }
-
-  private static boolean entersAtOnce(Vm server, byte[] frame) {
-    outside.inject(frame);
-    return hasHeardTheSign(server.device());
   }
 
   private static boolean hasHeardTheSign(String machine) {

@@ -81,16 +81,6 @@ abstract class Ip implements Family {
     }
 
     @Override
-    public boolean isVital() {
-      return family instanceof Ipv6 && mtu > 0;
-    }
-
-    @Override
-    public boolean isJudgedBySource() {
-      return family instanceof Ipv6 && !isVital();
-    }
-
-    @Override
     public String peer(Packet carrier) {
       return quoted.to().address();
     }

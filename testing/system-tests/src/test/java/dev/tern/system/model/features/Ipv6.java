@@ -70,6 +70,11 @@ final class Ipv6 extends Ip {
   }
 
   @Override
+  public boolean errorsNeedAnAgent() {
+    return true;
+  }
+
+  @Override
   public boolean isCutOnTheWay() {
     return false;
   }

@@ -77,6 +77,8 @@ final class Witnesses implements Feature {
     for (int hop = 0; hop < HOPS_AFTER_AN_AGENT; hop++) {
       send(world, throughTunnels(world));
     }
+    // An error may pass its receiver's agent last.
+    send(world, throughAgents(world, true));
   }
 
   private static List<Entry> throughTunnels(World world) {
