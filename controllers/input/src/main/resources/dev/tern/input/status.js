@@ -21,6 +21,8 @@ let level;
 let watched;
 let others = [];
 let pickedGroup = '';
+let shownGroup;
+let openedGroup;
 let timer;
 
 const clock = time => new Date(time).toLocaleTimeString('en-GB');
@@ -154,7 +156,7 @@ function showSwitches(status) {
   const worst = [...lagging.values()].sort((a, b) => (b.lag ?? 0) - (a.lag ?? 0)).slice(0, listed);
   write($('lagging-count'), lagging.size ? number(lagging.size) : '');
   $('show-all').hidden = lagging.size === worst.length;
-  $('show-all').textContent = `Show all ${number(lagging.size)}`;
+  write($('show-all'), `Show all ${number(lagging.size)}`);
   $('none-lagging').hidden = lagging.size > 0;
   $('lagging-table').hidden = lagging.size === 0;
   // A row is kept while its switch lags, so that its button keeps the focus.
@@ -166,12 +168,17 @@ function showSwitches(status) {
     write(when, each.since ? since(each.since) : each.unknown || !each.lag ? '–' : `${each.prefix}${count(each.lag, 'group')} ago`);
     write(why, each.reason);
   }
-  const wanted = [...rows.values()];
-  if (wanted.length !== $('lagging').children.length || wanted.some((tr, i) => tr !== $('lagging').children[i])) {
-    const focused = document.activeElement;
-    $('lagging').replaceChildren(...wanted);
-    focused.focus({preventScroll: true});
-  }
+  arrange($('lagging'), [...rows.values()]);
+}
+
+/** A row that is moved loses the focus and its selected text, so the others move around it. */
+function arrange(table, wanted) {
+  if (wanted.length === table.children.length && wanted.every((tr, i) => tr === table.children[i])) return;
+  const at = wanted.findIndex(tr => hasSelection(tr) || tr.contains(document.activeElement));
+  if (at < 0) return table.replaceChildren(...wanted);
+  [...table.children].filter(tr => tr !== wanted[at]).forEach(tr => tr.remove());
+  wanted[at].before(...wanted.slice(0, at));
+  wanted[at].after(...wanted.slice(at + 1));
 }
 
 /** How a switch stands that the status does not list as lagging. */
@@ -213,11 +220,16 @@ function showAdvice(steps, links) {
 
 function showNoGroup(why) {
   write($('group-title'), why);
+  $('open-group').hidden = true;
   ['stages', 'pending', 'operations'].forEach(id => fill($(id)));
 }
 
+const hasSelection = card => !getSelection().isCollapsed && card.contains(getSelection().anchorNode);
+
+/** The group that was asked for, or whose text is selected, or else the oldest that is not yet everywhere. */
 async function showGroup(status) {
-  const wanted = pickedGroup || Math.min(status.installed + 1, status.committed) || status.committed;
+  const wanted = pickedGroup || (hasSelection($('progress')) && shownGroup) ||
+    Math.min(status.installed + 1, status.committed) || status.committed;
   let group;
   try {
     if (/\D/.test(pickedGroup)) throw new Error(`“${pickedGroup}” is not a group number: use digits only.`);
@@ -227,6 +239,7 @@ async function showGroup(status) {
   } catch (error) {
     return showNoGroup(error.message);
   }
+  shownGroup = group.group;
   const operations = group.changes.flatMap(change => change.ops);
   write($('group-title'), `Group ${number(group.group)}: ` +
     `${count(group.changes.length, 'change')}, ${count(operations.length, 'operation')}`);
@@ -244,9 +257,11 @@ async function showGroup(status) {
       group.installed ? 'on every affected switch' : pending.length === 0 ? 'not known'
         : `waiting for ${count(pending.length, 'switch', 'switches')}`));
   write($('pending'), pending.join(', '));
-  fill($('operations'), ...operations.slice(0, LISTED_OPERATIONS).map(op =>
+  const shown = shownGroup === openedGroup ? operations.length : LISTED_OPERATIONS;
+  $('open-group').hidden = operations.length <= shown;
+  fill($('operations'), ...operations.slice(0, shown).map(op =>
     element('li', '', `${op.op} ${op.kind} ${op.tenant ? `${op.tenant}/` : ''}${op.name}`)),
-  ...more(LISTED_OPERATIONS, operations.length));
+  ...more(shown, operations.length));
 }
 
 async function listSwitches(version) {
@@ -333,6 +348,11 @@ $('pick').onsubmit = event => {
   event.preventDefault();
   const typed = $('group').value.trim();
   pickedGroup = /^\d{1,3}([\s,]\d{3})+$/.test(typed) ? typed.replace(/\D/g, '') : typed;
+  poll();
+};
+$('open-group').onclick = () => {
+  openedGroup = shownGroup;
+  pickedGroup = $('group').value = `${shownGroup}`;
   poll();
 };
 $('show-all').onclick = () => {

@@ -25,6 +25,8 @@ import tools.jackson.databind.JsonNode;
 
 /** The status page in a browser says what is so, and keeps up. Tenant tN has a port on hv-N. */
 class StatusPageTruthTest {
+  private static final String GREEN = "169,217,195,255";
+
   private static TestCluster cluster;
   private static Browser browser;
   private static int changes;
@@ -61,6 +63,8 @@ class StatusPageTruthTest {
 
   @BeforeEach
   void awaitCalm() {
+    browser.driver.executeScript(
+        "window.fetch = window.plainFetch ?? fetch; getSelection().removeAllRanges()");
     browser.awaitText("#verdict", "All controllers are serving and no switch is lagging");
   }
 
@@ -144,25 +148,93 @@ class StatusPageTruthTest {
     choose(Keys.HOME);
     browser.awaitText("#chosen", "hv-0 is up to date");
     browser.awaitText("#stages", "on every affected switch");
-    browser.driver.executeScript(
-        "getSelection().selectAllChildren(document.querySelector('#logical .name'))");
-    String shownAt = browser.text("#source");
-    assertThat(
-            Waiting.until(Duration.ofSeconds(30), () -> !browser.text("#source").equals(shownAt)))
-        .isTrue();
-    assertThat(browser.driver.executeScript("return getSelection().toString()"))
-        .isEqualTo("logical-0");
+    select("#logical .name");
+    awaitRefresh();
+    assertThat(selection()).isEqualTo("logical-0");
 
-    Object green = firstSquare();
+    assertThat(Waiting.until(Duration.ofSeconds(60), () -> firstSquare().equals(GREEN))).isTrue();
     browser.driver.executeCdpCommand("Network.enable", Map.of());
     browser.driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of("*/v1/*")));
     try {
       browser.awaitText("#chosen", "hv-0 is not known");
       assertThat(browser.text("#stages")).isEmpty();
-      assertThat(firstSquare()).isNotEqualTo(green);
+      assertThat(firstSquare()).isNotEqualTo(GREEN);
     } finally {
       browser.driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of()));
     }
+  }
+
+  @Test
+  void selectedTextStaysWhileLaggingSwitchesChangePlaces() {
+    String lagging = "status.lagging_switches = [{name: 'hv-0', lag: 5, reason: 'first'}, %s]";
+    editStatus(lagging.formatted("{name: 'hv-1', lag: 1, reason: 'second'}"));
+    browser.awaitText("#lagging", "first hv-1");
+    select("#lagging td:last-child");
+    editStatus(lagging.formatted("{name: 'hv-1', lag: 9, reason: 'second'}"));
+    browser.awaitText("#lagging", "second hv-0");
+    assertThat(selection()).isEqualTo("first");
+  }
+
+  @Test
+  void aGroupStaysWhileItsTextIsSelected() {
+    String network = "{'op':'put','kind':'network','tenant':'t0','name':'%s'}";
+    long read = change("", network.formatted("read")).get("group").asLong();
+    long next = change("", network.formatted("next")).get("group").asLong();
+    editStatus("status.committed = status.installed = " + read);
+    browser.awaitText("#operations", "t0/read");
+    select("#operations li");
+    editStatus("status.committed = status.installed = " + next);
+    browser.awaitText("#installed", "" + next);
+    awaitRefresh();
+    assertThat(selection()).isEqualTo("put network t0/read");
+    browser.driver.executeScript("getSelection().removeAllRanges()");
+    browser.awaitText("#operations", "t0/next");
+  }
+
+  /** The controller catches up, or every chassis controller has only just frozen. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Object.assign(status.nodes.find(node => node.name === status.node), {healthy: false, group: 0})",
+        "status.nodes.filter(node => node.role === 'chassis').forEach(node => node.state = 'unreachable')"
+      })
+  void theMapIsGreenOnlyIfTheSwitchesAreKnownToBeWell(String trouble) {
+    choose(Keys.HOME);
+    editStatus("status.installing = false; status.lagging_switches = []; " + trouble);
+    browser.awaitText("#chosen", "hv-0 is not known");
+    assertThat(firstSquare()).isNotEqualTo(GREEN);
+  }
+
+  /** Alters each status as the page gets it, for states that a real cluster holds too briefly. */
+  private static void editStatus(String script) {
+    browser.driver.executeScript(
+        """
+        window.plainFetch ??= fetch;
+        window.fetch = async (path, options) => {
+          const response = await plainFetch(path, options);
+          if (path !== '/v1/status' || !response.ok) return response;
+          const status = await response.json();
+          %s;
+          return Response.json(status);
+        };
+        """
+            .formatted(script));
+  }
+
+  private static void select(String selector) {
+    browser.driver.executeScript(
+        "getSelection().selectAllChildren(document.querySelector(arguments[0]))", selector);
+  }
+
+  private static Object selection() {
+    return browser.driver.executeScript("return getSelection().toString()");
+  }
+
+  private static void awaitRefresh() {
+    String shownAt = browser.text("#source");
+    assertThat(
+            Waiting.until(Duration.ofSeconds(30), () -> !browser.text("#source").equals(shownAt)))
+        .isTrue();
   }
 
   private static Object firstSquare() {
@@ -210,6 +282,8 @@ class StatusPageTruthTest {
             .collect(Collectors.joining(","));
     browser.enter("#group", " " + change("", networks).get("group"));
     browser.awaitText("#operations", "and 5 more");
+    browser.driver.executeScript("document.getElementById('open-group').click()");
+    browser.awaitText("#operations", "t1/n104");
     browser.enter("#group", "1 2");
     browser.awaitText("#group-title", "“1 2” is not a group number");
     browser.enter("#group", "900,000");
