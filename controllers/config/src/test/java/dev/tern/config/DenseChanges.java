@@ -200,7 +200,11 @@ public final class DenseChanges {
                 .put("path", pick("/up", null)));
     maybe(
         put ? 0 : 70,
-        () -> names(op, pick("add_members", "remove_members", "found_down"), Kind.PORT));
+        () ->
+            names(
+                op,
+                pick("add_members", "remove_members", "found_down", "draining_members"),
+                Kind.PORT));
   }
 
   private void fillPort(ObjectNode op, int needed) {

@@ -86,12 +86,14 @@ public record LoadBalancer(
    * @param seats the port's binding, and then the one that it is migrating to. It has none while it
    *     is unbound or disabled, and is then down
    * @param down it keeps its connections, and gets no new ones while another member is up
+   * @param draining its tenant holds it down
    */
-  public record Member(End end, int slot, List<Port.Binding> seats, boolean down) {
+  public record Member(
+      End end, int slot, List<Port.Binding> seats, boolean down, boolean draining) {
     private static void write(ByteBuf out, Member it) {
       it.end.writeTo(out);
       Wire.writeList(out.writeByte(it.slot), it.seats, (to, seat) -> seat.writeTo(to));
-      out.writeBoolean(it.down);
+      out.writeBoolean(it.down).writeBoolean(it.draining);
     }
 
     private static Member read(ByteBuf in) {
@@ -99,6 +101,7 @@ public record LoadBalancer(
           End.read(in),
           in.readByte(),
           List.copyOf(Wire.readList(in, Port.Binding::read)),
+          in.readBoolean(),
           in.readBoolean());
     }
   }

@@ -64,6 +64,11 @@ public final class ResourceTables {
       text = rule(value);
     } else if (!labels && value.has("nexthop")) {
       text = value.path("destination").asString() + " via " + value.get("nexthop").asString();
+    } else if (!labels && value.has("target_port")) {
+      text =
+          "%s/%s to %s"
+              .formatted(
+                  value.path("protocol").asString(), value.get("port"), value.get("target_port"));
     } else if (value.isObject()) {
       text =
           value

@@ -393,7 +393,7 @@ public final class Drafts {
       PortEdits.write(draft, old, given, level);
       mentionParents(draft);
     }
-    draft.set(Schema.of(op.target().kind()).edited(draft.fields()));
+    draft.set(Schema.of(op.target().kind()).edited(draft.fields(), given));
     if (level >= FeatureLevel.MENDED) {
       Outlets.write(draft, op);
     }

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class BalancedPorts {
   final Port holder;
   private final Written it;
+  private final @Nullable Set<String> found;
 
   /** What the balancer had before, by the port's key. */
   private final Map<Integer, Member> former = new HashMap<>();
@@ -30,6 +32,8 @@ public final class BalancedPorts {
 
   BalancedPorts(Written it) {
     this.it = it;
+    List<String> names = it.fields().get(LoadBalancerSchema.FOUND_DOWN);
+    found = names == null ? null : Set.copyOf(names);
     holder = (Port) it.saved(Kind.PORT, it.keyOf(LoadBalancerSchema.PORT));
     if (it.continued() instanceof LoadBalancer old) {
       old.members().forEach(member -> former.put(member.end().port(), member));
@@ -62,6 +66,8 @@ public final class BalancedPorts {
 
   List<Member> members(boolean checked) {
     List<Integer> keys = it.keysOf(LoadBalancerSchema.MEMBERS);
+    Set<String> draining =
+        Set.copyOf(it.fields().getOr(LoadBalancerSchema.DRAINING_MEMBERS, List.of()));
     var free = freeSlots(keys).iterator();
     List<Member> members = new ArrayList<>(keys.size());
     for (int key : keys) {
@@ -69,12 +75,14 @@ public final class BalancedPorts {
       check(port);
       Member old = former.get(key);
       List<Port.Binding> seats = seats(port);
+      boolean drains = draining.contains(port.name());
       members.add(
           new Member(
               end(port, LoadBalancerSchema.MEMBERS),
               old == null ? free.nextInt() : old.slot(),
               seats,
-              seats.isEmpty() || isDown(port, old, checked)));
+              drains || seats.isEmpty() || isDown(port, old, checked),
+              drains));
     }
     return List.copyOf(members);
   }
@@ -89,11 +97,10 @@ public final class BalancedPorts {
 
   /** One that joins others must pass the check first. Those of a new balancer start together. */
   private boolean isDown(Port port, @Nullable Member old, boolean checked) {
-    List<String> found = it.fields().get(LoadBalancerSchema.FOUND_DOWN);
     if (found != null) {
       return found.contains(port.name());
     }
-    return (old == null || old.seats().isEmpty())
+    return (old == null || old.draining() || old.seats().isEmpty())
         ? (checked && it.continued() != null)
         : old.down();
   }

@@ -24,6 +24,7 @@ import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** A load balancer in the API. {@link BalancedPorts} works out what it repeats of its ports. */
@@ -103,6 +104,19 @@ public final class LoadBalancerSchema extends Schema<LoadBalancer> {
           .noColumn()
           .about("Each member's hypervisor tries it once a second.");
 
+  static final Field<List<String>> DRAINING_MEMBERS =
+      FIELDS
+          .references(
+              8,
+              "draining_members",
+              Kind.PORT,
+              LoadBalancer.SLOTS,
+              balancer -> keys(balancer, Member::draining))
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.never())
+          .sparse()
+          .noColumn()
+          .about("Members to hold down, so that their connections can end before they leave.");
+
   static final Field<List<String>> DOWN_MEMBERS =
       FIELDS
           .references(
@@ -114,7 +128,7 @@ public final class LoadBalancerSchema extends Schema<LoadBalancer> {
           .is(Dependants.NONE, Allocation.CHOSEN, Loss.never())
           .derived()
           .about(
-              "Those that are unbound, disabled, on an unreachable switch, or not passing the check. They get no new connections while another is up.");
+              "Those that are unbound, disabled, draining, on an unreachable switch, or not passing the check. They get no new connections while another is up.");
 
   public static final Field<List<String>> ADD_MEMBERS =
       FIELDS.edit(5, "add_members", MEMBERS).about("Ports to append, unless they are members.");
@@ -214,22 +228,35 @@ public final class LoadBalancerSchema extends Schema<LoadBalancer> {
     }
   }
 
-  /** Carries out {@code remove_members} and {@code add_members}, if the fields have them. */
+  /** A member that leaves is no longer draining. */
   @Override
-  public Fields edited(Fields balancer) {
+  public Fields edited(Fields written, Fields given) {
+    Fields balancer = withMembersEdited(written);
+    Set<String> members = Set.copyOf(balancer.getOr(MEMBERS, List.of()));
+    requireAmong(members, given, DRAINING_MEMBERS);
+    return balancer.with(
+        DRAINING_MEMBERS,
+        balancer.getOr(DRAINING_MEMBERS, List.of()).stream().filter(members::contains).toList());
+  }
+
+  private static void requireAmong(Set<String> members, Fields fields, Field<List<String>> field) {
+    List<String> names = fields.getOr(field, List.of());
+    for (int i = 0; i < names.size(); i++) {
+      if (!members.contains(names.get(i))) {
+        throw new Refusal(Problem.Code.NOT_FOUND, names.get(i) + " is not a member")
+            .in("[" + i + "]")
+            .in(field);
+      }
+    }
+  }
+
+  private static Fields withMembersEdited(Fields balancer) {
     if (balancer.get(ADD_MEMBERS) == null && balancer.get(REMOVE_MEMBERS) == null) {
       return balancer;
     }
     var members = new LinkedHashSet<>(balancer.getOr(MEMBERS, List.of()));
-    List<String> unwanted = balancer.getOr(REMOVE_MEMBERS, List.of());
-    for (int i = 0; i < unwanted.size(); i++) {
-      if (!members.contains(unwanted.get(i))) {
-        throw new Refusal(Problem.Code.NOT_FOUND, unwanted.get(i) + " is not a member")
-            .in("[" + i + "]")
-            .in(REMOVE_MEMBERS);
-      }
-    }
-    unwanted.forEach(members::remove);
+    requireAmong(members, balancer, REMOVE_MEMBERS);
+    balancer.getOr(REMOVE_MEMBERS, List.of()).forEach(members::remove);
     members.addAll(balancer.getOr(ADD_MEMBERS, List.of()));
     if (members.size() > LoadBalancer.SLOTS) {
       throw new Refusal(

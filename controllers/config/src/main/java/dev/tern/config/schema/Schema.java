@@ -123,7 +123,7 @@ public abstract class Schema<R extends Resource> {
   }
 
   /** Carries out the fields that say how to change others, after each operation. */
-  public Fields edited(Fields written) {
+  public Fields edited(Fields written, Fields given) {
     return written;
   }
 

@@ -151,7 +151,7 @@ public final class SecurityGroupSchema extends Schema<SecurityGroup> {
 
   /** Carries out {@code remove_rules} and {@code add_rules}, if the fields have them. */
   @Override
-  public Fields edited(Fields group) {
+  public Fields edited(Fields group, Fields given) {
     if (group.get(ADD_RULES) == null && group.get(REMOVE_RULES) == null) {
       return group;
     }
