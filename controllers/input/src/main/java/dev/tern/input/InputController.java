@@ -10,6 +10,7 @@ import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.admission.Admission;
 import dev.tern.input.admission.Meter;
 import dev.tern.input.api.Api;
+import dev.tern.input.balance.DownMembers;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.duty.FinishedMigrations;
 import dev.tern.input.duty.GatewayFailover;
@@ -166,6 +167,7 @@ public final class InputController implements AutoCloseable {
       var recent = new RecentGroups(data.resolve("recent"), history, machine::upPorts);
       var migrations = new FinishedMigrations(loop::nanoTime);
       var news = new GroupNews(installs, history);
+      var downMembers = new DownMembers(machine, installs, host.newLoop("balancers"));
       state =
           new AppliedState(
               machine,
@@ -174,8 +176,11 @@ public final class InputController implements AutoCloseable {
               history,
               recent,
               trail,
-              sampler.andThen(migrations).andThen(news::applied),
-              news::skipped,
+              sampler.andThen(migrations).andThen(news::applied).andThen(downMembers),
+              () -> {
+                news.skipped();
+                downMembers.reload();
+              },
               meter,
               installs::highestHeard,
               maps);
@@ -227,6 +232,7 @@ public final class InputController implements AutoCloseable {
       var placer = Placer.of(health, desk, configuration);
       placer.addTo(new Duties(host.newLoop("map")));
       new GatewayFailover(configuration, installs, health).addTo(duties);
+      downMembers.start(configuration, health);
       migrations.addTo(duties, configuration, waits, workers.bulk());
       var roll = new RollCall(controllers, probes, monitor, workers.bulk());
       roll.addTo(duties);

@@ -32,6 +32,9 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
 import dev.tern.node.Shards;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -266,6 +269,11 @@ public final class Installs {
   /** Tells for which switches this member is able to keep that record. */
   public void hearing(Consumer<Hearing> answer) {
     loop.execute(() -> answer.accept(seats.hearing()));
+  }
+
+  /** See {@link SeatReports#checksOn}. */
+  public void checksOn(IntCollection switches, Consumer<Int2ObjectMap<IntSet>> answer) {
+    loop.execute(() -> answer.accept(seats.checksOn(switches)));
   }
 
   /**

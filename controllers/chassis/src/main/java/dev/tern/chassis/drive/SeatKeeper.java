@@ -80,7 +80,10 @@ final class SeatKeeper {
 
   private void report(@Nullable IntSet taken) {
     long cluster = control.driver.writer.cluster();
-    var report = taken == null ? null : new SeatReport(cluster, control.serving(), taken);
+    var report =
+        taken == null || sighting == null
+            ? null
+            : new SeatReport(cluster, control.serving(), taken, sighting.checks());
     if (!Objects.equals(report, reported)) {
       reported = report;
       control.sector.seats(control.key, report);

@@ -9,10 +9,13 @@ import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.AgentReport;
+import dev.tern.universal.CheckResults;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.InterfaceMap.Entry;
 import dev.tern.universal.Seat;
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,8 +31,11 @@ import org.jspecify.annotations.Nullable;
  * replica at any time: it gives nobody a packet, and a living agent puts back what is right.
  */
 public final class MapWatch {
-  /** Of every message sent here. No job may use it. */
+  /** Of the messages sent here. No job may use it. */
   static final int XID = 0x7fff_0000;
+
+  /** The same, for reading the {@link CheckResults} alone. */
+  private static final int RESULTS_XID = XID + 1;
 
   /** An agent shows itself only once the switch has rules, so it is not missed at once. */
   private static final int MISSED_AT_TICK = 4;
@@ -42,6 +48,7 @@ public final class MapWatch {
 
   private @Nullable List<Entry> entries;
   private @Nullable String note;
+  private IntSet checks = IntSet.of();
   private int ticksWithoutAgent;
   private @Nullable Sighting reported;
   private boolean asked;
@@ -56,6 +63,7 @@ public final class MapWatch {
     this.listener = listener;
     ByteBuf out = SwitchPort.watchAll(link.buffer(128), XID);
     Messages.monitorTable(out, XID, InterfaceMap.TO);
+    Messages.monitorTable(out, XID, CheckResults.TABLE);
     link.send(Messages.monitorTable(out, XID, InterfaceMap.PULSE));
     read();
   }
@@ -83,12 +91,27 @@ public final class MapWatch {
         read();
         return false;
       }
+      case Reply.Edits edits
+          when edits.events().stream().anyMatch(event -> event.table() == CheckResults.TABLE) -> {
+        link.send(askForResults());
+        return false;
+      }
+      case Reply.Flows flows when flows.xid() == RESULTS_XID -> {
+        checks = IntOpenHashSet.toSet(flows.rules().stream().flatMapToInt(CheckResults::in));
+        if (reported != null) {
+          report(new Sighting(reported.plugged(), reported.trouble(), checks));
+        }
+      }
       case Reply.Flows flows when flows.xid() == XID -> reading.addAll(flows.rules());
       case Reply.Barrier(int xid) when xid == XID -> finishReading();
       case Reply.Failure failure when failure.xid() == XID -> unmonitored = true;
       default -> {}
     }
-    return reply.xid() == XID;
+    return reply.xid() == XID || reply.xid() == RESULTS_XID;
+  }
+
+  private ByteBuf askForResults() {
+    return Messages.dumpFlows(link.buffer(256), RESULTS_XID, CheckResults.TABLE);
   }
 
   private static boolean mayChangeMap(FlowEvent event) {
@@ -101,7 +124,7 @@ public final class MapWatch {
     askAgain = asked;
     if (!asked) {
       asked = true;
-      ByteBuf out = Messages.dumpFlows(link.buffer(128), XID, InterfaceMap.TO);
+      ByteBuf out = Messages.dumpFlows(askForResults(), XID, InterfaceMap.TO);
       link.send(Messages.barrier(Messages.dumpFlows(out, XID, InterfaceMap.PULSE), XID));
     }
   }
@@ -143,7 +166,7 @@ public final class MapWatch {
     }
     Set<Long> plugged = new HashSet<>();
     entries.forEach(entry -> plugged.add(entry.mark()));
-    report(new Sighting(plugged, trouble(entries)));
+    report(new Sighting(plugged, trouble(entries), checks));
   }
 
   private @Nullable String trouble(List<Entry> fitting) {

@@ -1,5 +1,6 @@
 package dev.tern.chassis.seat;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -8,5 +9,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param plugged the marks of the interfaces that are plugged in; null while that is not known
  * @param trouble what the agent finds wrong with its hypervisor, or that there is no agent
+ * @param checks its {@code CheckResults}
  */
-public record Sighting(@Nullable Set<Long> plugged, @Nullable String trouble) {}
+public record Sighting(@Nullable Set<Long> plugged, @Nullable String trouble, IntSet checks) {}

@@ -20,7 +20,7 @@ public final class WantedSeats {
   private @Nullable Set<Seat> confirmed;
 
   private boolean unconfirmed;
-  private Sighting sighting = new Sighting(null, null);
+  private Sighting sighting = new Sighting(null, null, IntSet.of());
   private @Nullable IntSet taken;
 
   /** Starts from the edits that fill the table as it is at the group. */

@@ -346,6 +346,13 @@ public final class Store implements Resources {
         : NameOrder.after(holdings.records, kind, name).mapToObj(holdings.records::resource);
   }
 
+  /** Every tenant's resources of one kind, in no order. */
+  public List<Resource> everywhere(Kind kind) {
+    List<Resource> all = new ArrayList<>();
+    tenantByKey.get(index(kind)).forEachNumber((key, _) -> all.add(get(kind, (int) key)));
+    return all;
+  }
+
   public long placedFilters(int tenant) {
     return holdings(tenant).estimate().placedFilters();
   }

@@ -10,6 +10,7 @@ import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.Association;
+import dev.tern.universal.CheckResults;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
@@ -137,7 +138,9 @@ final class Rivals {
   void tableHas(List<EncodedRule> rules) {
     notices.tableHas(rules);
     written =
-        rules.stream().filter(rule -> rule.priority() == PRIORITY).collect(Collectors.toSet());
+        rules.stream()
+            .filter(rule -> rule.priority() == PRIORITY && !CheckResults.areIn(rule))
+            .collect(Collectors.toSet());
     for (EncodedRule rule : written) {
       long router = rule.decode().map(each -> each.match().value(Question.ROUTER)).orElse(0L);
       if (router != 0) {

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.Program;
+import dev.tern.universal.MemberCheck;
 import dev.tern.universal.ServedPort;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -18,14 +19,18 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.IntUnaryOperator;
 
 /**
  * The sockets that guests reach. They lie behind a veth, in a network namespace that has nothing
  * else and no name. So a guest can reach nothing of the host's, and it all ends with the process.
+ *
+ * @param inside has the one thread that is in the namespace
  */
-record ServiceDevice(ServerSocket metadata, ServerSocket nameStreams, DatagramSocket names) {
+record ServiceDevice(
+    ServerSocket metadata, ServerSocket nameStreams, DatagramSocket names, Executor inside) {
   static final String NAME = "tern-services";
 
   private static final int CLONE_NEWNET = 0x4000_0000;
@@ -37,8 +42,8 @@ record ServiceDevice(ServerSocket metadata, ServerSocket nameStreams, DatagramSo
       throws IOException, InterruptedException {
     ovs.vsctl(List.of("--if-exists", "del-port", NAME));
     delete();
-    var making = new FutureTask<>(ServiceDevice::make);
-    Thread.ofPlatform().start(making);
+    var inside = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("checks").factory());
+    var making = inside.submit(() -> make(inside));
     ServiceDevice device;
     try {
       device = making.get();
@@ -69,7 +74,7 @@ record ServiceDevice(ServerSocket metadata, ServerSocket nameStreams, DatagramSo
   }
 
   /** Moves its thread into the namespace for good, and with it the programs that it runs. */
-  private static ServiceDevice make() throws IOException {
+  private static ServiceDevice make(Executor inside) throws IOException {
     Linker linker = Linker.nativeLinker();
     IntUnaryOperator unshare =
         MethodHandleProxies.asInterfaceInstance(
@@ -92,14 +97,19 @@ record ServiceDevice(ServerSocket metadata, ServerSocket nameStreams, DatagramSo
     run("ethtool -K guests tx off"); // The user-space datapath finishes no checksum.
     run("ip link set guests arp off up");
     run("ip address add " + IP + " dev guests");
-    run("ip route add " + NetUtil.intToIpAddress((int) ServedPort.ALIASES) + "/4 dev guests");
+    String checker = NetUtil.intToIpAddress(MemberCheck.DEVICE_IP);
+    run("ip address add " + checker + " dev guests");
+    run(
+        "ip route add %s/4 dev guests src %s"
+            .formatted(NetUtil.intToIpAddress((int) ServedPort.ALIASES), checker));
     InetAddress own = InetAddress.ofLiteral(IP);
     var names = new DatagramSocket(ServedPort.DNS, own);
     names.setReceiveBufferSize(4 << 20);
     return new ServiceDevice(
         new ServerSocket(ServedPort.METADATA, BACKLOG, own),
         new ServerSocket(ServedPort.DNS, BACKLOG, own),
-        names);
+        names,
+        inside);
   }
 
   private static void run(String command) throws IOException {

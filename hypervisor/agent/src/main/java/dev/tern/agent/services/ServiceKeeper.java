@@ -13,7 +13,10 @@ import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.agent.ovs.TableWatch;
 import dev.tern.node.Json;
 import dev.tern.node.Pause;
+import dev.tern.openflow.FlowCommand;
+import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
+import dev.tern.universal.CheckResults;
 import dev.tern.universal.ServedPort;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -47,6 +50,7 @@ public final class ServiceKeeper implements Runnable {
 
   private volatile @Nullable SwitchLink link;
   private boolean needed;
+  private boolean saidOff;
   private @Nullable Child child;
 
   public ServiceKeeper(LocalSwitch ovs, Database database, Complaints complaints) {
@@ -68,6 +72,7 @@ public final class ServiceKeeper implements Runnable {
     while (true) {
       try (SwitchLink opened = ovs.openFlow()) {
         link = opened;
+        saidOff = false;
         var ports =
             new TableWatch(
                 opened.out(), ServedPort.TABLE, (rules, _) -> needed |= !rules.isEmpty());
@@ -110,8 +115,14 @@ public final class ServiceKeeper implements Runnable {
       if (device.isPresent()) {
         ovs.vsctl(List.of("--if-exists", "del-port", ServiceDevice.NAME));
       }
+      SwitchLink open = link;
+      if (needed && !saidOff && open != null) {
+        saidOff = true;
+        Messages.flowMod(open.out(), 1, FlowCommand.ADD, CheckResults.rule(CheckResults.OFF));
+      }
       return;
     }
+    saidOff = false;
     needed |=
         device.isPresent() || !settings.metadata().isEmpty() || !settings.resolvers().isEmpty();
     boolean plugged =

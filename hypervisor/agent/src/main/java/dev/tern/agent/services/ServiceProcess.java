@@ -48,6 +48,8 @@ public final class ServiceProcess {
     repeat("metadata", () -> reception.takeMetadata(device.metadata().accept()));
     repeat("name-streams", () -> reception.takeNames(device.nameStreams().accept()));
     repeat("names", () -> reception.takeDatagram(device.names()));
+    var checker = new HealthChecker(ovs);
+    device.inside().execute(forever("checks", checker::serve));
     repeat(
         "tidying",
         () -> {
@@ -58,7 +60,7 @@ public final class ServiceProcess {
     repeat(
         "beat",
         () -> {
-          tell(relay.trouble());
+          tell(relay.trouble().isEmpty() ? checker.trouble() : relay.trouble());
           Pause.sleep(BEAT);
         });
   }
@@ -68,18 +70,19 @@ public final class ServiceProcess {
   }
 
   private static void repeat(String name, Reception.Work step) {
-    Thread.ofPlatform()
-        .name(name)
-        .start(
-            () -> {
-              try {
-                while (true) {
-                  step.run();
-                }
-              } catch (IOException | RuntimeException | Error e) {
-                LOG.error("the {} thread failed", name, e);
-                Runtime.getRuntime().halt(1);
-              }
-            });
+    Thread.ofPlatform().name(name).start(forever(name, step));
+  }
+
+  private static Runnable forever(String name, Reception.Work step) {
+    return () -> {
+      try {
+        while (true) {
+          step.run();
+        }
+      } catch (IOException | RuntimeException | Error e) {
+        LOG.error("the {} thread failed", name, e);
+        Runtime.getRuntime().halt(1);
+      }
+    };
   }
 }

@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -45,7 +46,12 @@ public final class SeatReports {
   /** Bounds what one command costs the apply thread. */
   private static final int SEATS_PER_COMMAND = 4096;
 
-  private record Word(Replica from, long cluster, boolean driven, IntSet taken, long order) {}
+  private record Word(
+      Replica from, long cluster, boolean driven, IntSet taken, long order, IntSet checks) {
+    Word(Replica from, long cluster, boolean driven, IntSet taken, long order) {
+      this(from, cluster, driven, taken, order, IntSet.of());
+    }
+  }
 
   /** How a replica stands among the others. */
   public interface Standing {
@@ -149,6 +155,19 @@ public final class SeatReports {
       }
     }
     return new Hearing(List.copyOf(started.values()), others);
+  }
+
+  /** The results of health checks, for those of the switches that have any. */
+  public Int2ObjectMap<IntSet> checksOn(IntCollection switches) {
+    var found = new Int2ObjectOpenHashMap<IntSet>();
+    switches.forEach(
+        (int switchKey) -> {
+          Word word = wordOn(switchKey);
+          if (word != null && !word.checks.isEmpty()) {
+            found.put(switchKey, word.checks);
+          }
+        });
+    return found;
   }
 
   /** One pass serves all the replicas that have come or gone together. */
@@ -321,7 +340,9 @@ public final class SeatReports {
       int switchKey = Wire.readVarInt(frame);
       if (frame.isReadable()) {
         SeatReport said = SeatReport.read(frame);
-        words.put(switchKey, new Word(this, said.cluster(), said.driven(), said.taken(), ++order));
+        words.put(
+            switchKey,
+            new Word(this, said.cluster(), said.driven(), said.taken(), ++order, said.checks()));
       } else {
         words.remove(switchKey);
       }

@@ -1,0 +1,164 @@
+package dev.tern.input.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.Driver;
+import dev.tern.input.balance.HostHealth.Contact;
+import dev.tern.input.balance.MemberHealth.Finding;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.LoadBalancer;
+import dev.tern.model.LoadBalancer.End;
+import dev.tern.model.LoadBalancer.Member;
+import dev.tern.model.Port;
+import dev.tern.universal.CheckResults;
+import dev.tern.universal.MemberCheck;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each balancer has one member, whose port has the balancer's key. Time passes by reviews. */
+class MemberHealthTest {
+  private static final LoadBalancer.HealthCheck CHECK = new LoadBalancer.HealthCheck(80, "");
+
+  private final MemberHealth health = new MemberHealth();
+  private final Map<Integer, Contact> contacts = new HashMap<>();
+  private final Int2ObjectMap<IntSet> results = new Int2ObjectOpenHashMap<>();
+  private final Set<Integer> down = new HashSet<>();
+  private final int host;
+  private final int other;
+  private final int simulated;
+
+  MemberHealthTest() {
+    var driver = Driver.withTenants();
+    driver.accept("patch switch hv-1 {ovsdb: 'tcp:h:3'}", "patch switch hv-2 {ovsdb: 'tcp:h:4'}");
+    health.replace(driver.machine.switches().toList());
+    host = driver.key("switch hv-1");
+    other = driver.key("switch hv-2");
+    simulated = other + 1;
+  }
+
+  private void put(int tenant, int key, boolean isDown, int... switches) {
+    var end = new End(key, 0, 1, key, null, key);
+    var seats = IntStream.of(switches).mapToObj(at -> new Port.Binding(at, at, key)).toList();
+    var members = List.of(new Member(end, 0, seats, isDown, false));
+    health.apply(
+        new ConfigRecord.Put(
+            new LoadBalancer(tenant, key, "", 1, end, List.of(), true, List.of(), members, CHECK)));
+    var _ = isDown ? down.add(key) : down.remove(key);
+  }
+
+  private static int result(int key, boolean passes) {
+    return CheckResults.of(MemberCheck.id(key, 0, key, key), passes);
+  }
+
+  private List<Finding> findings() {
+    return health.review(key -> contacts.getOrDefault(key, Contact.REACHED), results)
+        ? health.take()
+        : List.of();
+  }
+
+  /** Returns how many changes were saved. */
+  private int review(int times) {
+    int changes = 0;
+    for (int i = 0; i < times; i++) {
+      for (Finding finding : findings()) {
+        LoadBalancer it = finding.balancer();
+        int[] switches =
+            it.members().getFirst().seats().stream().mapToInt(Port.Binding::switchKey).toArray();
+        put(it.tenant(), it.key(), !finding.down().isEmpty(), switches);
+        changes++;
+      }
+    }
+    return changes;
+  }
+
+  @Test
+  void aMemberFollowsItsCheckAndStaysAsItIsWithoutAResult() {
+    put(1, 1, false, host);
+    put(1, 2, true, host);
+    assertThat(review(20)).isZero();
+
+    results.put(host, IntSet.of(result(1, false), result(2, true)));
+    assertThat(findings()).as("which are not saved").hasSize(2);
+    review(1);
+    assertThat(down).containsExactly(1);
+
+    contacts.put(host, Contact.UNKNOWN);
+    results.clear();
+    assertThat(review(20)).isZero();
+  }
+
+  @Test
+  void aLostSwitchTakesItsMembersDownUnlessItIsSoonBack() {
+    put(1, 1, false, simulated);
+    contacts.put(simulated, Contact.LOST);
+    review(HostHealth.REVIEWS - 1);
+    assertThat(down).isEmpty();
+    review(1);
+    assertThat(down).containsExactly(1);
+
+    contacts.clear();
+    review(HostHealth.REVIEWS);
+    assertThat(down).isEmpty();
+  }
+
+  @Test
+  void aHypervisorWithoutChecksHoldsNobodyDown() {
+    put(1, 1, true, host);
+    results.put(host, IntSet.of(CheckResults.OFF));
+    review(HostHealth.REVIEWS);
+    assertThat(down).isEmpty();
+  }
+
+  @Test
+  void aMigratingMemberNeedsToPassOnOneSwitch() {
+    put(1, 1, false, host, other);
+    results.put(host, IntSet.of(result(1, false)));
+    results.put(other, IntSet.of(result(1, true)));
+    assertThat(review(20)).isZero();
+
+    results.put(other, IntSet.of(result(1, false)));
+    assertThat(review(20)).isEqualTo(1);
+  }
+
+  @Test
+  void tenThousandFlappingMembersCostLittleAndHoldUpNoOtherTenant() {
+    int quiet = 20_000;
+    IntStream.rangeClosed(1, 10_000).forEach(key -> put(key % 10, key, true, host));
+    put(99, quiet, false, other);
+    review(HostHealth.REVIEWS);
+
+    int changes = 0;
+    for (int i = 0; i < 100; i++) {
+      boolean passes = i % 2 == 1;
+      results.put(
+          host,
+          IntOpenHashSet.toSet(IntStream.rangeClosed(1, 10_000).map(key -> result(key, passes))));
+      results.put(other, IntSet.of(result(quiet, passes)));
+      changes += review(1);
+      assertThat(down.contains(quiet)).isNotEqualTo(passes);
+    }
+    assertThat(changes).isBetween(1000, 2 * MemberHealth.RETURNS * (100 + HostHealth.REVIEWS) + 1);
+  }
+
+  @Test
+  void aWideTenantWaitsForItsOwnReturnsOnly() {
+    put(1, 1, true, simulated);
+    review(HostHealth.REVIEWS - 1);
+    health.charge(findings().getFirst(), 50_000);
+    put(2, 2, true, simulated);
+
+    review(4);
+    assertThat(down).containsExactly(1);
+    review(1);
+    assertThat(down).isEmpty();
+  }
+}
