@@ -37,6 +37,8 @@ The old bound "on one switch" added up the local rules of all switches, which is
 what the controllers hold (1,500,000). Real Open vSwitch takes 200,000 rules in 1.7 s.
 
 The limit on one change stays 23 million, but a copy of a shared rule counts a third. On 32 cores a move of 16 million copies took 1.1 to 1.3 s, so the 69 million that are allowed should take about 5 s.
+That refused the region's largest tenant the move of a subnet of 4,000 ports, which is 80 million copies. Chassis controllers share those, and their number grows with the switches.
+So above 4,000 switches a copy counts less in proportion. A higher limit for all would let one machine take over 10 s. Counting the map's nodes would make a refusal depend on where things run.
 A switch that leaves counts nothing, since it gets a few deletions by mask. Deleting one tenant is never refused.
 
 ## Bursts

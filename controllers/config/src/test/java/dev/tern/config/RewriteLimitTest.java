@@ -32,10 +32,14 @@ class RewriteLimitTest {
 
   @BeforeEach
   void switches() {
+    addSwitches(0, 1000);
+  }
+
+  private void addSwitches(int from, int to) {
     driver.accept(
         each(
-            0,
-            1000,
+            from,
+            to,
             i ->
                 "put switch hv-%d {address: 'tcp:h:1', datapath_id: '%016x', tunnel_ip: '172.16.%d.%d'}"
                     .formatted(i, i + 1, i / 250, i % 250 + 1)));
@@ -133,6 +137,22 @@ class RewriteLimitTest {
     assertThat(driver.refuse(each(0, 100, "delete port t/p%d"::formatted)))
         .startsWith(TOO_MANY + (100 * 4 + 30 * (205 + 400)));
     driver.accept(DELETE.formatted("t"));
+  }
+
+  @Test
+  void fromLevel7AClusterOfMoreSwitchesTakesAsManyMoreCopies() {
+    driver.apply(new Command.RaiseLevel(FeatureLevel.REGION));
+    addSwitches(1000, 5000);
+    driver.accept(tenant("t", 0));
+    driver.accept("put subnet t/big {network: 'net', cidr: '10.128.0.0/14'}");
+    String port = "put port t/p%d {subnet: '%s', switch: 'hv-%d'}";
+    driver.accept(each(0, 4000, i -> port.formatted(i, "s", i)));
+    driver.accept(each(4000, 8000, i -> port.formatted(i, "big", i % 5000)));
+    driver.accept(each(8000, 12_000, i -> port.formatted(i, "big", i % 5000)));
+    driver.accept("patch subnet t/s {network: 'other'}");
+    assertThat(driver.refuse("patch subnet t/big {network: 'other'}")).startsWith(TOO_MANY);
+    addSwitches(5000, 15_000);
+    driver.accept("patch subnet t/big {network: 'other'}");
   }
 
   private static String[] inBig(int from, int to) {

@@ -50,6 +50,9 @@ final class RewriteEstimate {
    */
   private static final int COPIES_FOR_ONE = 3;
 
+  /** A cluster with more switches has as many more chassis controllers to share the copies. */
+  private static final int USUAL_SWITCHES = 4000;
+
   /** So many rules of a tenant's ports go by mask, and Open vSwitch is then ten times as quick. */
   private static final int LEAST_MASKED = 2048;
 
@@ -178,7 +181,8 @@ final class RewriteEstimate {
 
   /** From level 7 on, a switch that a tenant leaves loses all its rules by a few deletions. */
   long work() {
-    return level < FeatureLevel.REGION ? work : work - dropped - copies + copies / COPIES_FOR_ONE;
+    long shared = copies * USUAL_SWITCHES / Math.max(USUAL_SWITCHES, store.count(Kind.SWITCH));
+    return level < FeatureLevel.REGION ? work : work - dropped - copies + shared / COPIES_FOR_ONE;
   }
 
   /** Whether a subnet gets another domain, which rewrites a shared rule of each of its ports. */
