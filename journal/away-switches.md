@@ -29,6 +29,10 @@ The third value lets a replica that has just started dial for seconds without un
 
 A replica now says whether its twin has lost the switch too. If not, the member reads the others' `hears_chassis` up to four times a second, and an answer counts for two. Without a majority it does not know, and waits.
 
+That inquiry first waited for every member, and a zone that is cut off takes one with it. A first probe of a member may take 2 s, by which time the answer no longer counted, and the next took 0.5 s.
+So [the region's](region.md) slowest change after a cut took 2.83 and 2.87 s, and one on 400 switches on one machine 2.92 s. We had blamed the switches' 1.2 s of silence, and the client's resending.
+A member now gets 0.5 s, and is not waited for while it stays silent. It is still asked. Answering as soon as a majority has would be quicker yet, but would always pass over a distant member.
+
 ## Installed stays installed
 
 **Problem.** A replica that starts while a switch is away knows only that the switch may lack anything. So [old changes ceased to be installed](bugs/installed-is-forgotten-at-chassis-restart.md).

@@ -209,7 +209,7 @@ public final class InputController implements AutoCloseable {
       var unheard = new UnheardSwitches(configuration, health);
       var settler = new Settler(installs, configuration, health::outOfTouch);
       var waits = new InstallWaits(installs, configuration, health, loop, workers.bulk());
-      installs.absences.inquireBy(new ChassisInquiry(health, () -> log.status().members()));
+      installs.absences.inquireBy(new ChassisInquiry(health, loop, () -> log.status().members()));
       var ports = new PortStates(configuration, unheard, workers.housekeeping());
       monitor =
           new Monitor(log, configuration, state, admission, settler, health, unheard::hearsAll);
