@@ -20,6 +20,20 @@ A watchdog on a busy machine listed the tasks that held a loop for over 3 ms of 
 With all five, `--scenario nodes` had a p99 of 63 ms, and calm 17.7: 3.6 times. **None was timed alone,** and the one comparison with the code before was lost to a host that was short of CPU.
 The two worst seconds were among the seven in which collectors took about two cores. The compilers took up to four cores, and the 18 controllers need 11 of their 19 in calm.
 
+## A zone that goes and comes
+
+In [the region](region.md), a chassis node loaded up to three feeds in half a minute. `PlannerTest` shows why with 24 nodes, of which two go and come half a second before the rest of their zone, and three are slow to say that they have a map.
+
+| Cause | Now |
+| --- | --- |
+| Each node of a zone was replaced at its own 30 s, by a map of its own, and every heir began its load again | Those that fell silent within a second are replaced together |
+| The first nodes to end their probation took more than their share, and gave it up later | A plan counts on those whose probation ends within 5 s |
+| A plan passed over the shards of nodes that had yet to acknowledge the last map, so heirs needed a second round | It waits for them, for a second at most |
+| A node that gave back a third of its shards loaded the rest again after 5 to 10 s | Unless it gives up half, it waits 5 to 10 minutes |
+
+The first takes the loss from 32 feeds to 16, and the next two together take the return from 20 to 8. Those are one for each heir.
+A move still has maps of its own, so a return takes dozens. They cost little, and spread the heir's dials.
+
 ## Nodes that return
 
 In `--scenario kill`, the second of the kill is one of six with a p99 over 40 ms. The other five follow the return, while the compilers take up to seven cores.

@@ -49,7 +49,7 @@ final class Feeds implements Intake.Owner {
    */
   private static final int SPARE_TICKS = 500;
 
-  /** With few to spare, a load costs more than they do in all this time. */
+  /** With under half to spare, a load costs more than they do in all this time. */
   private static final int FEW_SPARE_TICKS = 60 * SPARE_TICKS;
 
   /** The same for a feed from logical shards that the map no longer has. */
@@ -105,7 +105,7 @@ final class Feeds implements Intake.Owner {
     if (!shards.equals(wanted)) {
       wanted = shards;
       Intake current = serving;
-      boolean few = current != null && 4 * size(shards) >= 3 * size(current.shards);
+      boolean few = current != null && 2 * size(shards) > size(current.shards);
       ticksToShrink = staggered(few ? FEW_SPARE_TICKS : SPARE_TICKS);
     }
     plan();

@@ -33,11 +33,21 @@ public record Attendance(long silentNanos, long steadyNanos, int absences, Readi
     return silentNanos >= LOST_NANOS;
   }
 
+  /** Nodes that fail together are replaced by one map, since each map costs its heirs a load. */
+  boolean nearLoss() {
+    return Math.abs(silentNanos - LOST_NANOS) <= GONE_NANOS;
+  }
+
   /** Whether it may get shards that have a good home. Each absence doubles the wait for that. */
   public boolean proven() {
+    return provenIn(0);
+  }
+
+  /** Whether it will be by then, if it stays. */
+  boolean provenIn(long nanos) {
     return heard()
         && (absences == 0
-            || steadyNanos >= PROBATION_NANOS << Math.min(absences - 1, MOST_DOUBLINGS));
+            || steadyNanos >= (PROBATION_NANOS << Math.min(absences - 1, MOST_DOUBLINGS)) - nanos);
   }
 
   boolean flaps() {

@@ -31,6 +31,9 @@ final class Board {
     /** The part of the load that is of first replicas, which do more of the work. */
     double firsts;
 
+    /** It fell silent within a second of a node that has just been lost. */
+    private boolean lostWithAnother;
+
     private Hand(ShardMap.Node node, Attendance seen) {
       this.node = node;
       this.seen = seen;
@@ -47,7 +50,7 @@ final class Board {
 
     /** Nobody waits for the return of a node that is being drained. */
     boolean lost() {
-      return seen.lost() || (node.draining() && seen.gone());
+      return seen.lost() || lostWithAnother || (node.draining() && seen.gone());
     }
 
     /** More is better: another zone counts for more than another host. */
@@ -83,6 +86,9 @@ final class Board {
         .forEach(it -> hands.put(it.name(), new Hand(it, attendances.apply(it.name()))));
     for (int shard = 0; shard < shards.size(); shard++) {
       count(shard, 1);
+    }
+    if (hands().stream().anyMatch(hand -> hand.seen.lost() && hand.seen.nearLoss())) {
+      hands().forEach(hand -> hand.lostWithAnother = hand.seen.nearLoss());
     }
     long staying = hands().stream().filter(hand -> !hand.node.draining()).count();
     fairShare = Math.ceilDiv(2 * shards.size(), (int) Math.max(1, staying));
@@ -157,6 +163,12 @@ final class Board {
 
   boolean runs(@Nullable Hand hand, int shard) {
     return hand != null && readiness(hand).loaded().contains(shard);
+  }
+
+  /** Whether every node that is heard has said that it has this map. */
+  boolean knownToAll() {
+    return hands().stream()
+        .allMatch(hand -> !hand.seen.heard() || hand.seen.readiness().map() == number);
   }
 
   boolean runsOnAllHolders(int shard) {

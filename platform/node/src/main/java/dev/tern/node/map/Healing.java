@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Healing(Board board) {
   /** Of nodes that come back together, the first must not get the shards of all. */
-  private static final long RETURNING_NANOS = TimeUnit.SECONDS.toNanos(5);
+  static final long RETURNING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** In fair shares. More could exhaust a node that still serves its own shards. */
   private static final int MOST_FOR_ORPHANS = 8;

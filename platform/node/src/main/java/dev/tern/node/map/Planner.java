@@ -41,7 +41,7 @@ public final class Planner {
       new Healing(board).run();
       new Shifts(board).advance(ageNanos);
       if (board.shards().equals(map.shards(layer)) && !map.moving(layer)) {
-        new Shifts(board).start();
+        new Shifts(board).start(ageNanos);
       }
       next = next.with(layer, board.shards());
     }

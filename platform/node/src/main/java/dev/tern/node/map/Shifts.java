@@ -1,11 +1,15 @@
 package dev.tern.node.map;
 
+import static java.util.stream.Collectors.toCollection;
+
 import dev.tern.node.map.Board.Hand;
 import dev.tern.node.map.Copies.Move;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +73,14 @@ final class Shifts {
     return (yielded || ageNanos >= YIELDING_NANOS) ? done : copies;
   }
 
-  /** Finds all moves that are worth making, and starts those of the first few heirs. */
-  void start() {
+  /**
+   * Finds all moves that are worth making, and starts those of the first few heirs. An heir loads
+   * anew for each plan, so a plan waits a moment for nodes that would be left out of it.
+   */
+  void start(long ageNanos) {
+    if (!board.knownToAll() && ageNanos < Attendance.GONE_NANOS) {
+      return;
+    }
     List<Copies> before = List.copyOf(board.shards());
     int[] sound =
         IntStream.range(0, before.size())
@@ -80,6 +90,8 @@ final class Shifts {
       drain(shard, true);
       drain(shard, false);
     }
+    Set<String> ripe = chosen.values().stream().map(Move::heir).collect(toCollection(HashSet::new));
+    board.hands().stream().filter(hand -> hand.seen.proven()).map(Hand::name).forEach(ripe::add);
     IntStream.of(sound).forEach(this::part);
     for (Option best = evener(sound); best != null; best = evener(sound)) {
       choose(best.shard, best.first, best.heir);
@@ -88,10 +100,20 @@ final class Shifts {
       IntStream.of(sound).forEach(this::swapRoles);
     }
     List<String> heirs =
-        chosen.values().stream().map(Move::heir).distinct().limit(MOST_HEIRS).toList();
+        chosen.values().stream()
+            .map(Move::heir)
+            .distinct()
+            .filter(ripe::contains)
+            .limit(MOST_HEIRS)
+            .toList();
     chosen.forEach(
         (shard, move) ->
             board.set(shard, before.get(shard).with(heirs.contains(move.heir()) ? move : null)));
+  }
+
+  /** Of nodes that came back together, the first to be proven must not take the others' shares. */
+  private static boolean expected(Hand hand) {
+    return hand.seen.provenIn(Healing.RETURNING_NANOS);
   }
 
   /** The board shows the move as made, until all are chosen. */
@@ -131,7 +153,7 @@ final class Shifts {
             shard,
             first,
             hand ->
-                hand.seen.proven()
+                expected(hand)
                     && hand.distanceTo(stays) > one.distanceTo(other)
                     && hand.places < Healing.MOST_FOR_TWINS * board.fairShare())
         .ifPresent(heir -> choose(shard, first, heir));
@@ -165,7 +187,7 @@ final class Shifts {
     double cost = board.cost(shard);
     return board
         .outsiders(shard)
-        .filter(heir -> heir.seen.proven() && heir.distanceTo(twin) >= giver.distanceTo(twin))
+        .filter(heir -> expected(heir) && heir.distanceTo(twin) >= giver.distanceTo(twin))
         .map(
             heir ->
                 new Option(shard, first, heir, giver.burden(first) - heir.burden(first) - 2 * cost))

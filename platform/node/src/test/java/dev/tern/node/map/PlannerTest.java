@@ -9,6 +9,7 @@ import dev.tern.node.Tuning;
 import dev.tern.node.Wire;
 import dev.tern.node.sim.Seeds;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -28,6 +29,9 @@ class PlannerTest {
       long since = -1000 * STEP_NANOS;
       int absences;
       int rules = 6;
+
+      /** How long it takes to say that it has a new map. */
+      long lateNanos;
     }
 
     final Map<String, Life> lives = new HashMap<>();
@@ -38,6 +42,9 @@ class PlannerTest {
 
     /** How often a node has had to load a shard. */
     int loads;
+
+    /** A chassis node's name, for each time that it has had to load a feed. */
+    final List<String> feeds = new ArrayList<>();
 
     Farm(String logical, String chassis) {
       map =
@@ -96,7 +103,10 @@ class PlannerTest {
               now - life.since,
               life.absences,
               new Readiness(
-                  map.number(), map.wanted(layer, name), map.yielding(layer, name), life.rules))
+                  map.number() - (now - changedAt < life.lateNanos ? 1 : 0),
+                  map.wanted(layer, name),
+                  map.yielding(layer, name),
+                  life.rules))
           : new Attendance(now - life.since, 0, life.absences, Readiness.COLD);
     }
 
@@ -117,6 +127,10 @@ class PlannerTest {
       assertThat(
               MapCodec.read(Unpooled.wrappedBuffer(Wire.toBytes(out -> MapCodec.write(out, next)))))
           .isEqualTo(next);
+      next.nodes(Layer.CHASSIS).stream()
+          .map(ShardMap.Node::name)
+          .filter(it -> !map.wanted(Layer.CHASSIS, it).containsAll(next.wanted(Layer.CHASSIS, it)))
+          .forEach(feeds::add);
       for (Layer layer : Layer.values()) {
         assertThat(next.nodes(layer))
             .filteredOn(node -> !next.inherited(layer, node.name()).isEmpty())
@@ -192,6 +206,23 @@ class PlannerTest {
     farm.assertWhole();
     assertThat(farm.unevenness(Layer.LOGICAL)).isZero();
     assertThat(farm.unevenness(Layer.CHASSIS)).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void aZoneWhoseNodesGoAndComeAMomentApartCostsEachNodeOneFeed() {
+    var region = new Farm("abcabc", "abc".repeat(8));
+    Stream.of("chassis-1", "chassis-5", "chassis-8")
+        .forEach(name -> region.life(name).lateNanos = 2 * STEP_NANOS);
+    for (boolean up : List.of(false, true)) {
+      region.feeds.clear();
+      region.set(up, "chassis-0", "chassis-3");
+      region.run(0.5);
+      region.set(up, region.zone("a"));
+      region.run(60);
+      region.assertWhole();
+      assertThat(region.feeds).doesNotHaveDuplicates().hasSize(up ? 8 : 16);
+      assertThat(region.unevenness(Layer.CHASSIS)).isZero();
+    }
   }
 
   @Test
