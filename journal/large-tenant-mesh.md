@@ -90,6 +90,9 @@ With a real Open vSwitch beside 99 simulated ones, on five busy cores, the tenan
 - A backlog of a deleted tenant outweighed the small table that would be left, and was dropped for a resync of the large one. It is now weighed against the larger.
 - A backlog held 2,048 updates, and 15 s. Either could end during a fill, and cost a reading. The first now grows with the table, and a fill starts both afresh.
 - Both replicas often reserve an empty switch. Deleting the other's reservation counted as a repair, so the fill was read back. That, with the readings after lost races, was half the drivers' time in a refill.
+- A replica that gives up a switch spares its twin the reading only if its monitor missed nothing. While both watch, one bundle of a few thousand rules overflows the monitor of whichever did not write it.
+  So while the giant was written in the region, each stall of a machine had most of a shard's large tables read, 500 to 800 in all. The taker now says from which group it has watched, and a giver that saw the table move past that group has left no gap.
+  That cured half of it. The giver's last bundle can also overflow the taker's monitor, so after a large one it keeps watching for 200 ms. The changes of hands were left alone: the stalls are real, and more patience would slow every failover.
 
 ## What is left
 

@@ -10,6 +10,7 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,49 @@ class LargeTenantTest {
     assertThat(machine.fullDumps() - dumps).isEqualTo(4);
     assertThat(machine.longestDump()).isLessThan(9000);
     bed.converge();
+  }
+
+  @Test
+  void aStallWhileItGrowsCostsNoReadingThoughItsBundlesOverflowTheMonitors() {
+    start(2100, NO_AUDITS);
+    machine.afterCommit(_ -> {}); // Too slow at this size. The end is judged.
+    int dumps = machine.fullDumps();
+    var served = new HashSet<Integer>();
+    for (int change = 0; change < 70; change++) {
+      bed.cloud.setEntries(1, 0, 1100, 2 + change);
+      bed.commit();
+      if (change == 1) {
+        bed.world.cut("logical-0", "chassis-0");
+        bed.world.cut("logical-1", "chassis-0");
+      } else if (change == 6) {
+        bed.world.heal();
+      }
+      bed.world.run(ofMillis(30));
+      served.add(bed.served("chassis-1", false));
+    }
+    bed.world.run(ofSeconds(2));
+    bed.converge();
+    assertThat(served).contains(1);
+    assertThat(bed.served("chassis-1", false)).isZero();
+    assertThat(machine.fullDumps()).isEqualTo(dumps);
+  }
+
+  @Test
+  void aMonitorThatOverflowedBeforeTheTwinsBeganSparesNoReading() {
+    start(66_000, NO_AUDITS);
+    bed.startTier("other", 1);
+    bed.world.run(ofSeconds(2));
+    bed.hosts.get("chassis-0").pause();
+    bed.cloud.setEntries(1, 0, 2100, 2);
+    long group = bed.commit();
+    bed.until(() -> bed.versionOf(2) == group);
+    bed.hosts.get("other-0").kill();
+    int dumps = machine.fullDumps();
+    bed.world.run(ofMillis(200));
+    assertThat(bed.served("chassis-1", false)).isOne();
+    bed.hosts.get("chassis-0").resume();
+    bed.world.run(ofSeconds(3));
+    assertThat(machine.fullDumps() - dumps).isGreaterThanOrEqualTo(8);
   }
 
   @Test

@@ -7,8 +7,11 @@ import java.util.List;
  * What a replica tells its twin of one switch.
  *
  * @param monitor names one unbroken run of a flow monitor, for the last two kinds
+ * @param since a group that the switch had not passed when that run began, or {@link #UNKNOWN}
  */
-public record Cover(Kind kind, int monitor) {
+public record Cover(Kind kind, int monitor, long since) {
+  static final long UNKNOWN = Long.MAX_VALUE;
+
   /** How far the replica answers for the switch. */
   public enum Kind {
     /** It does not drive the switch, or has no means to move it forward. */
@@ -25,9 +28,9 @@ public record Cover(Kind kind, int monitor) {
 
   private static final List<Kind> KINDS = List.of(Kind.values());
 
-  public static final Cover NONE = new Cover(Kind.NONE, 0);
-  static final Cover STALLED = new Cover(Kind.STALLED, 0);
-  static final Cover SERVES = new Cover(Kind.SERVES, 0);
+  public static final Cover NONE = new Cover(Kind.NONE, 0, UNKNOWN);
+  static final Cover STALLED = new Cover(Kind.STALLED, 0, UNKNOWN);
+  static final Cover SERVES = new Cover(Kind.SERVES, 0, UNKNOWN);
 
   public boolean drives() {
     return kind != Kind.NONE && kind != Kind.HANDED_OVER;
@@ -42,10 +45,10 @@ public record Cover(Kind kind, int monitor) {
   }
 
   public void write(ByteBuf out) {
-    out.writeByte(KINDS.indexOf(kind)).writeInt(monitor);
+    out.writeByte(KINDS.indexOf(kind)).writeInt(monitor).writeLong(since);
   }
 
   public static Cover read(ByteBuf in) {
-    return new Cover(KINDS.get(in.readByte()), in.readInt());
+    return new Cover(KINDS.get(in.readByte()), in.readInt(), in.readLong());
   }
 }

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * This replica's flow monitor on one connection. Only a driver has one, since a switch tells any
  * other connection each rule of each bundle. A replica that gives up a switch keeps it until the
- * twin's is in place, and if it stayed quiet, spares the twin a reading of the table.
+ * twin's is in place, and if it stayed quiet, spares the twin a reading of the table. A large
+ * bundle of the twin's overflows it. But the twin was watching by then, so that leaves no gap.
  *
  * <pre>
  * OFF -> STARTING -> ON        the switch has answered a request that came after
@@ -27,6 +28,10 @@ final class FlowMonitor {
 
   private State state = State.OFF;
   private int run;
+  private long since = Cover.UNKNOWN;
+
+  /** The table was right when another replica moved it past this group, or -1. */
+  private long rightPast = -1;
 
   /** The twin's run to which an ending monitor leads, unless it has heard something. */
   private @Nullable Cover heir;
@@ -45,12 +50,23 @@ final class FlowMonitor {
     return run;
   }
 
+  Cover vouching() {
+    return new Cover(Cover.Kind.VOUCHES, run, since);
+  }
+
+  /** Whether the table was right at a moment within the twin's run, whatever was missed later. */
+  boolean overlapped(Cover twin) {
+    return rightPast >= twin.since();
+  }
+
   void start(Session session, long now) {
     if (!wanted()) {
       session.watch(true);
       state = State.STARTING;
       heir = null;
       run = Long.hashCode(now);
+      since = Cover.UNKNOWN;
+      rightPast = -1;
     }
   }
 
@@ -61,11 +77,29 @@ final class FlowMonitor {
 
   void missedEdits() {
     run++;
-    heir = null;
+    since = Cover.UNKNOWN;
+    heir = heir != null && overlapped(heir) ? heir : null;
+  }
+
+  /** The switch has just listed a version of this group, or swapped one out. */
+  void listed(long group) {
+    since = since == Cover.UNKNOWN ? group : since;
+  }
+
+  /**
+   * Another replica has moved the switch on.
+   *
+   * @param from the last group that the switch was seen to hold, or {@link Cover#UNKNOWN}
+   */
+  void heardAdvance(long from, boolean checked) {
+    if (from != Cover.UNKNOWN && (inPlace() ? checked : heir != null)) {
+      rightPast = from;
+    }
   }
 
   void heardEdit() {
     heir = null;
+    rightPast = -1;
   }
 
   /** Stops it. With the cover of a twin that vouches, it first hears what is still on its way. */
@@ -84,7 +118,7 @@ final class FlowMonitor {
       return null;
     }
     state = State.OFF;
-    return heir == null ? null : new Cover(Cover.Kind.HANDED_OVER, heir.monitor());
+    return heir == null ? null : new Cover(Cover.Kind.HANDED_OVER, heir.monitor(), heir.since());
   }
 
   void disconnected() {

@@ -71,7 +71,7 @@ final class SwitchControl implements Session.Listener {
   @Nullable Version version;
 
   /** The group of the last version that was seen, which an old table that is put back lowers. */
-  long lastRead = Long.MAX_VALUE;
+  long lastRead = Cover.UNKNOWN;
 
   /** Its place in the {@link Rounds}. */
   int place;
@@ -272,6 +272,11 @@ final class SwitchControl implements Session.Listener {
   }
 
   @Override
+  public void advancedByAnother() {
+    monitor.heardAdvance(lastRead, trust.checked());
+  }
+
+  @Override
   public void missedEdits() {
     monitor.missedEdits();
     trust.missedEdits();
@@ -302,6 +307,7 @@ final class SwitchControl implements Session.Listener {
   @Override
   public void advanced(Job.Advance job) {
     jobs.advanced(job);
+    monitor.listed(job.from().group());
     if (mode == Mode.WRITING) {
       version = job.to();
       lastRead = job.to().group();
@@ -319,9 +325,13 @@ final class SwitchControl implements Session.Listener {
   public void done(Job.Outcome outcome) {
     dialer.worked();
     monitor.answered();
+    Version held = outcome.held();
+    if (held != null && jobs.endsByReading()) {
+      monitor.listed(held.group());
+    }
     boolean previewed = jobs.done(outcome);
     floor.read(outcome.versionTable());
-    holds(outcome.held());
+    holds(held);
     if (previewed) {
       return;
     } else if (outcome.checked()) {
@@ -337,7 +347,7 @@ final class SwitchControl implements Session.Listener {
   private void holds(@Nullable Version held) {
     author = Author.of(held, driver.writer, record.adoptFrom());
     version = held;
-    lastRead = held != null && author == Author.US ? held.group() : Long.MAX_VALUE;
+    lastRead = held != null && author == Author.US ? held.group() : Cover.UNKNOWN;
     if (held != null && held.cluster() == driver.writer.cluster() && held.group() > sector.head) {
       sector.foundAhead(held.group());
       trust.foundStranger();
@@ -518,8 +528,9 @@ final class SwitchControl implements Session.Listener {
     if (session != null && monitor.wanted()) {
       if (author.anotherRelease() && jobs.idle()) {
         monitor.stop(session, null);
-      } else if (!duty.driving() && answers && twins.vouches()) {
-        monitor.stop(session, monitor.inPlace() && trust.checked() ? twins : null);
+      } else if (!duty.driving() && answers && twins.vouches() && !jobs.justWroteMuch()) {
+        boolean right = trust.checked() || monitor.overlapped(twins);
+        monitor.stop(session, monitor.inPlace() && right ? twins : null);
         needTicks();
       }
     }
@@ -556,9 +567,7 @@ final class SwitchControl implements Session.Listener {
     } else if (silence.stalled()) {
       return Cover.STALLED;
     }
-    return trust.vouches() && monitor.inPlace()
-        ? new Cover(Cover.Kind.VOUCHES, monitor.run())
-        : Cover.SERVES;
+    return trust.vouches() && monitor.inPlace() ? monitor.vouching() : Cover.SERVES;
   }
 
   private void tell(Cover cover) {
@@ -575,7 +584,7 @@ final class SwitchControl implements Session.Listener {
     } else if (record.deleted()) {
       return Mode.UNSETTLED;
     } else if (duty.standsBy(sector.twin)) {
-      return jobs.idle() ? Mode.STANDING_BY : Mode.UNSETTLED;
+      return jobs.idle() && !jobs.justWroteMuch() ? Mode.STANDING_BY : Mode.UNSETTLED;
     }
     return duty.driving() && monitor.inPlace() && trust.vouches() && fits() && jobs.routine()
         ? Mode.WRITING

@@ -63,9 +63,16 @@ public final class Swap {
     bundle.accept(ADD, to);
   }
 
+  /**
+   * Whether a swap with these events has a {@link BundleSeal}, as only one to a later group has.
+   */
+  static boolean sealed(List<FlowEvent> events) {
+    return !events.isEmpty() && events.getFirst().equals(SEALED);
+  }
+
   /** Whether a commit whose events begin so is a swap, and thus the work of another replica. */
   public static boolean begins(List<FlowEvent> events) {
-    int first = !events.isEmpty() && events.getFirst().equals(SEALED) ? 1 : 0;
+    int first = sealed(events) ? 1 : 0;
     return events.size() >= first + 2 && events.subList(first, first + 2).equals(FIRST_EVENTS);
   }
 }

@@ -63,6 +63,9 @@ final class Watch {
         if (!midCommit && !paused) {
           if (Swap.begins(edits.events())) {
             swapped.run();
+            if (Swap.sealed(edits.events())) {
+              listener.advancedByAnother();
+            }
           } else {
             listener.edited();
           }

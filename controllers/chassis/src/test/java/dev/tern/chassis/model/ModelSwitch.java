@@ -52,6 +52,10 @@ public final class ModelSwitch {
   private final Map<EncodedRule.Key, EncodedRule> rules = new LinkedHashMap<>();
   private Map<EncodedRule.Key, EncodedRule> versionTable = new LinkedHashMap<>();
   private Consumer<Commit> afterCommit = _ -> {};
+
+  /** Open vSwitch pauses a monitor that has 128 KiB to read. */
+  private static final int EVENTS_THAT_PAUSE = 1000;
+
   final Set<ModelConnection> monitors = new LinkedHashSet<>();
   private final Set<EncodedRule> misspelled = new HashSet<>();
   private SimHost host;
@@ -233,6 +237,10 @@ public final class ModelSwitch {
   private void announce(@Nullable ModelConnection writer, List<FlowEvent> events) {
     for (ModelConnection each : List.copyOf(monitors)) {
       each.notice(each.equals(writer) ? List.of(new FlowEvent(Kind.OWN, -1)) : events);
+      if (!each.equals(writer) && events.size() > EVENTS_THAT_PAUSE) {
+        each.notice(List.of(new FlowEvent(Kind.PAUSED, -1)));
+        each.notice(List.of(new FlowEvent(Kind.RESUMED, -1)));
+      }
     }
   }
 
