@@ -24,3 +24,6 @@ Both runs are of the first design, and had a tenant of 15,000 ports on 500 switc
 | Load a snapshot of the group that the log has [recorded as installed](installed-in-the-log.md), and follow the streams from there | The right one. But a logical replica can make snapshots only of its present |
 | Read only the small tenants, and prove the rest by the digest | Rules carry no tenant that a dump could select, and the large tenant is the likeliest to have changed |
 | Give one switch's difference to all whose digests are off by as much | Under real load no two are |
+
+**A cure that failed.** On four cores that other work also used, the answer `installed` came within 10 s of such a restart in only one run of three. On quiet cores it took 5.6 s.
+The guess was that the tables for which an answer waits stand behind the others. `experiments/few-first-reads.patch` lets each driver read only two of those others at once. It did not help, and its figures were not kept.
