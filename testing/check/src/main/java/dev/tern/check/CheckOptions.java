@@ -31,8 +31,16 @@ public final class CheckOptions {
               + " release has taken it over. Order and delays are checked throughout.")
   public boolean upgraded;
 
-  public Absence absence = Absence.NONE;
+  @Option(
+      names = "--outage",
+      paramLabel = "FROM:TO",
+      converter = Outage.Converter.class,
+      description =
+          "All controllers were down between these Unix times, in seconds: the time of a change"
+              + " that was unfinished then runs from the second.")
   public Outage outage = Outage.NONE;
+
+  public Absence absence = Absence.NONE;
   public List<Phase> phases = List.of();
 
   long maxDelayUs() {

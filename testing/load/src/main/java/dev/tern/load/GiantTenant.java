@@ -85,6 +85,15 @@ public final class GiantTenant implements AutoCloseable {
    * @param killing what happens in {@link GiantStep#KILL}, or null to leave that out
    */
   public List<Played> play(@Nullable Runnable killing) {
+    try {
+      return playSteps(killing);
+    } catch (RuntimeException failure) {
+      progress.accept("The giant has stopped: " + failure.getMessage());
+      throw failure;
+    }
+  }
+
+  private List<Played> playSteps(@Nullable Runnable killing) {
     changePortsDuring(() -> Pause.sleep(load.warmUp));
     client.awaitInstalled();
     var played = new ArrayList<Played>();

@@ -43,6 +43,8 @@ final class NodeConnections {
   /** Longer than the API may take to give up on a change or a wait. */
   private static final long ANSWER_TIMEOUT_US = 15_000_000;
 
+  private static final long STALE_US = 1_000_000;
+
   private final int node;
   private final URI address;
   private final String authorization;
@@ -194,6 +196,10 @@ final class NodeConnections {
         channel.close();
       }
       if (unanswered != null) {
+        // Its machine may be another by now, and each of these would fail one more request.
+        List.copyOf(idle).stream()
+            .filter(other -> WallClock.micros() - other.sentUs > STALE_US)
+            .forEach(other -> other.fail(reason));
         onAnswer.accept(
             unanswered, new Attempt(node, sentUs, WallClock.micros(), Attempt.NO_ANSWER, reason));
       }

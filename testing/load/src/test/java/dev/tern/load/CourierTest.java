@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -33,6 +34,7 @@ class CourierTest {
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> keysSeen = new CopyOnWriteArrayList<>();
+  private final List<Integer> portsSeen = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> decided = new CompletableFuture<>();
 
   @AfterEach
@@ -115,6 +117,21 @@ class CourierTest {
     assertThat(keysSeen).filteredOn("refused"::equals).hasSize(2);
   }
 
+  @Test
+  void connectionsThatLayIdleAreDroppedWithOneThatFails() throws Exception {
+    URI node = node(attempt -> attempt == 3 ? HANG_UP : 200, new AtomicInteger());
+    var answered = new Semaphore(0);
+    var courier =
+        new Courier(new ApiAccess(List.of(node), "token", null), loops.next(), 3, _ -> {});
+    loops.execute(
+        () -> IntStream.range(0, 3).forEach(_ -> courier.send(change("early", answered::release))));
+    assertThat(answered.tryAcquire(3, 30, SECONDS)).isTrue();
+    Thread.sleep(1100);
+    loops.execute(() -> courier.send(change("late", answered::release)));
+    assertThat(answered.tryAcquire(30, SECONDS)).isTrue();
+    assertThat(portsSeen.getLast()).isNotIn(portsSeen.subList(0, 4));
+  }
+
   private static PendingRequest change(String key, Runnable afterwards) {
     long nowUs = WallClock.micros();
     return new PendingRequest(
@@ -153,6 +170,7 @@ class CourierTest {
         http -> {
           try (http) {
             keysSeen.add(http.getRequestHeaders().getFirst("Idempotency-Key"));
+            portsSeen.add(http.getRemoteAddress().getPort());
             int status = script.applyAsInt(attempts.getAndIncrement());
             if (status != HANG_UP) {
               http.sendResponseHeaders(status, 2);

@@ -81,6 +81,12 @@ public final class LoadCommand implements Callable<Integer> {
           CompletableFuture.supplyAsync(
               () -> tenant == null ? List.<GiantStep.Played>of() : tenant.play(null),
               Thread.ofPlatform().daemon()::start);
+      var _ =
+          stepped.exceptionally(
+              _ -> {
+                load.finishEarly();
+                return List.of();
+              });
       var measuring = new CompletableFuture<Boolean>();
       var worked =
           measuring.thenApplyAsync(
