@@ -40,7 +40,7 @@ with ExitStack() as stack:
         process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
         stack.callback(process.terminate)
 
-    tern("up", f"--base-port={PORT}", "--switches=4000", f"--switch-logs={logs}")
+    tern("up", f"--base-port={PORT}", "--switches=4000", "--zones=3", f"--switch-logs={logs}")
     stack.callback(tern, "down")
     cluster = json.loads(Path(folder, "cluster.json").read_text())
     background(ROOT / "tern", "load", "--duration=300s", "--dir", folder)
@@ -52,7 +52,7 @@ with ExitStack() as stack:
     opened = call(f"{DRIVER}/session", {"capabilities": {"alwaysMatch": options}})
     session = f"{DRIVER}/session/{opened['value']['sessionId']}"
     stack.callback(call, session, method="DELETE")
-    size = {"width": 1280, "height": 960, "deviceScaleFactor": 1, "mobile": False}
+    size = {"width": 1280, "height": 1120, "deviceScaleFactor": 1, "mobile": False}
     call(f"{session}/goog/cdp/execute", {"cmd": "Emulation.setDeviceMetricsOverride", "params": size})
     leader = call(cluster["api"][0] + "/v1/status", token=cluster["token"])["leader"]
     call(f"{session}/url", {"url": cluster["api"][1 if leader == "input-0" else 0]})
