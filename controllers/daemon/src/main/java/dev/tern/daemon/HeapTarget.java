@@ -39,13 +39,6 @@ public final class HeapTarget {
 
   private static final double GARBAGE_ALWAYS_ALLOWED = 700e6;
 
-  /** A node that allocates faster is working off a backlog, and needs its cores for that. */
-  private static final double CALM_BYTES_PER_SECOND = 120e6;
-
-  private static final double RUSH_SMOOTHING = 0.25;
-  private static final double RUSH_SECONDS = 6;
-  private static final double MOST_RUSH_BYTES = 1e9;
-
   private HeapTarget() {}
 
   /** Steers until the process ends, unless the operator has chosen a soft limit or a collector. */
@@ -60,12 +53,6 @@ public final class HeapTarget {
         Math.max(LEAST_SECONDS_BETWEEN_COLLECTIONS, secondsPerCollection / MOST_SHARE_COLLECTING);
     double mostGarbage = Math.max(GARBAGE_ALWAYS_ALLOWED, MOST_GARBAGE_PER_LIVE_BYTE * liveBytes);
     return Math.round(1.5 * liveBytes + Math.min(mostGarbage, seconds * allocatedPerSecond));
-  }
-
-  /** Further room during a rush, of which a small heap can spare little. */
-  private static long rushBytes(double allocatedPerSecond, long hardLimit) {
-    double wanted = RUSH_SECONDS * (allocatedPerSecond - CALM_BYTES_PER_SECOND);
-    return Math.round(Math.clamp(wanted, 0, Math.min(MOST_RUSH_BYTES, hardLimit / 8.0)));
   }
 
   private static void steer() {
@@ -91,22 +78,19 @@ public final class HeapTarget {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long allocated = 0;
     double perSecond = FIRST_BYTES_PER_SECOND;
-    double lately = 0;
     double secondsPerCollection = 0;
     while (true) {
       long before = allocated;
       allocated = threads.getTotalThreadAllocatedBytes();
       double justNow = (allocated - before) * 1e3 / PERIOD.toMillis();
       perSecond += SMOOTHING * (justNow - perSecond);
-      lately += RUSH_SMOOTHING * (justNow - lately);
       GcInfo whole = major.getLastGcInfo();
       GcInfo young = minor.getLastGcInfo();
       // Fresh memory slows a collection down, so one slow collection must not call for more of it.
       secondsPerCollection +=
           young == null ? 0 : SMOOTHING * (young.getDuration() / 1e3 - secondsPerCollection);
       long target =
-          bytes(whole == null ? 0 : liveAfter(whole, perSecond), perSecond, secondsPerCollection)
-              + rushBytes(lately, most);
+          bytes(whole == null ? 0 : liveAfter(whole, perSecond), perSecond, secondsPerCollection);
       jvm.setVMOption(SOFT_LIMIT, Long.toString(Math.clamp(target, least, most)));
       Pause.sleep(PERIOD);
     }
