@@ -3,6 +3,7 @@
 
 A row covers STEP seconds. It has cores by kind of thread, the kernel's part of them, the threads
 that waited for a core, thousands of page faults and answers a second, and times in ms.
+Rows begin at the line of output in FROM. Threads whose names match RAISE get a higher priority.
 """
 import collections
 import json
@@ -35,6 +36,8 @@ def sample(roles, seen, used):
                 stat = rest.split()
                 now = (int(times[0]) / 1e9, int(times[1]) / 1e9, int(stat[12]) / 100, int(stat[7]) / 1e3)
                 ran, waited, system, faults = (a - b for a, b in zip(now, seen.get(task, (0,) * 4)))
+                if task not in seen and role != "gen" and re.fullmatch(os.environ.get("RAISE", ""), name):
+                    os.setpriority(os.PRIO_PROCESS, int(task.name), -10)
                 seen[task] = now
                 if role != "gen":
                     used.update({"sys": system, "wait": waited, "faults": faults})
@@ -50,7 +53,8 @@ def quantile(values, share):
 
 def main(step, options, folder):
     bench = subprocess.Popen([os.environ.get("TERN", "./tern"), "bench", "--keep", "--dir", folder,
-                              "--json", f"{folder}/out.json", *options],
+                              "--json", f"{folder}/out.json",
+                              f"--jvm=-Xlog:safepoint:file={folder}/{{name}}.%p.pauses:timemillis", *options],
                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     lines = []
     reader = threading.Thread(target=lambda: lines.extend((time.time(), line) for line in bench.stdout))
@@ -94,6 +98,10 @@ def main(step, options, folder):
         if key[-1] == "ran":
             busiest.setdefault(key[0], f"{key[0]} {100 * ran:.0f}+{100 * cores[key[0], key[1], 'waited']:.0f}")
     print("busiest, ran+waited %:", *list(busiest.values())[:12])
+    for role in "ilc":
+        pauses = [int(ns) / 1e3 for file in Path(folder).glob(f"{role}*.pauses")
+                  for ms, ns in re.findall(r"\[(\d+)ms.*Total: (\d+) ns", read(file)) if 0 < int(ms) / 1e3 - at < last * step]
+        print(role, len(pauses), "pauses", *(quantile(pauses, share) for share in (.5, .9, 1)), end="; ")
     report = json.loads(read(f"{folder}/out.json"))
     seconds = [second for second in report["check"]["per_second"] if second["count"]]
     print("p50", *(f"{s['p50_ms']:.0f}" for s in seconds[::3]), "p99", *(f"{s['p99_ms']:.0f}" for s in seconds))
