@@ -18,7 +18,7 @@ final class CatchUp {
   private static final int LENIENCE = 32;
 
   private static final long LONGEST_PAUSE_NANOS = 2_000_000_000L;
-  private static final long LONGEST_LAG_NANOS = 1_000_000_000L;
+  static final long LONGEST_LAG_NANOS = 1_000_000_000L;
 
   private final Supplier<CompletableFuture<Void>> barriers;
   private final LongSupplier clockNanos;

@@ -93,6 +93,7 @@ final class Proposer<R> {
   private final AtomicInteger appliedLately = new AtomicInteger();
   private int window = LEAST_WINDOW;
   private long restNanos;
+  private long trailsNanos;
   private long windowSetNanos;
   private long followedNanos;
 
@@ -245,11 +246,16 @@ final class Proposer<R> {
     }
   }
 
+  /** Takes the {@link ApplyLag}. What is committed needs no place in the window. */
+  void trails(long nanos) {
+    trailsNanos = nanos;
+  }
+
   void expire(long nowNanos) {
     refuseStale(nowNanos);
     if (nowNanos - windowSetNanos >= WINDOW_NANOS) {
       long applied = appliedLately.getAndSet(0) * WINDOW_NANOS / (nowNanos - windowSetNanos);
-      window = Math.max(LEAST_WINDOW, (int) applied);
+      window = Math.max(LEAST_WINDOW, (int) (applied + applied * trailsNanos / WINDOW_NANOS));
       long rate = applied * 1_000_000_000 / WINDOW_NANOS;
       restNanos =
           Math.clamp((rate - FREE_RATE) * REST_NANOS_PER_COMMAND_A_SECOND, 0, LONGEST_REST_NANOS);

@@ -92,6 +92,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final RoundTrips roundTrips;
   private final Handover handover;
   private final Stall stall;
+  private final ApplyLag lag = new ApplyLag();
   private final NarrowLeader narrowLeader;
 
   /** Holds the loop back until the constructor has made every part. */
@@ -265,6 +266,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
             / settings.electionTimeoutMillis());
     doorkeeper.tick();
     catchUp.tick(applier.applied().index());
+    lag.tick(applier.applied().index(), loop.nanoTime());
+    proposer.trails(lag.nanos());
     if (calls.installing()) {
       catchUp.fellBehind();
     }
@@ -424,6 +427,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public long trailsNanos() {
+    return lag.nanos();
+  }
+
+  @Override
   public boolean leads() {
     return node.isLeader(false);
   }
@@ -576,7 +584,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       switch (type) {
         case COMMANDS ->
             accept(body.readLong(), Wire.readList(body, ProposedCommand::read), body.readBoolean());
-        case COMMITTED -> catchUp.announced(calls.commitAnnounced(from, body));
+        case COMMITTED -> {
+          long index = calls.commitAnnounced(from, body);
+          catchUp.announced(index);
+          lag.announced(index, loop.nanoTime());
+        }
         case QUESTION -> doorkeeper.asked(from, body);
         case REPORT -> doorkeeper.answered(from, body);
         default -> throw new IllegalArgumentException(type + " is handled by the link");

@@ -67,6 +67,9 @@ public interface ReplicatedLog<R> extends AutoCloseable {
   /** Whether this member has passed the restart gate, has caught up and knows a leader. */
   boolean ready();
 
+  /** How long after the leader this member applies an entry, up to a second. */
+  long trailsNanos();
+
   /** Whether this member believes that it leads. It may be wrong for a moment. */
   boolean leads();
 

@@ -46,6 +46,20 @@ class CatchingUpTest {
   }
 
   @Test
+  void theLagIsTheAgeOfTheOldestEntryThatOnlyTheLeaderHasApplied() {
+    var lag = new ApplyLag();
+    for (long index = 1; index <= 20; index++) {
+      lag.announced(index, index * 100 * MILLI);
+    }
+    lag.tick(0, 2000 * MILLI);
+    assertThat(lag.nanos()).isEqualTo(1000 * MILLI);
+    lag.tick(15, 2000 * MILLI);
+    assertThat(lag.nanos()).isEqualTo(300 * MILLI);
+    lag.tick(19, 2500 * MILLI);
+    assertThat(lag.nanos()).as("both work on one long entry").isZero();
+  }
+
+  @Test
   void aMemberFallsBehindByTrailingTheLeaderOrByAPause() {
     assertThat(levelAfterBarrierOf(10)).isTrue();
     catchUp.announced(8);

@@ -106,6 +106,25 @@ class ProposerTest {
   }
 
   @Test
+  void aMemberThatAppliesLateStillSendsHalfASecondAhead() {
+    var late = new Proposer<String>(new AtOnce(), () -> nowNanos, PROCESS, 4096, this::send);
+    late.follow(new Leader("a", 1));
+    late.reached(1);
+    for (int number = 1; number <= 1000; number++) {
+      late.propose(new byte[1], false, outcomes::add);
+      late.applied(new ProposedCommand(PROCESS, number, new byte[1]), "saved");
+    }
+    late.trails(750_000_000);
+    nowNanos = 500_000_000;
+    late.expire(nowNanos);
+    sent.clear();
+    for (int i = 0; i < 4000; i++) {
+      late.propose(new byte[1], false, outcomes::add);
+    }
+    assertThat(sent).hasSize(2500);
+  }
+
+  @Test
   void aBusyMemberRestsAfterSendingUntilARestBringsNothing() {
     for (int number = 2; number < 3000; number++) {
       proposer.propose(new byte[1], false, outcomes::add);

@@ -395,6 +395,11 @@ public final class Admission {
     return backlog.units();
   }
 
+  /** Takes how long after the leader this controller applies a change. */
+  public void trailsTheLeader(long nanos) {
+    backlog.trailsNanos = nanos;
+  }
+
   /** Takes {@link ChassisProgress#unserved}. */
   public void unserved(IntPredicate switches) {
     debts.unserved = switches;

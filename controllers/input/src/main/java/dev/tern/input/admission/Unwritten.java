@@ -40,6 +40,9 @@ final class Unwritten {
   private long calmNanos;
   private long headStart;
 
+  /** For so long a change still seems on its way to the log after the leader has applied it. */
+  long trailsNanos;
+
   /**
    * @param floor the units that are allowed however slowly they drain
    */
@@ -96,7 +99,8 @@ final class Unwritten {
     long earned =
         floor + (overloaded ? drainedInAFlood(nowNanos) : unitsDrained.growthIn(Deadlines.BACKLOG));
     limit = excused && units > 0 && movedNanos != nowNanos ? Math.max(limit, earned) : earned;
-    window = LEAST_UNSAVED + unitsDrained.growthIn(Deadlines.UNSAVED);
+    window =
+        LEAST_UNSAVED + unitsDrained.growthIn(Deadlines.UNSAVED) + ownDrained.growthIn(trailsNanos);
   }
 
   /**

@@ -562,6 +562,21 @@ class AdmissionTest {
   }
 
   @Test
+  void aControllerThatAppliesLateTakesThatForNoOverload() {
+    List<Sent> load = new ArrayList<>();
+    for (int ms = 0; ms < 9000; ms++) {
+      cluster.trailsMs = Math.clamp((ms - 3000) / 3, 0, 900);
+      for (int i = 0; i < Math.min(21, ms / 100); i++) {
+        load.add(cluster.send(i % 3, Job.small("/t" + load.size() % 300, load.size() % 50)));
+      }
+      cluster.run(1);
+    }
+    cluster.run(1000);
+    assertThat(load.stream().filter(Sent::refused).count()).isZero();
+    assertThat(worst(load)).isLessThan(SECOND / 10);
+  }
+
+  @Test
   void aControllerThatHearsNoChassisControllerGoesByTheOthers() {
     cluster.deaf = 0;
     List<Sent> load = new ArrayList<>();

@@ -110,6 +110,9 @@ public final class ModelCluster {
   int cutOff = -1;
   int deadSwitch = -1;
 
+  /** The last controller applies each command so much later than the others. */
+  int trailsMs;
+
   /** What each change of over 2,048 rules takes in a lane of its own, which progress omits. */
   int bulkMs;
 
@@ -134,7 +137,7 @@ public final class ModelCluster {
             commit(
                 () -> {
                   spending.follow(budget);
-                  return new Done(0, () -> nodes.forEach(node -> node.heard(budget)));
+                  return new Done(0, () -> everywhere(node -> node.heard(budget)));
                 });
           }
         },
@@ -161,6 +164,18 @@ public final class ModelCluster {
     at(Math.floor(logFreeMs), done.effect);
   }
 
+  private void everywhere(Consumer<Admission> effect) {
+    nodes.forEach(node -> onceAppliedBy(nodes.indexOf(node), () -> effect.accept(node)));
+  }
+
+  private void onceAppliedBy(int node, Runnable effect) {
+    if (node == nodes.size() - 1 && trailsMs > 0) {
+      at((double) ms + trailsMs, effect);
+    } else {
+      effect.run();
+    }
+  }
+
   /** The log saves nothing for so long. */
   public void stallLog(int millis) {
     logFreeMs = Math.max(logFreeMs, (double) ms) + millis;
@@ -172,6 +187,7 @@ public final class ModelCluster {
         computedMs.remove();
       }
       bulkParts.removeIf(part -> part.doneMs <= ms);
+      nodes.getLast().trailsTheLeader(MILLISECONDS.toNanos(trailsMs));
       long written = reported.applyAsLong(group - computedMs.size());
       for (int i = 0; i < nodes.size(); i++) {
         if (ms % 50 == i || (ms % 10 == i && nodes.get(i).waitsForProgress())) {
@@ -225,7 +241,7 @@ public final class ModelCluster {
             ticket -> {
               var result = new CompletableFuture<Result>();
               if (node != dead) {
-                commit(() -> judge(job, ticket, sent, result));
+                commit(() -> judge(node, job, ticket, sent, result));
               }
               return result;
             })
@@ -243,7 +259,8 @@ public final class ModelCluster {
     return sent;
   }
 
-  private Done judge(Job job, long ticket, Sent sent, CompletableFuture<Result> answer) {
+  private Done judge(
+      int origin, Job job, long ticket, Sent sent, CompletableFuture<Result> answer) {
     Tried tried = spending.spend(job.large ? 5000 : 1, job.rules, job.keys(), ticket != 0);
     sent.admitted = !tried.deferred();
     deferrals += tried.deferred() ? 1 : 0;
@@ -268,11 +285,11 @@ public final class ModelCluster {
                   job.switches.length,
                   footprint,
                   result);
-          nodes.forEach(
+          everywhere(
               node ->
                   node.applied(
                       List.of(new Admission.Applied(cost, MILLISECONDS.toNanos(applyMs)))));
-          answer.complete(result);
+          onceAppliedBy(origin, () -> answer.complete(result));
         });
   }
 
