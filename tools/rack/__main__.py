@@ -104,7 +104,8 @@ class Rack:
         watched = self._interrupts + [each for host in self._hypervisors.values() for each in host.forwarders()]
         # An agent that waits for anything but its switch may have packets queued, or have no switch.
         agents = [each for host in self._hypervisors.values() for each in host.answerers()]
-        wait_for(lambda: threads.all_asleep(watched, agents), 0.5)
+        if wait_for(lambda: threads.all_asleep(watched, agents), 0.5):
+            return
         # Under a flood they rest only by luck.
         if not self._floods and not wait_for(lambda: threads.all_asleep(watched), 120):
             raise RuntimeError("the switches never came to rest")
@@ -139,9 +140,13 @@ class Rack:
             os.write(self._taps[hypervisor, device], bytes.fromhex(frame))
         self.settle()
         out = []
+        poll = select.poll()
+        for tap in self._taps.values():
+            poll.register(tap, select.POLLIN)
+        ready = dict(poll.poll(0))
         for place, tap in self._taps.items():
             with contextlib.suppress(BlockingIOError):
-                while True:
+                while tap in ready:
                     out.append([*place, os.read(tap, 1 << 16).hex()])
         return out
 

@@ -4,32 +4,45 @@ import contextlib
 import os
 import re
 
-_ACTIVITY = re.compile(rb"State:\s(\w)|ctxt_switches:\s(\d+)")
+_SWITCHES = re.compile(rb"ctxt_switches:\s(\d+)")
 
 # epoll_wait and epoll_pwait on x86-64, and the latter on ARM
 _AWAITING_EVENTS = b"232", b"281", b"22"
 
+# Under emulation, to search for them each time took longer than the packets did.
+_named = {}
+
 
 def _read(path):
-    with open(path, "rb", buffering=0) as file:
-        return file.read(4096)
+    file = os.open(path, os.O_RDONLY)
+    try:
+        return os.read(file, 4096)
+    finally:
+        os.close(file)
 
 
 def named(prefix, parent):
     """The folders of the threads, among those in a folder of /proc, whose names start so."""
-    found = []
+    found = _named.get((prefix, parent))
+    if found and all(map(os.path.exists, found)):
+        return list(found)
+    found = _named[prefix, parent] = []
     for number in filter(str.isdigit, os.listdir(parent)):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             if _read(f"{parent}/{number}/comm").startswith(prefix.encode()):
                 found.append(f"{parent}/{number}")
-    return found
+    return list(found)
 
 
 def _look(folders):
+    """How often each has been switched out, or None as soon as one is awake."""
     seen = []
     for folder in folders:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            seen += _ACTIVITY.findall(_read(folder + "/status"))
+            status = _read(folder + "/status")
+            if status.partition(b"State:\t")[2][:1] not in b"SITZ":
+                return None
+            seen += _SWITCHES.findall(status, status.find(b"ctxt_switches"))
     return seen
 
 
@@ -42,4 +55,4 @@ def _awaits_events(folder):
 def all_asleep(folders, listeners=()):
     """Whether they all slept, or stood still, at one moment. One look could miss work that passes among them."""
     first = _look(folders)
-    return all(state in b"SITZ" for state, _ in first) and all(map(_awaits_events, listeners)) and first == _look(folders)
+    return first is not None and all(map(_awaits_events, listeners)) and first == _look(folders)
