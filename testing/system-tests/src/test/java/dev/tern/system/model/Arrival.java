@@ -79,7 +79,7 @@ public final class Arrival {
               .filter(plug -> !plug.equals(way.entry))
               .forEach(plug -> errors.add(error(way, sent, plug, false)));
     }
-    errors.add(error(way, way.sent, way.entry, required && way.senderIsTold));
+    errors.add(error(way, way.sent, way.entry, required && way.senderIsTold && way.leadsBack()));
     return errors;
   }
 

@@ -101,7 +101,7 @@ final class Verdicts {
               && !missesErrors(way, way.stations.getFirst(), !reply);
       return Verdict.of(leaves, known && due(way) && judge(way, reply) == Verdict.REQUIRED);
     }
-    if (!body.opens() && way.stations.stream().anyMatch(each -> refusesStray(each))) {
+    if (!body.opens() && way.stations.stream().skip(answersAfterMoving(way) ? 1 : 0).anyMatch(this::refusesStray)) {
       return Verdict.FORBIDDEN;
     }
     Verdict verdict = judge(way, reply);
@@ -127,6 +127,13 @@ final class Verdicts {
         && (!way.sent.body().fragile() || memory.sawAll())
         && !muddled
         && !way.stranded();
+  }
+
+  /** A migrating guest may hear a SYN on one switch, and answer it on the other. */
+  private boolean answersAfterMoving(Way way) {
+    return dialogue.owed().isPresent()
+        && way.stations.getFirst().arriving()
+        && way.stations.stream().skip(1).anyMatch(memory::mayKnow);
   }
 
   /** An answer or an error needs a connection. */

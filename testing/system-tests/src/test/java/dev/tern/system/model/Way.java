@@ -290,6 +290,20 @@ public final class Way {
     return tooLarge() && !(sent.cutting().allowed() && family().isCutOnTheWay());
   }
 
+  /** Whether those that measure it can reach its sender, which may have moved while one lags. */
+  boolean leadsBack() {
+    String here = entry.switchName();
+    return sender.stream()
+        .flatMap(port -> measurers.stream().map(each -> world.view(each).labelled(port.label())))
+        .allMatch(
+            known ->
+                known
+                    .flatMap(port -> world.view(port.switchName()).labelled(port.label()))
+                    .filter(port -> port.servedBy(known.get().switchName()))
+                    .filter(port -> port.places().contains(here))
+                    .isPresent());
+  }
+
   boolean inPieces() {
     return sent.cutting().at() > 0 || tooLarge();
   }
