@@ -34,13 +34,20 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
 
   public static final String DATAPATH = KERNEL ? "system@ovs-system" : "netdev@ovs-netdev";
 
-  /** The command that attaches a hypervisor, and starts its agent from the classes under test. */
+  /**
+   * The command that attaches a hypervisor, and starts its agent from the classes under test.
+   * {@code tools/kernel-test} has those start faster, by a jar and by options for Java.
+   */
   public static final List<String> ATTACH =
-      List.of(
-          "env",
-          "TERN_CLASSPATH=" + System.getProperty("java.class.path"),
-          "JAVA_HOME=" + System.getProperty("java.home"),
-          Cli.ROOT.resolve("packaging/release/bin/tern-attach").toString());
+      Stream.of(
+              "env",
+              "JDK_JAVA_OPTIONS=" + System.getProperty("tern.agent.options", ""),
+              "TERN_CLASSPATH="
+                  + System.getProperty("tern.agent.jar", System.getProperty("java.class.path")),
+              "JAVA_HOME=" + System.getProperty("java.home"),
+              Cli.ROOT.resolve("packaging/release/bin/tern-attach").toString())
+          .filter(word -> !word.endsWith("="))
+          .toList();
 
   /** Well within the queue between the datapath and the switch. */
   private static final int FRAMES_AT_ONCE = 64;

@@ -224,6 +224,6 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
   }
 
   public static void await(String what, BooleanSupplier condition) {
-    assertThat(Waiting.until(Duration.ofMinutes(1), condition)).as(what).isTrue();
+    assertThat(Waiting.until(Duration.ofMinutes(Rack.KERNEL ? 5 : 1), condition)).as(what).isTrue();
   }
 }
