@@ -37,8 +37,6 @@ These have no test yet.
 - On starved cores, `stories.py upgrade` [can lose a few packets](story-losses.md) when a device of the host changes, also with no upgrade and with `--disable-system-route`. The likely place is Open vSwitch's output to a tap of its own in another namespace.
 - `AbsentShardTest` exhausts no heap.
 - On the kernel datapath, [the packet model](packet-model.md#what-it-found) lost seven allowed packets of UDP-Lite, for no known cause. It now sends no UDP-Lite, SCTP or DCCP there.
-- On that datapath, seed 7311 of the model got no answer about metadata in its first round, probably because the services start slowly under emulation. Without them, it lost a packet in round 3, for no known cause:
-  the error for an IPv4 GRE packet that was too large for the external network, from a guest in mid-migration to its gateway (`-Dtern.conversation=3047`).
 - Beside [impatient clients](bound.md#impatient-clients) on the same cores, a patient one waited up to 17.5 s. With [cores of their own](bound.md#impatient-clients-on-cores-of-their-own) it waited 1.15 s.
 - `UpheavalsTest`, which [the packet model](packet-model.md) has replaced, once failed on a busy machine for no known cause. Its failure on the kernel datapath [most likely](bugs/new-agent-forgets-next-hops.md) had one that is fixed.
 - Once, a restarted switch's table never equalled the copy that a test had taken before. The copy may have lacked the agent's rules. In 96 restarts, many in mid-fill, no switch stayed unfilled.

@@ -44,11 +44,12 @@ def end_with_parent():
 
 def wait_for(condition, seconds):
     """Polls, and says whether the condition came to hold."""
-    deadline = time.monotonic() + seconds
+    start = time.monotonic()
     while not condition():
-        if time.monotonic() > deadline:
+        waited = time.monotonic() - start
+        if waited > seconds:
             return False
-        time.sleep(0.005)
+        time.sleep(min(0.05, max(0.005, waited / 3)))
     return True
 
 

@@ -1,5 +1,6 @@
 package dev.tern.system.model;
 
+import dev.tern.system.Rack;
 import dev.tern.system.model.Feature.Dialogue;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,11 @@ final class KnownFaults {
   record Case(Way way, boolean reply, Dialogue dialogue, Memory memory) {}
 
   private static final Map<String, Predicate<Case>> FAULTS =
-      Map.of("openers-fragments-teach-no-gateway", KnownFaults::fragmentsCorrectAGateway);
+      Map.of(
+          "openers-fragments-teach-no-gateway",
+          KnownFaults::fragmentsCorrectAGateway,
+          "syn-against-a-turned-entry-is-lost",
+          KnownFaults::synMeetsATurnedEntry);
 
   private KnownFaults() {}
 
@@ -30,6 +35,15 @@ final class KnownFaults {
                 ways.stream()
                     .anyMatch(way -> FAULTS.get(name).test(new Case(way, reply, dialogue, memory))))
         .findAny();
+  }
+
+  private static boolean synMeetsATurnedEntry(Case packet) {
+    Way way = packet.way;
+    return Rack.KERNEL
+        && way.family().name().equals("IPv4")
+        && way.sent.body().starts()
+        && way.stations.stream().anyMatch(each -> each.kind() == Station.Kind.ENTRANCE)
+        && packet.memory.mayBeBackToFront();
   }
 
   private static boolean fragmentsCorrectAGateway(Case packet) {

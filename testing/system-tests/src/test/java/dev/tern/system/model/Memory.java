@@ -48,6 +48,7 @@ final class Memory {
 
   private final Set<Station> touched = new HashSet<>();
   private boolean touchedUnknown;
+  private boolean backToFront;
   private int upsets;
   private Instant refreshed = Instant.now();
   private List<Station> stations = List.of();
@@ -114,9 +115,15 @@ final class Memory {
   }
 
   /** Notes where a packet may have left a trace. One with no way may have done so anywhere. */
-  void touch(List<Way> ways) {
+  void touch(List<Way> ways, boolean reply) {
+    backToFront |= reply && !every(i -> holds(i) || !is(i, Kind.ENTRANCE));
     ways.forEach(way -> touched.addAll(way.stations));
     touchedUnknown |= ways.isEmpty();
+  }
+
+  /** Whether the first packet that an outside address saw may have been the server's. */
+  boolean mayBeBackToFront() {
+    return backToFront;
   }
 
   boolean mayKnow(Station station) {

@@ -101,7 +101,10 @@ final class Verdicts {
               && !missesErrors(way, way.stations.getFirst(), !reply);
       return Verdict.of(leaves, known && due(way) && judge(way, reply) == Verdict.REQUIRED);
     }
-    if (!body.opens() && way.stations.stream().skip(answersAfterMoving(way) ? 1 : 0).anyMatch(this::refusesStray)) {
+    if (!body.opens()
+        && way.stations.stream()
+            .skip(answersAfterMoving(way) ? 1 : 0)
+            .anyMatch(this::refusesStray)) {
       return Verdict.FORBIDDEN;
     }
     Verdict verdict = judge(way, reply);
@@ -261,7 +264,7 @@ final class Verdicts {
   void after(List<Way> ways, boolean reply, Body body, List<Way> due, boolean mayHaveArrived) {
     boolean unknown =
         ways.stream().flatMap(way -> way.stations.stream()).noneMatch(memory::mayKnow);
-    memory.touch(ways);
+    memory.touch(ways, reply);
     if (body.isError()) {
       return;
     }

@@ -10,15 +10,20 @@ import static dev.tern.system.stacks.Rules.in;
 import static dev.tern.system.stacks.Site.PATIENCE_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.launcher.Waiting;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
+import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -274,6 +279,42 @@ class GatewayMemoryTest extends AtAGateway {
         outside.connection(
             "tcp", again.device(), seenAs, 40_000, Outside.MACHINE, FAR, 443, seconds);
     assertThat(opened.orElseThrow().ways()).allMatch(way -> way.carries(100));
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  void aSynLeavesThoughTheServerSpokeFirstAfterAFailover() {
+    assertThat(synLeavesAgainstTheEntry()).isTrue();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug("syn-against-a-turned-entry-is-lost")
+  void onTheKernelASynLeavesThoughTheServerSpokeFirstAfterAFailover() {
+    boolean left = synLeavesAgainstTheEntry();
+    KnownBugs.demand(() -> assertThat(left).isTrue());
+  }
+
+  /** It is from the port of an open connection, as after a crash. */
+  private static boolean synLeavesAgainstTheEntry() {
+    Vm vm = reachingOut("hv-0", ALL_OUT);
+    outside.floatTo("vm");
+    Connection open =
+        outside
+            .connection(
+                "tcp", vm.device(), FLOATING, 40_001, Outside.MACHINE, FAR, 443, PATIENCE_SECONDS)
+            .orElseThrow();
+    forget("hv-1");
+    assertThat(open.backwards().carries(100)).isTrue();
+    outside.overheard();
+    vm.inject(packet(Kind.SYN, vm.port().end(40_001), far(443)).bytes());
+    return Waiting.until(
+        Duration.ofSeconds((long) PATIENCE_SECONDS),
+        () ->
+            outside.overheard().stream()
+                .filter(Frames::isIp)
+                .anyMatch(
+                    frame -> Datagram.parse(HexFormat.of().parseHex(frame)).kind() == Kind.SYN));
   }
 
   @Test

@@ -6,8 +6,10 @@ import static dev.tern.system.model.World.op;
 import static dev.tern.system.model.World.pick;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.tern.node.Pause;
 import dev.tern.system.Fabric.Frame;
 import dev.tern.system.Fabric.Plug;
+import dev.tern.system.Rack;
 import dev.tern.system.model.Arrival;
 import dev.tern.system.model.Family;
 import dev.tern.system.model.Feature;
@@ -22,6 +24,7 @@ import dev.tern.system.packets.Datagram;
 import dev.tern.system.stacks.Site;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -161,6 +164,9 @@ final class Services implements Feature {
         "an answer when " + story,
         () -> {
           world.ledger().send(List.of(new Entry(request, List.of(arrival), () -> story)));
+          if (Rack.KERNEL && !arrival.came()) {
+            Pause.sleep(Duration.ofSeconds(1)); // The service needs the emulated cores.
+          }
           return arrival.came();
         });
   }
