@@ -67,7 +67,7 @@ class Ipv6Test extends AtAGateway {
             + """
             ip link set narrow up
             ip address add %s/64 dev narrow
-            ip route add default via 2001:db8:fa::1"""
+            ip route add default via 2001:db8:fa::1 mtu 1280 advmss 1440"""
                 .formatted(FAR6));
     outside.run("sysctl -qw " + PATIENT);
     for (String host : List.of(Outside.MACHINE, FAR_HOST)) {
