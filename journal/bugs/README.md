@@ -17,6 +17,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member or witness is in reach
 - [openers-fragments-teach-no-gateway](openers-fragments-teach-no-gateway.md): A gateway learns no opener from the fragments of a switch that has forgotten too
 - [syn-against-a-turned-entry-is-lost](syn-against-a-turned-entry-is-lost.md): On the kernel datapath, a crashed client cannot reconnect from its port through a floating IP whose gateway heard the server first
+- [filtering-stalls-tcp-that-had-fragments](filtering-stalls-tcp-that-had-fragments.md): On the kernel datapath, a TCP connection stalls when its port becomes filtered, if it had fragments before
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): On the kernel datapath, a GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted

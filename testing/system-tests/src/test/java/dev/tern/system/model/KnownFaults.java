@@ -23,7 +23,9 @@ final class KnownFaults {
           "openers-fragments-teach-no-gateway",
           KnownFaults::fragmentsCorrectAGateway,
           "syn-against-a-turned-entry-is-lost",
-          KnownFaults::synMeetsATurnedEntry);
+          KnownFaults::synMeetsATurnedEntry,
+          "filtering-stalls-tcp-that-had-fragments",
+          packet -> Rack.KERNEL && packet.memory.filtersAstray());
 
   private KnownFaults() {}
 

@@ -126,6 +126,12 @@ final class Memory {
     return backToFront;
   }
 
+  /** Whether a port that is filtered now has missed a part of the sequence while it was not. */
+  boolean filtersAstray() {
+    return IntStream.range(0, keys.size())
+        .anyMatch(i -> is(i, Kind.FILTERED) && astray.contains(keys.get(i)));
+  }
+
   boolean mayKnow(Station station) {
     return touchedUnknown
         || touched.stream().anyMatch(each -> each.place().equals(station.place()));
