@@ -1,6 +1,7 @@
 """Tells when threads of other processes have nothing left to do."""
 
 import contextlib
+import functools
 import os
 import re
 
@@ -9,16 +10,21 @@ _SWITCHES = re.compile(rb"ctxt_switches:\s(\d+)")
 # epoll_wait and epoll_pwait on x86-64, and the latter on ARM
 _AWAITING_EVENTS = b"232", b"281", b"22"
 
-# Under emulation, to search for them each time took longer than the packets did.
+# Under emulation, to search for them and open their files each time took longer than the packets did.
 _named = {}
 
 
+@functools.lru_cache(64)
+def _open(path):
+    return open(path, "rb", buffering=0)
+
+
 def _read(path):
-    file = os.open(path, os.O_RDONLY)
     try:
-        return os.read(file, 4096)
-    finally:
-        os.close(file)
+        return os.pread(_open(path).fileno(), 4096, 0)
+    except ProcessLookupError:
+        _open.cache_clear()  # Another thread may have that number by now.
+        return os.pread(_open(path).fileno(), 4096, 0)
 
 
 def named(prefix, parent):

@@ -4,6 +4,7 @@ import dev.tern.launcher.Waiting;
 import dev.tern.system.Fabric;
 import dev.tern.system.Fabric.Frame;
 import dev.tern.system.Fabric.Plug;
+import dev.tern.system.Rack;
 import dev.tern.system.stacks.Site;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -26,10 +26,12 @@ public final class Ledger {
   private static final int SERIALS = 0xffff;
 
   /** The user-space tracker hands on 32 fragments at a visit, and drops the rest. */
-  private static final int DATAGRAMS_IN_PIECES_AT_ONCE = 4;
+  private static final int DATAGRAMS_IN_PIECES_AT_ONCE = Rack.KERNEL ? 16 : 4;
 
   /** So many packets wait at a gateway whose agent has to ask for the next hop again. */
   private static final int LEAVING_AT_ONCE = 16;
+
+  private static final int LEAVING_IN_PIECES_AT_ONCE = 4;
 
   /**
    * Frames, and all that must or may come of them. With no arrivals they are forbidden.
@@ -94,23 +96,28 @@ public final class Ledger {
 
   /** Returns when all that is required has come out, and fails if anything forbidden has. */
   public void send(List<Entry> entries) {
+    send(entries.stream().filter(each -> !each.inPieces).toList(), entries.size(), LEAVING_AT_ONCE);
+    send(
+        entries.stream().filter(Entry::inPieces).toList(),
+        DATAGRAMS_IN_PIECES_AT_ONCE,
+        LEAVING_IN_PIECES_AT_ONCE);
+  }
+
+  private void send(List<Entry> entries, int most, int mostLeaving) {
     var batch = new ArrayList<Entry>();
     int leaving = 0;
-    for (Entry entry : entries.stream().filter(each -> !each.inPieces).toList()) {
+    for (Entry entry : entries) {
       boolean leaves =
           entry.arrivals.stream().map(Arrival::plug).anyMatch(world.plugging().uplinks()::contains);
-      if (leaves && leaving++ == LEAVING_AT_ONCE) {
+      if (batch.size() == most || (leaves && leaving == mostLeaving)) {
         sendAtOnce(List.copyOf(batch));
         batch.clear();
-        leaving = 1;
+        leaving = 0;
       }
+      leaving += leaves ? 1 : 0;
       batch.add(entry);
     }
     sendAtOnce(batch);
-    entries.stream()
-        .filter(Entry::inPieces)
-        .gather(Gatherers.windowFixed(DATAGRAMS_IN_PIECES_AT_ONCE))
-        .forEach(this::sendAtOnce);
   }
 
   public void sendAtOnce(List<Entry> entries) {
