@@ -6,7 +6,7 @@ import dev.tern.node.Digests;
 import dev.tern.node.Shard;
 import dev.tern.pipeline.EveryFeature;
 import dev.tern.pipeline.Saved;
-import dev.tern.pipeline.Table;
+import dev.tern.pipeline.core.Table;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;

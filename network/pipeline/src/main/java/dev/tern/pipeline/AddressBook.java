@@ -10,6 +10,9 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
 import java.util.ArrayList;
 import java.util.List;
 

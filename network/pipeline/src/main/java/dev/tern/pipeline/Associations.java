@@ -1,15 +1,15 @@
 package dev.tern.pipeline;
 
-import static dev.tern.pipeline.Packets.IP;
-import static dev.tern.pipeline.Register.ADDRESS;
-import static dev.tern.pipeline.Register.ALLOWED;
-import static dev.tern.pipeline.Register.ALLOWED_AS_REPLY;
-import static dev.tern.pipeline.Register.IDENTITY;
-import static dev.tern.pipeline.Register.INBOUND;
-import static dev.tern.pipeline.Register.INGRESS;
-import static dev.tern.pipeline.Register.LEAVING;
-import static dev.tern.pipeline.Register.TRANSLATING;
-import static dev.tern.pipeline.Register.UNREAD;
+import static dev.tern.pipeline.core.Packets.IP;
+import static dev.tern.pipeline.core.Register.ADDRESS;
+import static dev.tern.pipeline.core.Register.ALLOWED;
+import static dev.tern.pipeline.core.Register.ALLOWED_AS_REPLY;
+import static dev.tern.pipeline.core.Register.IDENTITY;
+import static dev.tern.pipeline.core.Register.INBOUND;
+import static dev.tern.pipeline.core.Register.INGRESS;
+import static dev.tern.pipeline.core.Register.LEAVING;
+import static dev.tern.pipeline.core.Register.TRANSLATING;
+import static dev.tern.pipeline.core.Register.UNREAD;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
@@ -17,6 +17,12 @@ import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.core.Asking;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.Twins;
+import dev.tern.pipeline.core.VouchedRole;
 import dev.tern.universal.Association;
 import dev.tern.universal.Question;
 import java.util.List;
@@ -47,7 +53,7 @@ final class Associations {
 
   private static List<Rule> protocols() {
     Action[] unread = {UNREAD.set(1), Table.FLAGS.call()};
-    Match sctp = Connections.VALID.with(MatchField.IP_PROTO, Association.SCTP);
+    Match sctp = Tracking.VALID.with(MatchField.IP_PROTO, Association.SCTP);
     return List.of(
         Table.PROTOCOLS.rule(IP.with(MatchField.IP_PROTO, Association.DCCP), unread),
         Table.PROTOCOLS.rule(IP.with(MatchField.IP_PROTO, Association.UDP_LITE), unread),
@@ -63,9 +69,7 @@ final class Associations {
 
   /** Only the tracker tells its protocol. */
   private static Match laterFragment6(int protocol) {
-    return Twins.twin(Connections.VALID)
-        .with(Fragment.LATER)
-        .with(MatchField.CT_NW_PROTO, protocol);
+    return Twins.twin(Tracking.VALID).with(Fragment.LATER).with(MatchField.CT_NW_PROTO, protocol);
   }
 
   private static List<Rule> atAPort() {
@@ -88,7 +92,7 @@ final class Associations {
   private static Rule asking(int inbound, MatchField remote) {
     return Table.ROLE.rule(
         PRIORITY,
-        ASSOCIATED.and(Connections.VALID).and(INBOUND.is(inbound)),
+        ASSOCIATED.and(Tracking.VALID).and(INBOUND.is(inbound)),
         ask(
             JUDGE,
             Table.NOTE.call(),

@@ -1,11 +1,13 @@
 package dev.tern.pipeline;
 
-import static dev.tern.pipeline.Register.LEFT;
-import static dev.tern.pipeline.Register.RIGHT;
+import static dev.tern.pipeline.core.Register.LEFT;
+import static dev.tern.pipeline.core.Register.RIGHT;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,24 +1,27 @@
 package dev.tern.pipeline;
 
-import static dev.tern.openflow.CtState.INVALID;
 import static dev.tern.openflow.CtState.NEW;
 import static dev.tern.openflow.CtState.REPLY;
 import static dev.tern.openflow.CtState.TRACKED;
 import static dev.tern.openflow.MatchField.IP_DST;
 import static dev.tern.openflow.MatchField.IP_SRC;
 import static dev.tern.openflow.MatchField.TCP_DST;
-import static dev.tern.pipeline.Packets.IP;
-import static dev.tern.pipeline.Register.ALLOWED;
-import static dev.tern.pipeline.Register.DIFFERENT;
-import static dev.tern.pipeline.Register.FILTERED;
-import static dev.tern.pipeline.Register.IDENTITY;
-import static dev.tern.pipeline.Register.INBOUND;
-import static dev.tern.pipeline.Register.JUDGED;
-import static dev.tern.pipeline.Register.LEFT;
-import static dev.tern.pipeline.Register.OWNER;
-import static dev.tern.pipeline.Register.RIGHT;
-import static dev.tern.pipeline.Register.UNKNOWN;
-import static dev.tern.pipeline.Register.ZONE;
+import static dev.tern.pipeline.core.Packets.IP;
+import static dev.tern.pipeline.core.Register.ALLOWED;
+import static dev.tern.pipeline.core.Register.DIFFERENT;
+import static dev.tern.pipeline.core.Register.FILTERED;
+import static dev.tern.pipeline.core.Register.IDENTITY;
+import static dev.tern.pipeline.core.Register.INBOUND;
+import static dev.tern.pipeline.core.Register.JUDGED;
+import static dev.tern.pipeline.core.Register.LEFT;
+import static dev.tern.pipeline.core.Register.OWNER;
+import static dev.tern.pipeline.core.Register.RIGHT;
+import static dev.tern.pipeline.core.Register.UNKNOWN;
+import static dev.tern.pipeline.core.Register.ZONE;
+import static dev.tern.pipeline.core.Tracking.LABEL;
+import static dev.tern.pipeline.core.Tracking.NOT_VALID;
+import static dev.tern.pipeline.core.Tracking.STAMP;
+import static dev.tern.pipeline.core.Tracking.VALID;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Fragment;
@@ -26,6 +29,13 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.pipeline.core.Aliases;
+import dev.tern.pipeline.core.Asking;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Twins;
+import dev.tern.pipeline.core.VouchedRole;
 import dev.tern.universal.Question;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,12 +56,6 @@ import java.util.stream.Stream;
  * fragment that is left over from a first visit lacks.
  */
 final class Connections {
-  /** What a rule must match to read the tracker's addresses and ports. */
-  static final Match VALID = IP.withCtState(TRACKED, INVALID);
-
-  static final Match NOT_VALID = Match.ANY.withCtState(TRACKED | INVALID, 0);
-
-  static final Slice LABEL = MatchField.CT_LABEL.slice(0, Long.SIZE);
 
   /**
    * Set for a connection that an appliance passes on, whose label then names only the opener. No
@@ -62,7 +66,6 @@ final class Connections {
   /** Stands in the label for an address that no port has. */
   private static final long NOBODY = Packets.GATEWAY_MAC | 0x04_0000;
 
-  static final Slice STAMP = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT, 1);
   private static final Slice MARKED_OWNER = MatchField.CT_MARK.slice(0, OWNER.slice().bits());
   static final Slice MARKED_REVERSED = MatchField.CT_MARK.slice(OWNER.slice().bits(), 1);
   static final Action TRACK = Action.track(ZONE.slice(), Table.TRACKED.id());
@@ -187,18 +190,6 @@ final class Connections {
   static Action[] rejoin(Action... first) {
     return Stream.concat(Stream.of(first), Stream.of(JUDGED.set(1), Action.set(STAMP, 1), TRACK))
         .toArray(Action[]::new);
-  }
-
-  /**
-   * Sets a bit of the mark by a copy. The packet does not wait for the tracker, since the
-   * user-space datapath allows six visits, and one between two guests has used them.
-   */
-  static Action note(Slice inMark, Action... toTheCopy) {
-    return new Action.Clone(
-        Steps.of(
-            List.of(toTheCopy),
-            Action.set(STAMP, 1),
-            Action.commit(ZONE.slice(), Action.Ct.NO_TABLE, Action.set(inMark, 1))));
   }
 
   /** Drops the entry to which the packet is a reply, and goes on in that table. */

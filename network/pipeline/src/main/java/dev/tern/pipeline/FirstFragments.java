@@ -1,6 +1,6 @@
 package dev.tern.pipeline;
 
-import static dev.tern.pipeline.Packets.IP;
+import static dev.tern.pipeline.core.Packets.IP;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Fragment;
@@ -8,6 +8,11 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.VouchedRole;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -40,7 +45,7 @@ final class FirstFragments {
    */
   private static List<Rule> toldByPorts() {
     Match learnt =
-        Connections.VALID
+        Tracking.VALID
             .and(Register.JUDGED.is(1))
             .and(Register.FRAGMENTED.is(1))
             .and(Register.PROTOCOL.is(Packets.TCP))
@@ -54,7 +59,7 @@ final class FirstFragments {
             .with(EITHER, 1)
             .with(MatchField.IP_PROTO, Packets.TCP)
             .with(MatchField.CT_NW_PROTO, Packets.TCP);
-    Action turn = Connections.note(Connections.MARKED_REVERSED);
+    Action turn = Tracking.note(Connections.MARKED_REVERSED);
     return List.of(
         Table.CONNECTION.rule(2, learnt.with(Fragment.LATER), turn, Table.PASSED.call()),
         Table.CONNECTION.rule(

@@ -2,13 +2,17 @@ package dev.tern.pipeline;
 
 import static dev.tern.openflow.Action.move;
 import static dev.tern.openflow.Action.set;
-import static dev.tern.pipeline.Register.ADDRESS;
+import static dev.tern.pipeline.core.Register.ADDRESS;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.core.Aliases;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
 import java.util.List;
 import java.util.stream.Stream;
 

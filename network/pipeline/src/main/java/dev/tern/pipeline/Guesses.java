@@ -1,18 +1,22 @@
 package dev.tern.pipeline;
 
-import static dev.tern.pipeline.Connections.LABEL;
-import static dev.tern.pipeline.Register.ALLOWED;
-import static dev.tern.pipeline.Register.ALLOWED_AS_REPLY;
-import static dev.tern.pipeline.Register.IDENTITY;
-import static dev.tern.pipeline.Register.INBOUND;
-import static dev.tern.pipeline.Register.INGRESS;
-import static dev.tern.pipeline.Register.STORE;
+import static dev.tern.pipeline.core.Register.ALLOWED;
+import static dev.tern.pipeline.core.Register.ALLOWED_AS_REPLY;
+import static dev.tern.pipeline.core.Register.IDENTITY;
+import static dev.tern.pipeline.core.Register.INBOUND;
+import static dev.tern.pipeline.core.Register.INGRESS;
+import static dev.tern.pipeline.core.Register.STORE;
+import static dev.tern.pipeline.core.Tracking.LABEL;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.VouchedRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

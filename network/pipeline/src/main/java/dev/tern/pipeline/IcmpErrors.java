@@ -1,11 +1,11 @@
 package dev.tern.pipeline;
 
-import static dev.tern.pipeline.Register.ADDRESS;
-import static dev.tern.pipeline.Register.INBOUND;
-import static dev.tern.pipeline.Register.LEFT;
-import static dev.tern.pipeline.Register.NOTED;
-import static dev.tern.pipeline.Register.PROTOCOL;
-import static dev.tern.pipeline.Register.SERVICE_PORT;
+import static dev.tern.pipeline.core.Register.ADDRESS;
+import static dev.tern.pipeline.core.Register.INBOUND;
+import static dev.tern.pipeline.core.Register.LEFT;
+import static dev.tern.pipeline.core.Register.NOTED;
+import static dev.tern.pipeline.core.Register.PROTOCOL;
+import static dev.tern.pipeline.core.Register.SERVICE_PORT;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
@@ -14,6 +14,13 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.pipeline.core.Aliases;
+import dev.tern.pipeline.core.Asking;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.Twins;
 import dev.tern.universal.Question;
 import dev.tern.universal.Quote;
 import java.util.List;
@@ -121,7 +128,7 @@ final class IcmpErrors {
   /** The user-space tracker would hold back a fragment's copy. An unfiltered port loads no port. */
   private static Rule noting(int reversed) {
     return Table.NOTE.rule(
-        Connections.VALID
+        Tracking.VALID
             .withCtState(CtState.REPLY, CtState.RELATED)
             .with(Fragment.NO)
             .and(Register.FILTERED.is(1))

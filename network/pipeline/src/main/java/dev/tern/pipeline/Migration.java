@@ -7,6 +7,11 @@ import dev.tern.openflow.CtState;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.VouchedRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -59,10 +64,7 @@ final class Migration {
             Register.ALLOWED.set(1),
             Table.VERDICT.call()),
         Connections.byHeaders(
-            arriving
-                .and(Register.INBOUND.is(0))
-                .and(Connections.NOT_VALID)
-                .and(Packets.TCP_SYN_ACK),
+            arriving.and(Register.INBOUND.is(0)).and(Tracking.NOT_VALID).and(Packets.TCP_SYN_ACK),
             1,
             MatchField.IP_DST,
             MatchField.TCP_SRC,

@@ -13,6 +13,8 @@ import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.core.Asking;
+import dev.tern.pipeline.core.Twins;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
 import java.util.List;

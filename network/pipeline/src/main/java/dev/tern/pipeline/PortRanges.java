@@ -1,13 +1,14 @@
 package dev.tern.pipeline;
 
-import static dev.tern.pipeline.Register.DIGIT;
-import static dev.tern.pipeline.Register.SERVICE_PORT;
-import static dev.tern.pipeline.Register.TALLIES;
-import static dev.tern.pipeline.Register.TALLY;
+import static dev.tern.pipeline.core.Register.DIGIT;
+import static dev.tern.pipeline.core.Register.SERVICE_PORT;
+import static dev.tern.pipeline.core.Register.TALLIES;
+import static dev.tern.pipeline.core.Register.TALLY;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.core.Table;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -3,14 +3,14 @@ package dev.tern.pipeline;
 import static dev.tern.openflow.MatchField.IPV6_DST;
 import static dev.tern.openflow.MatchField.IPV6_SRC;
 import static dev.tern.openflow.MatchField.ND_TARGET;
-import static dev.tern.pipeline.Packets.IP6;
-import static dev.tern.pipeline.Register.ADDRESS;
-import static dev.tern.pipeline.Register.IDENTITY;
 import static dev.tern.pipeline.Translations.NOTE_OPENING;
 import static dev.tern.pipeline.Translations.NOTE_OUTSIDE_OPENER;
 import static dev.tern.pipeline.Translations.NOTE_SENDER;
 import static dev.tern.pipeline.Translations.commit;
 import static dev.tern.pipeline.Translations.lookingUp;
+import static dev.tern.pipeline.core.Packets.IP6;
+import static dev.tern.pipeline.core.Register.ADDRESS;
+import static dev.tern.pipeline.core.Register.IDENTITY;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.model.Cidr;
@@ -25,6 +25,13 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.pipeline.core.Aliases;
+import dev.tern.pipeline.core.Asking;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.VouchedRole;
 import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
 import java.util.ArrayList;
@@ -113,13 +120,13 @@ final class PublicPrefixes {
     Match stale = IN.and(Register.SURE.is(1)).and(Register.DIFFERENT.is(1));
     Action[] again = {Register.SURE.set(1), Table.TRANSLATED.call()};
     return List.of(
-        Table.TRANSLATED.rule(priority + 1, unchecked.with(Connections.LABEL, 0), again),
+        Table.TRANSLATED.rule(priority + 1, unchecked.with(Tracking.LABEL, 0), again),
         Table.TRANSLATED.rule(
             priority,
             unchecked,
             List.of(
                 Register.LEFT.copyFrom(IDENTITY),
-                Register.RIGHT.copyFrom(Connections.LABEL),
+                Register.RIGHT.copyFrom(Tracking.LABEL),
                 Table.COMPARE.call()),
             again),
         Table.TRANSLATED.rule(

@@ -2,23 +2,29 @@ package dev.tern.pipeline;
 
 import static dev.tern.openflow.CtState.RELATED;
 import static dev.tern.pipeline.Connections.IN_TRANSIT;
-import static dev.tern.pipeline.Packets.IP;
-import static dev.tern.pipeline.Register.ALLOWED;
-import static dev.tern.pipeline.Register.ALLOWED_AS_REPLY;
-import static dev.tern.pipeline.Register.IDENTITY;
-import static dev.tern.pipeline.Register.INBOUND;
-import static dev.tern.pipeline.Register.INGRESS;
-import static dev.tern.pipeline.Register.STORE;
-import static dev.tern.pipeline.Register.SUPPOSING;
-import static dev.tern.pipeline.Register.SURE;
-import static dev.tern.pipeline.Register.UNKNOWN;
+import static dev.tern.pipeline.core.Packets.IP;
+import static dev.tern.pipeline.core.Register.ALLOWED;
+import static dev.tern.pipeline.core.Register.ALLOWED_AS_REPLY;
+import static dev.tern.pipeline.core.Register.IDENTITY;
+import static dev.tern.pipeline.core.Register.INBOUND;
+import static dev.tern.pipeline.core.Register.INGRESS;
+import static dev.tern.pipeline.core.Register.STORE;
+import static dev.tern.pipeline.core.Register.SUPPOSING;
+import static dev.tern.pipeline.core.Register.SURE;
+import static dev.tern.pipeline.core.Register.UNKNOWN;
+import static dev.tern.pipeline.core.VouchedRole.BOTH_PARTS;
+import static dev.tern.pipeline.core.VouchedRole.SURE_OPENER;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
-import dev.tern.openflow.Slice;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.VouchedRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,15 +42,6 @@ import java.util.stream.Stream;
  * last, and a guest could take those from two datagrams. So no fragment vouches for a reply.
  */
 final class Roles {
-  /**
-   * Tells a gateway that the sender's groups allow a reply or a first fragment in the other part
-   * too. It is in the frame, as the tracker gives all fragments the registers of the last. Routing
-   * clears it.
-   */
-  static final Slice BOTH_PARTS = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT + 2, 1);
-
-  /** Tells a gateway, in the same way, that a fragment's claim to open its flow is no guess. */
-  static final Slice SURE_OPENER = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT + 3, 1);
 
   private static final Match WE_OPENED = UNKNOWN.is(0).and(INGRESS.is(0));
   private static final Match THEY_OPENED = UNKNOWN.is(0).and(INGRESS.is(1));
@@ -115,7 +112,7 @@ final class Roles {
     var rules =
         new ArrayList<>(
             List.of(
-                Table.PEERS.rule(1, Match.ANY.with(Connections.LABEL, Packets.EXIT_MAC)),
+                Table.PEERS.rule(1, Match.ANY.with(Tracking.LABEL, Packets.EXIT_MAC)),
                 Table.SWAP.rule(
                     equal.and(INBOUND.is(0)), INGRESS.set(0), VouchedRole.OPENER.make(), JUDGE),
                 Table.SWAP.rule(
@@ -129,7 +126,7 @@ final class Roles {
                     STORE.set(1),
                     JUDGE)));
     Match refused =
-        Connections.VALID.withCtState(0, RELATED).and(ALLOWED.is(0)).and(Register.FRAGMENTED.is(0));
+        Tracking.VALID.withCtState(0, RELATED).and(ALLOWED.is(0)).and(Register.FRAGMENTED.is(0));
     for (int protocol : List.of(Packets.UDP, Packets.GRE, Packets.ESP)) {
       rules.add(
           Table.PEERS.rule(
@@ -215,7 +212,7 @@ final class Roles {
             sure.and(Register.DIFFERENT.is(1)).and(Register.FORWARDED.is(1)).with(IN_TRANSIT, 0),
             JUDGE,
             STORE.set(1),
-            IDENTITY.copyFrom(Connections.LABEL),
+            IDENTITY.copyFrom(Tracking.LABEL),
             Action.set(IDENTITY.bits(IN_TRANSIT.offset(), 1), 1),
             VERDICT),
         // The address may have passed to another port, whose fragments could not teach the entry.

@@ -2,11 +2,12 @@ package dev.tern.pipeline;
 
 import static dev.tern.openflow.Action.move;
 import static dev.tern.openflow.Action.set;
-import static dev.tern.pipeline.Packets.GATEWAY_MAC;
-import static dev.tern.pipeline.Packets.IP;
-import static dev.tern.pipeline.Packets.NETWORK_BITS;
-import static dev.tern.pipeline.Packets.unsigned;
-import static dev.tern.pipeline.Packets.within;
+import static dev.tern.pipeline.core.Packets.GATEWAY_MAC;
+import static dev.tern.pipeline.core.Packets.IP;
+import static dev.tern.pipeline.core.Packets.NETWORK_BITS;
+import static dev.tern.pipeline.core.Packets.SOURCE_NETWORK;
+import static dev.tern.pipeline.core.Packets.unsigned;
+import static dev.tern.pipeline.core.Packets.within;
 
 import dev.tern.model.Cidr;
 import dev.tern.model.Router;
@@ -16,6 +17,10 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.pipeline.core.Aliases;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
 import java.util.List;
 
 /**
@@ -32,7 +37,6 @@ final class Routing {
   /** Of a subnet. */
   static final int MOST_SHARED6 = 4;
 
-  static final Slice SOURCE_NETWORK = MatchField.ETH_SRC.slice(0, NETWORK_BITS);
   private static final Slice NETWORK = Register.NETWORK.lowBits(NETWORK_BITS);
 
   private Routing() {}

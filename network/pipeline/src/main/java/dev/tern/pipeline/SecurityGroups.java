@@ -12,6 +12,12 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.pipeline.core.Aliases;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.Twins;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -57,7 +63,7 @@ final class SecurityGroups {
                 service(1, MatchField.CT_TP_SRC),
                 Table.SERVICE.rule(
                     1,
-                    Connections.VALID.and(Register.PROTOCOL.is(Packets.ICMP)),
+                    Tracking.VALID.and(Register.PROTOCOL.is(Packets.ICMP)),
                     Action.move(MatchField.CT_TP_SRC.slice(0, Byte.SIZE), ICMP_TYPE),
                     Action.move(MatchField.CT_TP_DST.slice(0, Byte.SIZE), ICMP_CODE)),
                 Table.GROUP.rule(
@@ -65,7 +71,7 @@ final class SecurityGroups {
                     Register.REMOTE_GROUP.set(0),
                     Table.ALLOW.call(),
                     Table.ADDRESSES.call())));
-    Match error = Twins.twin(Connections.VALID).withCtState(CtState.RELATED | CtState.REPLY, 0);
+    Match error = Twins.twin(Tracking.VALID).withCtState(CtState.RELATED | CtState.REPLY, 0);
     rules.add(loadingRemote(2, Packets.IP6.and(Register.INBOUND.is(0)), MatchField.IPV6_DST));
     rules.add(loadingRemote(2, Packets.IP6.and(Register.INBOUND.is(1)), MatchField.IPV6_SRC));
     rules.add(loadingRemote(3, error.and(Register.FIRST_INBOUND.is(0)), MatchField.CT_IPV6_DST));
@@ -96,7 +102,7 @@ final class SecurityGroups {
 
   private static Rule service(int reversed, MatchField port) {
     return Table.SERVICE.rule(
-        Connections.VALID.and(Register.REVERSED.is(reversed)),
+        Tracking.VALID.and(Register.REVERSED.is(reversed)),
         Register.SERVICE_PORT.copyFrom(port),
         Table.DIGITS.call());
   }

@@ -1,11 +1,11 @@
 package dev.tern.pipeline;
 
-import static dev.tern.pipeline.Packets.IP;
-import static dev.tern.pipeline.Register.INBOUND;
-import static dev.tern.pipeline.Register.LEFT;
-import static dev.tern.pipeline.Register.MTU;
-import static dev.tern.pipeline.Register.NARROWING;
-import static dev.tern.pipeline.Register.RIGHT;
+import static dev.tern.pipeline.core.Packets.IP;
+import static dev.tern.pipeline.core.Register.INBOUND;
+import static dev.tern.pipeline.core.Register.LEFT;
+import static dev.tern.pipeline.core.Register.MTU;
+import static dev.tern.pipeline.core.Register.NARROWING;
+import static dev.tern.pipeline.core.Register.RIGHT;
 
 import dev.tern.model.Network;
 import dev.tern.openflow.Action;
@@ -14,6 +14,10 @@ import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.core.Asking;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.VouchedRole;
 import dev.tern.universal.Question;
 import java.util.List;
 import java.util.stream.Stream;

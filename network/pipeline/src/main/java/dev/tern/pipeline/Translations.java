@@ -1,11 +1,11 @@
 package dev.tern.pipeline;
 
-import static dev.tern.pipeline.Connections.note;
-import static dev.tern.pipeline.Packets.IP;
-import static dev.tern.pipeline.Register.ADDRESS;
-import static dev.tern.pipeline.Register.IDENTITY;
-import static dev.tern.pipeline.Register.LEAVING;
-import static dev.tern.pipeline.Register.NETWORK;
+import static dev.tern.pipeline.core.Packets.IP;
+import static dev.tern.pipeline.core.Register.ADDRESS;
+import static dev.tern.pipeline.core.Register.IDENTITY;
+import static dev.tern.pipeline.core.Register.LEAVING;
+import static dev.tern.pipeline.core.Register.NETWORK;
+import static dev.tern.pipeline.core.Tracking.note;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
@@ -14,6 +14,14 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.pipeline.core.Aliases;
+import dev.tern.pipeline.core.Asking;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.Twins;
+import dev.tern.pipeline.core.VouchedRole;
 import dev.tern.universal.Question;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +56,7 @@ final class Translations {
   private static final Match OUT = IP.and(LEAVING.is(1));
   static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
   static final Action NOTE_OPENING = Action.move(Register.OPENING.slice(), OPENING);
-  static final Action NOTE_SENDER = Action.move(IDENTITY.slice(), Connections.LABEL);
+  static final Action NOTE_SENDER = Action.move(IDENTITY.slice(), Tracking.LABEL);
 
   /** Anybody on the way may send these about a connection, so they leave its entry as it is. */
   private static final List<Integer> ICMP_ERRORS = List.of(3, 4, 5, 11, 12);
@@ -109,14 +117,14 @@ final class Translations {
             List.of(
                 // A router's address is never called, so this answers a floating IP that has gone.
                 Table.TRANSLATE.rule(
-                    2, OUT.and(VouchedRole.REPLY.made()).with(Roles.BOTH_PARTS, 0)),
+                    2, OUT.and(VouchedRole.REPLY.made()).with(VouchedRole.BOTH_PARTS, 0)),
                 Table.TRANSLATE.rule(IP, KNOWN),
-                Table.SENDER.rule(1, Match.ANY.with(Connections.LABEL, 0), Table.ROUTE.call()),
+                Table.SENDER.rule(1, Match.ANY.with(Tracking.LABEL, 0), Table.ROUTE.call()),
                 Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call()),
                 // A dump leaves out a match on a connection's ports that names no protocol.
                 // A later fragment reads as having none.
                 Table.SENDER.rule(
-                    Connections.VALID
+                    Tracking.VALID
                         .withCtState(0, CtState.RELATED)
                         .with(Fragment.NOT_LATER)
                         .and(Register.DIFFERENT.is(1)),
@@ -142,7 +150,7 @@ final class Translations {
   private static List<Rule> firstAnswers() {
     Match whole = OUT.with(Fragment.NO);
     Match opener = VouchedRole.OPENER.made();
-    Match fragment = OUT.with(Fragment.YES).and(opener).with(Roles.SURE_OPENER, 1);
+    Match fragment = OUT.with(Fragment.YES).and(opener).with(VouchedRole.SURE_OPENER, 1);
     // Fragments for the guest's own floating IP come straight back to this zone. The user-space
     // tracker would take them for duplicates of their copies, so those get the inside source again.
     Action inside = Action.move(ADDRESS.slice(), MatchField.IP_SRC.all());
@@ -169,16 +177,18 @@ final class Translations {
 
   /**
    * What claims to open a connection that the outside has opened is refused, unless it is a
-   * datagram that {@link Roles#BOTH_PARTS} marks. Only its first fragment is marked, so all visit
-   * the tracker again, which holds the others until that one comes.
+   * datagram that {@link VouchedRole#BOTH_PARTS} marks. Only its first fragment is marked, so all
+   * visit the tracker again, which holds the others until that one comes.
    */
   private static List<Rule> turnedRound(Match claimed) {
     Action[] rejoin = Connections.rejoin(VouchedRole.EITHER.make());
     return List.of(
-        Table.TRANSLATED.rule(REFUSAL_PRIORITY, claimed.with(Roles.BOTH_PARTS, 0)),
+        Table.TRANSLATED.rule(REFUSAL_PRIORITY, claimed.with(VouchedRole.BOTH_PARTS, 0)),
         Table.TRANSLATED.rule(REFUSAL_PRIORITY + 1, claimed.with(Fragment.LATER), rejoin),
         Table.TRANSLATED.rule(
-            REFUSAL_PRIORITY + 1, claimed.with(Fragment.FIRST).with(Roles.BOTH_PARTS, 1), rejoin));
+            REFUSAL_PRIORITY + 1,
+            claimed.with(Fragment.FIRST).with(VouchedRole.BOTH_PARTS, 1),
+            rejoin));
   }
 
   /**
@@ -219,14 +229,14 @@ final class Translations {
             lookingUp(MatchField.IP_SRC, Register.OPENING.set(1), Table.TRANSLATE.call())),
         Table.CONNECTION.rule(
             8,
-            Connections.NOT_VALID
+            Tracking.NOT_VALID
                 .and(Packets.TCP_ANSWER)
                 .and(Register.TRANSLATING.is(1))
                 .and(LEAVING.is(0))
                 .with(OPENING, 1),
             Table.FORGET.call()),
         Table.CONNECTION.rule(
-            8, Connections.NOT_VALID.and(Packets.TCP_RESET).and(OUT), Table.TRANSLATED.call()),
+            8, Tracking.NOT_VALID.and(Packets.TCP_RESET).and(OUT), Table.TRANSLATED.call()),
         Table.FORGET.rule(
             1, IP.and(Register.TRANSLATING.is(1)), Connections.forget(Action.Ct.NO_TABLE)));
   }
@@ -239,7 +249,7 @@ final class Translations {
     Match shutOut =
         OUT.with(MatchField.IP_PROTO, Packets.ICMP)
             .and(VouchedRole.mayOpen())
-            .with(Connections.LABEL, 0)
+            .with(Tracking.LABEL, 0)
             .and(Register.RENUMBERED.is(0));
     Action[] ask = Asking.ask(Question.PING_ID);
     return List.of(
@@ -279,7 +289,7 @@ final class Translations {
             MatchField.IP_DST,
             NETWORK.set(0),
             Register.LEFT.copyFrom(IDENTITY),
-            Register.RIGHT.copyFrom(Connections.LABEL),
+            Register.RIGHT.copyFrom(Tracking.LABEL),
             Table.COMPARE.call(),
             Table.SENDER.call()));
   }

@@ -1,8 +1,8 @@
 package dev.tern.pipeline;
 
-import static dev.tern.pipeline.Register.INBOUND;
-import static dev.tern.pipeline.Register.MEASURED;
-import static dev.tern.pipeline.Register.REMOTE_GROUP;
+import static dev.tern.pipeline.core.Register.INBOUND;
+import static dev.tern.pipeline.core.Register.MEASURED;
+import static dev.tern.pipeline.core.Register.REMOTE_GROUP;
 
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
@@ -10,6 +10,9 @@ import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
 import java.util.List;
 import java.util.stream.Stream;
 

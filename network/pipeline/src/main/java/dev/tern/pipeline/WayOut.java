@@ -1,10 +1,10 @@
 package dev.tern.pipeline;
 
-import static dev.tern.pipeline.Packets.IP;
-import static dev.tern.pipeline.Packets.unsigned;
-import static dev.tern.pipeline.Register.ADDRESS;
-import static dev.tern.pipeline.Register.LEAVING;
-import static dev.tern.pipeline.Register.ROUTER;
+import static dev.tern.pipeline.core.Packets.IP;
+import static dev.tern.pipeline.core.Packets.unsigned;
+import static dev.tern.pipeline.core.Register.ADDRESS;
+import static dev.tern.pipeline.core.Register.LEAVING;
+import static dev.tern.pipeline.core.Register.ROUTER;
 
 import dev.tern.model.Cidr;
 import dev.tern.model.FloatingIp;
@@ -18,6 +18,13 @@ import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.core.Asking;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.Twins;
+import dev.tern.pipeline.core.VouchedRole;
 import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
 import dev.tern.universal.UniversalRule;
@@ -123,7 +130,7 @@ final class WayOut {
   private static List<Rule> tunnelsBarred() {
     Match udp = IP.and(LEAVING.is(1)).with(MatchField.IP_PROTO, Packets.UDP);
     Match fragment =
-        udp.with(Fragment.FIRST).and(Connections.VALID).with(MatchField.CT_NW_PROTO, Packets.UDP);
+        udp.with(Fragment.FIRST).and(Tracking.VALID).with(MatchField.CT_NW_PROTO, Packets.UDP);
     return Stream.of(
             udp.with(MatchField.UDP_DST, Packets.GENEVE),
             fragment.withCtState(0, CtState.REPLY).with(MatchField.CT_TP_DST, Packets.GENEVE),
@@ -176,7 +183,7 @@ final class WayOut {
     rules.add(
         Table.FLOATING.rule(
             IP.and(Register.LABEL_MARK.is(Seat.mark(outlet.label())))
-                .with(Routing.SOURCE_NETWORK, subnet.network())
+                .with(Packets.SOURCE_NETWORK, subnet.network())
                 .with(MatchField.IP_SRC, unsigned(ip)),
             Register.choose(floating, at)));
     rules.addAll(Translations.floating(zone(at), outlet.ip(), ip));

@@ -5,6 +5,7 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.pipeline.core.Table;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;

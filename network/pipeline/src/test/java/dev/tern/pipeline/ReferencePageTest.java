@@ -3,6 +3,8 @@ package dev.tern.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.openflow.Slice;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

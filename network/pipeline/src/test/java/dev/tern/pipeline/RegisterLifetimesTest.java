@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Table;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
 import java.util.EnumSet;

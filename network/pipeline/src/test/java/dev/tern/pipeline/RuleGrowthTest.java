@@ -3,6 +3,7 @@ package dev.tern.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.field.Limits;
+import dev.tern.pipeline.core.Table;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -3,7 +3,7 @@ package dev.tern.pipeline.trace;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Port;
 import dev.tern.model.SecurityGroup;
-import dev.tern.pipeline.Packets;
+import dev.tern.pipeline.core.Packets;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;

@@ -1,14 +1,16 @@
-package dev.tern.pipeline;
+package dev.tern.pipeline.core;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Slice;
 import dev.tern.universal.Association.Claim;
 
 /**
  * The part in its connection for which the sender's switch has allowed a packet. It lets a switch
  * that has forgotten a connection lean on the other end's. No guest can make a claim.
  */
-enum VouchedRole {
+public enum VouchedRole {
   /** Allowed whoever opened the connection, or the sender's switch says nothing. */
   EITHER(Claim.EITHER),
   /** Allowed if the sender opened the connection. */
@@ -18,6 +20,16 @@ enum VouchedRole {
   /** Allowed only as a reply, to a connection that the sender's switch does not know. */
   UNPROVEN_REPLY(Claim.UNPROVEN_REPLY);
 
+  /**
+   * Tells a gateway that the sender's groups allow a reply or a first fragment in the other part
+   * too. It is in the frame, as the tracker gives all fragments the registers of the last. Routing
+   * clears it.
+   */
+  public static final Slice BOTH_PARTS = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT + 2, 1);
+
+  /** Tells a gateway, in the same way, that a fragment's claim to open its flow is no guess. */
+  public static final Slice SURE_OPENER = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT + 3, 1);
+
   private final int code;
 
   VouchedRole(Claim claim) {
@@ -25,20 +37,20 @@ enum VouchedRole {
   }
 
   /** {@link #EITHER} or {@link #OPENER}. */
-  static Match mayOpen() {
+  public static Match mayOpen() {
     return Match.ANY.with(Register.CLAIM.bits(1, 1), 0);
   }
 
   /** {@link #REPLY} or {@link #UNPROVEN_REPLY}. */
-  static Match onlyReplies() {
+  public static Match onlyReplies() {
     return Match.ANY.with(Register.CLAIM.bits(1, 1), 1);
   }
 
-  Match made() {
+  public Match made() {
     return Register.CLAIM.is(code);
   }
 
-  Action make() {
+  public Action make() {
     return Register.CLAIM.set(code);
   }
 }

@@ -1,4 +1,4 @@
-package dev.tern.pipeline;
+package dev.tern.pipeline.core;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
@@ -149,20 +149,20 @@ public enum Table {
   }
 
   /** Runs this table's matching rule, then carries on. */
-  Action call() {
+  public Action call() {
     return Action.resubmit(id);
   }
 
-  Rule rule(int priority, Match match, Action... actions) {
+  public Rule rule(int priority, Match match, Action... actions) {
     return Rule.of(id, priority, match, actions);
   }
 
-  Rule rule(int priority, Match match, List<Action> first, Action... then) {
+  public Rule rule(int priority, Match match, List<Action> first, Action... then) {
     return new Rule(id, priority, match, Steps.of(first, then));
   }
 
   /** A rule for a table in which no two rules with different actions overlap. */
-  Rule rule(Match match, Action... actions) {
+  public Rule rule(Match match, Action... actions) {
     return rule(0, match, actions);
   }
 }

@@ -1,4 +1,4 @@
-package dev.tern.pipeline;
+package dev.tern.pipeline.core;
 
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
@@ -7,6 +7,7 @@ import dev.tern.openflow.Bits;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Slice;
 
 /** The protocol numbers and fixed addresses that rules mention. */
 public final class Packets {
@@ -20,7 +21,7 @@ public final class Packets {
    * Stands for a router's way out, on the network that has the router's key. It is also the
    * identity of whoever is outside.
    */
-  static final long EXIT_MAC = GATEWAY_MAC | 0x02_0000;
+  public static final long EXIT_MAC = GATEWAY_MAC | 0x02_0000;
 
   public static final long BROADCAST = 0xffff_ffff_ffffL;
 
@@ -31,8 +32,8 @@ public final class Packets {
   public static final int ICMP6 = 58;
   public static final int TCP = 6;
   public static final int UDP = 17;
-  static final int GRE = 47;
-  static final int ESP = 50;
+  public static final int GRE = 47;
+  public static final int ESP = 50;
   public static final int DHCP_SERVER = 67;
   public static final int GENEVE = 6081;
   public static final int FIN = 0x01;
@@ -51,34 +52,38 @@ public final class Packets {
   public static final int ON_LINK_TTL = 255;
 
   /** The width of a VNI, and so of a network's key. */
-  static final int NETWORK_BITS = 24;
+  public static final int NETWORK_BITS = 24;
 
   /** Of a MAC. */
-  static final int MULTICAST_BIT = 40;
+  public static final int MULTICAST_BIT = 40;
 
-  static final Match IP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_IP);
-  static final Match ARP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_ARP);
+  public static final Match IP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_IP);
+  public static final Match ARP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_ARP);
 
-  static final Match IP6 = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_IP6);
-  static final Match WHOLE_TCP = IP.with(MatchField.IP_PROTO, TCP).with(Fragment.NO);
-  static final Match TCP_SYN = segment(SYN);
-  static final Match TCP_RESET = segment(RST);
+  public static final Match IP6 = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_IP6);
+  public static final Match WHOLE_TCP = IP.with(MatchField.IP_PROTO, TCP).with(Fragment.NO);
+  public static final Match TCP_SYN = segment(SYN);
+  public static final Match TCP_RESET = segment(RST);
 
   /** What may answer a SYN: an ACK, with or without a SYN of its own. */
-  static final Match TCP_ANSWER = WHOLE_TCP.with(MatchField.TCP_FLAGS, ACK, ACK | FIN | RST);
+  public static final Match TCP_ANSWER = WHOLE_TCP.with(MatchField.TCP_FLAGS, ACK, ACK | FIN | RST);
 
-  static final Match TCP_SYN_ACK = WHOLE_TCP.with(MatchField.TCP_FLAGS, SYN | ACK, SYN | ACK);
+  public static final Match TCP_SYN_ACK =
+      WHOLE_TCP.with(MatchField.TCP_FLAGS, SYN | ACK, SYN | ACK);
 
-  static final Match FROM_TUNNEL = Match.ANY.with(MatchField.IN_PORT, TUNNEL_OFPORT);
+  public static final Match FROM_TUNNEL = Match.ANY.with(MatchField.IN_PORT, TUNNEL_OFPORT);
 
   /** A copy of a frame for one of the ports that share an address. */
   public static final Match TO_A_SLOT =
       Match.ANY.with(MatchField.ETH_DST, 0x0e80_0000_0000L, 0xfff0_0000_0000L);
 
+  /** Of a routed frame, until it is delivered. */
+  public static final Slice SOURCE_NETWORK = MatchField.ETH_SRC.slice(0, NETWORK_BITS);
+
   private Packets() {}
 
   /** With just these among the flags that open, acknowledge and end a connection. */
-  static Match segment(int flags) {
+  public static Match segment(int flags) {
     return WHOLE_TCP.with(MatchField.TCP_FLAGS, flags, SYN | ACK | FIN | RST);
   }
 
@@ -86,27 +91,27 @@ public final class Packets {
    * A segment in the middle of a connection, to a port of the range that clients draw from, and
    * from one below it. Where both ends have forgotten the opener, that is the best sign left.
    */
-  static Match likeAServers(Match tcp, MatchField sourcePort, MatchField destinationPort) {
+  public static Match likeAServers(Match tcp, MatchField sourcePort, MatchField destinationPort) {
     return tcp.with(MatchField.TCP_FLAGS, ACK, SYN | ACK)
         .with(sourcePort, 0, 0x8000)
         .with(destinationPort, 0x8000, 0x8000);
   }
 
   /** A match sees no type in a fragment. */
-  static Match icmp6(int type) {
+  public static Match icmp6(int type) {
     return IP6.with(MatchField.IP_PROTO, ICMP6).with(MatchField.ICMPV6_TYPE, type);
   }
 
-  static Match exactly(Match match, MatchField field, IpAddress ip) {
+  public static Match exactly(Match match, MatchField field, IpAddress ip) {
     return within(match, field, Cidr.of(ip));
   }
 
-  static long unsigned(int ip) {
+  public static long unsigned(int ip) {
     return Integer.toUnsignedLong(ip);
   }
 
   /** The field must be of the range's family. */
-  static Match within(Match match, MatchField field, Cidr range) {
+  public static Match within(Match match, MatchField field, Cidr range) {
     IpAddress first = range.first();
     return switch (first.family()) {
       case IPV4 -> match.withPrefix(field, first.toInt(), range.prefix());

@@ -1,4 +1,4 @@
-package dev.tern.pipeline;
+package dev.tern.pipeline.core;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
@@ -22,9 +22,9 @@ import java.util.stream.Stream;
  *
  * @param alias loads {@link Register#ADDRESS} for a field
  */
-record Twins(Function<MatchField, List<Action>> alias) {
-  static final Twins AT_A_PORT = new Twins(Aliases::onNetwork);
-  static final Twins AT_A_GATEWAY = new Twins(Aliases::behindRouter);
+public record Twins(Function<MatchField, List<Action>> alias) {
+  public static final Twins AT_A_PORT = new Twins(Aliases::onNetwork);
+  public static final Twins AT_A_GATEWAY = new Twins(Aliases::behindRouter);
 
   private static final Map<MatchField, MatchField> ADDRESSES =
       Map.of(
@@ -41,7 +41,7 @@ record Twins(Function<MatchField, List<Action>> alias) {
    * The rules, and a twin for each that matches IPv4 and has none among them. One that uses nothing
    * of IP serves both families instead, so ARP must not come its way.
    */
-  List<Rule> both(List<Rule> rules) {
+  public List<Rule> both(List<Rule> rules) {
     Set<Rule.Key> given = rules.stream().map(Rule::key).collect(Collectors.toSet());
     List<Rule> all = new ArrayList<>();
     for (Rule rule : rules) {
@@ -81,7 +81,7 @@ record Twins(Function<MatchField, List<Action>> alias) {
         .reduce(Match.ANY, Match::with, Match::and);
   }
 
-  static Match twin(Match match) {
+  public static Match twin(Match match) {
     Match twin = Match.ANY;
     for (Match.Term term : match.terms()) {
       long mask =

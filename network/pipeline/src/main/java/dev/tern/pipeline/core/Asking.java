@@ -1,4 +1,4 @@
-package dev.tern.pipeline;
+package dev.tern.pipeline.core;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
@@ -12,16 +12,16 @@ import java.util.stream.Stream;
  * Handing packets to the hypervisor's agent. It flags whoever asks too often, in a table of its
  * own.
  */
-final class Asking {
+public final class Asking {
   private Asking() {}
 
-  static List<Rule> base() {
+  public static List<Rule> base() {
     return List.of(
         Table.ASK.rule(Match.ANY, Register.HUSHED.set(0), Table.QUIET.call(), Table.ASKED.call()),
         Table.ASKED.rule(Register.HUSHED.is(0), handOver(new byte[1])));
   }
 
-  static Action[] ask(Question question) {
+  public static Action[] ask(Question question) {
     return new Action[] {Register.QUESTION.set(question.code()), Table.ASK.call()};
   }
 
@@ -30,18 +30,18 @@ final class Asking {
    *
    * @param whose loads the {@link Register#ADDRESS}, unless that is there
    */
-  static Action count(Question direction, Action... whose) {
+  public static Action count(Question direction, Action... whose) {
     Stream<Action> counting =
         Stream.of(Register.QUESTION.set(direction.code()), Table.QUIET.call());
     return new Action.Clone(Stream.concat(Stream.of(whose), counting).toList());
   }
 
-  static Action handOver(byte[] note) {
+  public static Action handOver(byte[] note) {
     return new Action.Controller(Question.AGENT, HexFormat.of().formatHex(note));
   }
 
   /** Where a packet goes on that the agent hands back. */
-  static Rule resume(Question question, Match match, Action... actions) {
+  public static Rule resume(Question question, Match match, Action... actions) {
     return Table.RESUME.rule(match.and(Register.QUESTION.is(question.code())), actions);
   }
 }

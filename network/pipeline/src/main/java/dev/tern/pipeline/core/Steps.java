@@ -1,14 +1,14 @@
-package dev.tern.pipeline;
+package dev.tern.pipeline.core;
 
 import dev.tern.openflow.Action;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Joins actions. */
-final class Steps {
+public final class Steps {
   private Steps() {}
 
-  static List<Action> of(List<Action> first, Action... then) {
+  public static List<Action> of(List<Action> first, Action... then) {
     return Stream.concat(first.stream(), Stream.of(then)).toList();
   }
 }

@@ -1,4 +1,4 @@
-package dev.tern.pipeline;
+package dev.tern.pipeline.core;
 
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -110,44 +110,44 @@ public enum Register {
     return meaning;
   }
 
-  Slice bits(int offset, int bits) {
+  public Slice bits(int offset, int bits) {
     return slice.field().slice(slice.offset() + offset, bits);
   }
 
-  Slice lowBits(int bits) {
+  public Slice lowBits(int bits) {
     return bits(0, bits);
   }
 
-  Match is(long value) {
+  public Match is(long value) {
     return Match.ANY.with(slice, value);
   }
 
-  Action set(long value) {
+  public Action set(long value) {
     return Action.set(slice, value);
   }
 
-  Action copyFrom(MatchField field) {
+  public Action copyFrom(MatchField field) {
     return copyFrom(field.all());
   }
 
-  Action copyFrom(Register other) {
+  public Action copyFrom(Register other) {
     return copyFrom(other.slice);
   }
 
-  Action copyFrom(Slice bits) {
+  public Action copyFrom(Slice bits) {
     return Action.move(bits, lowBits(bits.bits()));
   }
 
-  Action copyTo(MatchField field) {
+  public Action copyTo(MatchField field) {
     return Action.move(lowBits(field.bits()), field.all());
   }
 
   /** Sets the owner, the seat and the zone at once. */
-  static Action choose(Resource owner, Port.Binding binding) {
+  public static Action choose(Resource owner, Port.Binding binding) {
     return choose(owner.key(), binding);
   }
 
-  static Action choose(int owner, Port.Binding binding) {
+  public static Action choose(int owner, Port.Binding binding) {
     long place = SEAT.slice.place(binding.seat()) | ZONE.slice.place(binding.zone());
     return Action.set(MatchField.XREG1, OWNER.slice.place(owner) << Integer.SIZE | place);
   }
@@ -157,7 +157,7 @@ public enum Register {
    * port is tracked for the sake of the other end, but not while it receives no claims: it would
    * learn its open connections backwards.
    */
-  static Action beginFiltering(boolean inbound, Port port, Port.Binding binding) {
+  public static Action beginFiltering(boolean inbound, Port port, Port.Binding binding) {
     long flags =
         INBOUND.flag(inbound)
             | FILTERED.flag(port.filtered())
@@ -169,13 +169,13 @@ public enum Register {
   }
 
   /** Begins a packet's turn at a gateway, and clears the filter's flags and its group. */
-  static Action beginTranslating(boolean leaving) {
+  public static Action beginTranslating(boolean leaving) {
     long flags = TRANSLATING.flag(true) | LEAVING.flag(leaving);
     return Action.set(MatchField.XREG2, flags << Integer.SIZE);
   }
 
   /** Clears the filter's flags, so that the agent's own packet passes no sender's groups. */
-  static Action skipFiltering() {
+  public static Action skipFiltering() {
     return Action.set(FILTERED.slice.field(), UNTRACKED.flag(true));
   }
 
