@@ -6,7 +6,7 @@ enum {
     METER = 29, EXTENSION = 0xffff
 };
 enum {
-    NOTE = 8, RESUBMIT = 14, OUTPUT_FIELD = 15, PUSH = 27, POP = 28,
+    NOTE = 8, MULTIPATH = 10, RESUBMIT = 14, OUTPUT_FIELD = 15, PUSH = 27, POP = 28,
     CONJUNCTION = 34, CT = 35, NAT = 36, CONTROLLER = 37, CLONE = 42, CT_CLEAR = 43,
     CHECK_LENGTH = 49
 };
@@ -143,6 +143,21 @@ static enum error format_nat(struct buffer *out, const uint8_t *at, size_t lengt
     return OK;
 }
 
+/* It must hash the source MAC, modulo the links. */
+static enum error format_multipath(struct context context, const uint8_t *at)
+{
+    unsigned packed = get16(at + 26);
+    if (get16(at + 10) || get16(at + 16) || get32(at + 20)) {
+        return ACTION_BAD_ARGUMENT;
+    }
+    put_labelled(context.out, "multipath(eth_src,", get16(at + 12));
+    put_labelled(context.out, ",modulo_n,", get16(at + 18) + 1u);
+    put_string(context.out, ",0,");
+    TRY(format_slice(context, at + 28, packed >> 6, (packed & 63) + 1, WRITE));
+    put_string(context.out, ")");
+    return OK;
+}
+
 static void put_dotted(struct buffer *out, const uint8_t *at, size_t length)
 {
     static const char hex[] = "0123456789abcdef";
@@ -199,6 +214,8 @@ static enum error format_extension(struct context context, const uint8_t *at, si
         return length < 24 ? ACTION_BAD_LENGTH : format_ct(context, at, length);
     case NAT:
         return format_nat(out, at, length);
+    case MULTIPATH:
+        return length < 32 ? ACTION_BAD_LENGTH : format_multipath(context, at);
     case CONTROLLER:
         return format_controller(out, at, length);
     case CHECK_LENGTH:

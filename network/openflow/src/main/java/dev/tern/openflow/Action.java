@@ -198,6 +198,37 @@ public sealed interface Action {
     }
   }
 
+  /**
+   * Fills some bits with a hash of the source MAC. It is Open vSwitch's {@code multipath}, over as
+   * many links as those bits can name.
+   */
+  record HashSource(int seed, Slice to) implements Action {
+    private static final List<Integer> ROTATIONS = List.of(14, 11, 25, 16, 4, 14, 24);
+
+    public HashSource {
+      require(seed >>> 16 == 0, "no such seed", seed);
+      require(to.bits() <= 16, "too many bits for a hash", to.bits());
+    }
+
+    public int links() {
+      return 1 << to.bits();
+    }
+
+    /** Bob Jenkins's lookup3, as a little-endian switch computes it. */
+    public int of(long mac) {
+      long bytes = Long.reverseBytes(mac << Short.SIZE);
+      int start = 0xdead_beef + MatchField.ETH_SRC.bytes() + seed;
+      int[] words = {start + (int) bytes, start + (int) (bytes >>> Integer.SIZE), start};
+      int last = 1;
+      for (int rotation : ROTATIONS) {
+        int next = (last + 1) % words.length;
+        words[next] = (words[next] ^ words[last]) - Integer.rotateLeft(words[last], rotation);
+        last = next;
+      }
+      return words[last] & (links() - 1);
+    }
+  }
+
   /** Meets one clause, counted from 1, of the conjunctive match with this CONJ_ID. */
   record Conjunction(int id, int clause, int clauses) implements Action {
     public Conjunction {
