@@ -19,6 +19,7 @@ import sys
 import tempfile
 import traceback
 
+import balanced
 import machine
 import migration
 import noise
@@ -225,6 +226,27 @@ class Rack:
             return None
         self._ends += [near, far]
         return [len(self._ends) - 2, len(self._ends) - 1, client_port]
+
+    def call_any(self, protocol, client, client_port, address, servers, port, seconds):
+        """Calls an address that leads to the port of one of the servers. UDP sends a first datagram."""
+        near = self._machines[client].open(protocol, client_port, machine.family_of(address[0]))
+        listeners = [self._machines[each].open(protocol, port, near.family) for each in servers]
+        if not (found := balanced.call(near, tuple(address), listeners, self._waiting(seconds))):
+            return None
+        place, far = found
+        self._ends += [near, self._machines[servers[place]].keep(far)]
+        return {"near": len(self._ends) - 2, "far": len(self._ends) - 1, "server": place, "seen_as": far.getpeername()[0]}
+
+    def close_end(self, end):
+        self._ends[end].close()
+        self.settle()
+
+    def is_refused(self, sender, seconds):
+        """Whether a datagram brings its sender an ICMP error."""
+        end = self._ends[sender]
+        machine.say(end, 100)
+        select.select([end], [], [], seconds)
+        return end.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) != 0
 
     def transfer(self, sender, receiver, size, seconds):
         return machine.transfer(self._ends[sender], self._ends[receiver], size, seconds)

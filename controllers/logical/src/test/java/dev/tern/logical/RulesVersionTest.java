@@ -36,7 +36,7 @@ class RulesVersionTest {
     METADATA_AND_NAMES("9e5079fe54f8e57b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "7bc0f5e245d8385",
+        "abc9149c02701e9f",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -48,19 +48,19 @@ class RulesVersionTest {
 
     ROUTING("d260c02b3d51d12d", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("c5ad91a1e1e8cb48", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("3c8269d4f0f42e1f", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
     SHARED_ADDRESSES("dd22fcb8f6a73a2a", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
-        "a9a77628cdd88c3c", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
+        "895cbf57d9b66bcd", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
     SIZES("ab228d8414bf2b04", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
-    QUESTIONS("6e567914c81a16c4", Table.ASK, Table.ASKED, Table.RESUME),
+    QUESTIONS("8ee80452511163a2", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "325028c389484ce9",
+        "6bc8f0130b7133c1",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -74,10 +74,12 @@ class RulesVersionTest {
         Table.SENDER,
         Table.ORPHAN),
 
-    IPV6("ab95acc8c7fae006", EnumSet.range(Table.ADMIT6, Table.TARGET)),
+    IPV6("a266640d5ce2f50a", EnumSet.range(Table.ADMIT6, Table.TARGET)),
+
+    BALANCERS("837b5d9f9b9ccd13", EnumSet.range(Table.PINNED, Table.ONWARD)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("a67566a2cd4a0597"),
+    CONNECTIONS("534b96c03b9aef2"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

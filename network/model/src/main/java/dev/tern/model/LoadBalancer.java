@@ -45,6 +45,14 @@ public record LoadBalancer(
       return new End(port.key(), place, port.subnet(), port.ip(), port.ip6(), port.mac());
     }
 
+    public @Nullable IpAddress address(IpAddress.Family family) {
+      return family == IpAddress.Family.IPV6 ? ip6 : IpAddress.v4(ip);
+    }
+
+    public List<IpAddress> addresses() {
+      return ip6 == null ? List.of(IpAddress.v4(ip)) : List.of(IpAddress.v4(ip), ip6);
+    }
+
     private void writeTo(ByteBuf out) {
       Wire.writeVarLong(out, port);
       Wire.writeVarLong(out.writeByte(place), subnet);
@@ -126,9 +134,13 @@ public record LoadBalancer(
   }
 
   /** The members that get new connections: those that are up, or else all that have a seat. */
-  public List<Member> drawn() {
-    List<Member> up = members.stream().filter(member -> !member.down).toList();
-    return up.isEmpty() ? members.stream().filter(member -> !member.seats.isEmpty()).toList() : up;
+  public List<Member> drawn(IpAddress.Family family) {
+    List<Member> able =
+        members.stream()
+            .filter(member -> !member.seats.isEmpty() && member.end.address(family) != null)
+            .toList();
+    List<Member> up = able.stream().filter(member -> !member.down).toList();
+    return up.isEmpty() ? able : up;
   }
 
   public LoadBalancer with(List<Member> others) {

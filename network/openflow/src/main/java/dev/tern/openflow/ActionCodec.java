@@ -25,7 +25,7 @@ final class ActionCodec {
 
   static final int NOTE = 8;
   private static final int MULTIPATH = 10;
-static final int RESUBMIT = 14;
+  static final int RESUBMIT = 14;
   private static final int OUTPUT_FIELD = 15;
   private static final int PUSH = 27;
   private static final int POP = 28;
@@ -50,9 +50,9 @@ static final int RESUBMIT = 14;
   static final int NOTE_AT = 28;
 
   /** Its fields and its algorithm: the source MAC, modulo the links. */
-private static final int PLAIN_HASH = 0;
+  private static final int PLAIN_HASH = 0;
 
-private static final int COMMIT = 1;
+  private static final int COMMIT = 1;
   private static final int FORCE = 2;
   private static final int SAME_IN_PORT = 0xfff8;
   private static final int MAX_DEPTH = 16;
@@ -106,11 +106,11 @@ private static final int COMMIT = 1;
         out.writeInt(NOTE_PROPERTY + note.length() / 2).writeBytes(HexFormat.of().parseHex(note));
       }
       case Action.HashSource hash -> {
-extension(out, MULTIPATH).writeShort(PLAIN_HASH).writeShort(hash.seed()).writeShort(0);
-out.writeShort(PLAIN_HASH).writeShort(hash.links() - 1).writeZero(6);
-out.writeShort(packed(hash.to())).writeInt(Oxm.header(hash.to().field()));
-}
-case Action.Note note -> extension(out, NOTE).writeBytes(note.bytes());
+        extension(out, MULTIPATH).writeShort(PLAIN_HASH).writeShort(hash.seed()).writeShort(0);
+        out.writeShort(PLAIN_HASH).writeShort(hash.links() - 1).writeZero(6);
+        out.writeShort(packed(hash.to())).writeInt(Oxm.header(hash.to().field()));
+      }
+      case Action.Note note -> extension(out, NOTE).writeBytes(note.bytes());
       case Action.DecTtl _ -> begin(out, DEC_TTL);
       case Action.CtClear _ -> extension(out, CT_CLEAR);
       case Action.Clone(List<Action> actions) -> write(extension(out, CLONE).writeZero(6), actions);
@@ -203,7 +203,7 @@ case Action.Note note -> extension(out, NOTE).writeBytes(note.bytes());
       case CT_CLEAR -> Action.CT_CLEAR;
       case NOTE -> new Action.Note(ByteBufUtil.hexDump(in));
       case NAT -> readNat(in);
-case MULTIPATH -> readHash(in);
+      case MULTIPATH -> readHash(in);
       case CHECK_LENGTH -> {
         int bytes = in.readUnsignedShort();
         int offset = in.readUnsignedShort();
@@ -215,18 +215,20 @@ case MULTIPATH -> readHash(in);
   }
 
   private static Action readHash(ByteBuf in) {
-int fields = in.readUnsignedShort();
-int seed = in.readUnsignedShort();
-int algorithm = in.skipBytes(2).readUnsignedShort();
-int links = in.readUnsignedShort() + 1;
-int argument = in.readInt();
-int packed = in.skipBytes(2).readUnsignedShort();
-var hash = new Action.HashSource(seed, unpacked(in.readInt(), packed));
-unless(fields == PLAIN_HASH && algorithm == PLAIN_HASH && argument == 0 && links == hash.links(), "multipath has unknown options");
-return hash;
-}
+    int fields = in.readUnsignedShort();
+    int seed = in.readUnsignedShort();
+    int algorithm = in.skipBytes(2).readUnsignedShort();
+    int links = in.readUnsignedShort() + 1;
+    int argument = in.readInt();
+    int packed = in.skipBytes(2).readUnsignedShort();
+    var hash = new Action.HashSource(seed, unpacked(in.readInt(), packed));
+    unless(
+        fields == PLAIN_HASH && algorithm == PLAIN_HASH && argument == 0 && links == hash.links(),
+        "multipath has unknown options");
+    return hash;
+  }
 
-private static Action readNat(ByteBuf in) {
+  private static Action readNat(ByteBuf in) {
     int flags = in.skipBytes(2).readUnsignedShort();
     int range = in.readUnsignedShort();
     if (flags == 0 && range == 0) {

@@ -62,8 +62,13 @@ final class RuleText {
           address == 0
               ? out.append("nat")
               : ipv4(out.append(source ? "nat(src=" : "nat(dst="), address).append(')');
-      case Action.HashSource hash -> slice(out.append("multipath(eth_src,%d,modulo_n,%d,0,".formatted(hash.seed(), hash.links())), hash.to()).append(')');
-case Action.CheckLength(int bytes, Slice larger) ->
+      case Action.HashSource hash ->
+          slice(
+                  out.append(
+                      "multipath(eth_src,%d,modulo_n,%d,0,".formatted(hash.seed(), hash.links())),
+                  hash.to())
+              .append(')');
+      case Action.CheckLength(int bytes, Slice larger) ->
           slice(out.append("check_pkt_larger(").append(bytes).append(")->"), larger);
       case Action.Controller(int id, String note) ->
           HexFormat.ofDelimiter(".")

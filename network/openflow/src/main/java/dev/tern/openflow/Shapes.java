@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sorts rules by what Open vSwitch looks at before it takes one into a bundle. A rule's shape is
  * its bytes without the cookie, the priority, and the values that are never checked: those of
- * registers, addresses and source ports, ordinary port numbers, and notes. So one running switch accepts all
- * rules of a shape, or none.
+ * registers, addresses and source ports, ordinary port numbers, and notes. So one running switch
+ * accepts all rules of a shape, or none.
  *
  * <p>A rule has no shape if it uses the connection tracker, whose features can be turned off while
  * the switch runs, or any action that is not listed here.
@@ -43,7 +43,7 @@ final class Shapes {
 
   static {
     UNCHECKED.addAll(EnumSet.range(MatchField.METADATA, MatchField.XREG7));
-UNCHECKED.addAll(EnumSet.of(MatchField.TCP_SRC, MatchField.UDP_SRC));
+    UNCHECKED.addAll(EnumSet.of(MatchField.TCP_SRC, MatchField.UDP_SRC));
     OF_TRACKER.addAll(EnumSet.range(MatchField.CT_NW_SRC, MatchField.CT_TP_DST));
   }
 

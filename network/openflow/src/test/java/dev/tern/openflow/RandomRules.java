@@ -227,7 +227,10 @@ public final class RandomRules {
           random.nextBoolean()
               ? new Action.Note("0b".repeat(random.nextInt(20)))
               : new Action.Controller(1 + random.nextInt(9), "0a".repeat(1 + random.nextInt(20)));
-      case 13 -> random.nextBoolean() ? new Action.CheckLength(random.nextInt(10_000), slice(REG9, 1)) : new Action.HashSource(random.nextInt(100), slice(REG9, 1 + random.nextInt(16)));
+      case 13 ->
+          random.nextBoolean()
+              ? new Action.CheckLength(random.nextInt(10_000), slice(REG9, 1))
+              : new Action.HashSource(random.nextInt(100), slice(REG9, 1 + random.nextInt(16)));
       case 14 ->
           Action.commit(
               slice(REG6, 16),

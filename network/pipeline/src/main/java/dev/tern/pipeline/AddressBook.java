@@ -23,7 +23,7 @@ import java.util.List;
  */
 final class AddressBook {
   /** An address's own port comes before all that share it. */
-  private static final int OWN_PRIORITY = AddressPair.SLOTS;
+  static final int OWN_PRIORITY = AddressPair.SLOTS;
 
   private AddressBook() {}
 
@@ -57,20 +57,30 @@ final class AddressBook {
   }
 
   static Rule port(Port port, int network) {
-    List<Action> actions = new ArrayList<>(1 + 2 * port.securityGroups().size());
-    actions.add(identify(port, port.mac()));
-    for (int group : port.securityGroups()) {
-      actions.add(Register.REMOTE_GROUP.set(group));
-      actions.add(Table.ALLOW.call());
-    }
+    List<Action> actions = offering(identify(port, port.mac()), port.securityGroups());
     if (!port.filtered() && !port.securityGroups().isEmpty()) {
       actions.add(Register.REMOTE_GROUP.set(0)); // See UnfilteredFragments.
     }
     return new Rule(Table.ADDRESSES.id(), OWN_PRIORITY, address(network, port.ip()), actions);
   }
 
+  /** The list may be added to. */
+  static List<Action> offering(Action identity, List<Integer> groups) {
+    List<Action> actions = new ArrayList<>(1 + 2 * groups.size());
+    actions.add(identity);
+    for (int group : groups) {
+      actions.add(Register.REMOTE_GROUP.set(group));
+      actions.add(Table.ALLOW.call());
+    }
+    return actions;
+  }
+
   static Action identify(Port port, long mac) {
-    return Register.IDENTITY.set((long) port.key() << MatchField.ETH_SRC.bits() | mac);
+    return identify(port.key(), mac);
+  }
+
+  static Action identify(int port, long mac) {
+    return Register.IDENTITY.set((long) port << MatchField.ETH_SRC.bits() | mac);
   }
 
   static Rule gateway(Subnet subnet) {

@@ -34,6 +34,7 @@ import dev.tern.pipeline.core.Asking;
 import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.Twins;
 import dev.tern.pipeline.core.VouchedRole;
 import dev.tern.universal.Question;
@@ -235,6 +236,7 @@ final class Connections {
             ZONE.slice(),
             Table.TRACKED.id(),
             Action.move(OWNER.slice().field(), MatchField.CT_MARK),
+            Action.move(Register.BALANCED.slice(), Tracking.BALANCED),
             Action.move(IDENTITY.slice(), LABEL)));
   }
 

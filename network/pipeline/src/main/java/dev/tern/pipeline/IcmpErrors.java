@@ -42,7 +42,7 @@ final class IcmpErrors {
   private static final Match UNREADABLE =
       Packets.IP.withCtState(CtState.RELATED, CtState.NEW | CtState.ESTABLISHED | CtState.REPLY);
 
-  private static final Slice NOTE = MatchField.CT_LABEL.slice(Long.SIZE, Long.SIZE);
+  private static final Slice NOTE = MatchField.CT_LABEL.slice(Long.SIZE, 58);
   private static final Slice NOTED_REMOTE = inNote(0, 32);
   private static final Slice NOTED_SERVICE = inNote(32, 16);
   private static final Slice NOTED_PROTOCOL = inNote(48, 8);
@@ -142,7 +142,9 @@ final class IcmpErrors {
                 Action.move(SERVICE_PORT.slice(), draft(NOTED_SERVICE)),
                 Action.move(PROTOCOL.slice(), draft(NOTED_PROTOCOL)),
                 Action.commit(
-                    Register.ZONE.slice(), Action.Ct.NO_TABLE, Action.move(LEFT.slice(), NOTE)))));
+                    Register.ZONE.slice(),
+                    Action.Ct.NO_TABLE,
+                    Action.move(LEFT.lowBits(NOTE.bits()), NOTE)))));
   }
 
   private static Slice inNote(int offset, int bits) {

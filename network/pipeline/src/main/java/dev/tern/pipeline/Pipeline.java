@@ -13,6 +13,7 @@ import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
 import dev.tern.openflow.Rule;
+import dev.tern.pipeline.balancer.Balancing;
 import dev.tern.pipeline.core.Asking;
 import dev.tern.pipeline.core.Twins;
 import dev.tern.universal.UniversalRule;
@@ -48,7 +49,8 @@ public final class Pipeline {
                   List.of(Connections.countingWhatLeaves()),
                   WayOut.base(),
                   Translations.base(),
-                  PublicPrefixes.base())
+                  PublicPrefixes.base(),
+                  Balancing.base())
               .flatMap(List::stream));
 
   public static final Recipe NO_RULES =
@@ -94,7 +96,8 @@ public final class Pipeline {
       case SecurityGroup group -> new GroupRecipe(group);
       case Network network -> new NetworkRecipe(network);
       case FloatingIp floating -> new FloatingIpRecipe(floating);
-      case Switch _, Tenant _, ExternalNetwork _, LoadBalancer _ -> NO_RULES;
+      case LoadBalancer balancer -> new LoadBalancerRecipe(balancer);
+      case Switch _, Tenant _, ExternalNetwork _ -> NO_RULES;
     };
   }
 

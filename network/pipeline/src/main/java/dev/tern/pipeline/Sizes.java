@@ -12,11 +12,11 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
-import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.pipeline.core.Asking;
 import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.VouchedRole;
 import dev.tern.universal.Question;
 import java.util.List;
@@ -29,9 +29,6 @@ import java.util.stream.Stream;
 final class Sizes {
   private static final int ETHERNET_HEADER = 14;
   private static final int MTU_BITS = MTU.slice().bits();
-
-  /** OpenFlow's number for no port at all. */
-  private static final long NO_PORT = 0xffff_ffffL;
 
   private Sizes() {}
 
@@ -46,12 +43,10 @@ final class Sizes {
                 1, tooLarge.and(Register.LEAVING.is(0)), Asking.ask(Question.TOO_LARGE)),
             // What is for another address of this gateway never meets the external network's limit.
             Table.UPLINK.rule(2, tooLarge, Asking.ask(Question.TOO_LARGE)),
-            // It may go back the way that it came: into the tunnel, or to its own sender.
             Table.SIZED.rule(
+                0,
                 Register.LEAVING.is(0),
-                Action.CT_CLEAR,
-                LEFT.set(NO_PORT),
-                LEFT.copyTo(MatchField.IN_PORT),
+                Tracking.AS_IF_NEW,
                 Register.MEASURED.set(1),
                 Register.MEASURED_IN.copyFrom(Register.ZONE),
                 Table.LOCATE.call()),

@@ -151,13 +151,11 @@ final class Translations {
     Match whole = OUT.with(Fragment.NO);
     Match opener = VouchedRole.OPENER.made();
     Match fragment = OUT.with(Fragment.YES).and(opener).with(VouchedRole.SURE_OPENER, 1);
-    // Fragments for the guest's own floating IP come straight back to this zone. The user-space
-    // tracker would take them for duplicates of their copies, so those get the inside source again.
-    Action inside = Action.move(ADDRESS.slice(), MatchField.IP_SRC.all());
+
     return List.of(
         noting(whole.and(VouchedRole.EITHER.made()).with(ANSWERED, 0), note(OPENED_OUTSIDE)),
         noting(whole.and(opener), note(OPENED_INSIDE)),
-        noting(fragment, note(OPENED_INSIDE, Action.CT_CLEAR, inside)),
+        noting(fragment, Tracking.noteByFragment(Action.set(OPENED_INSIDE, 1))),
         noting(Twins.twin(fragment), note(OPENED_INSIDE)));
   }
 

@@ -13,6 +13,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -41,7 +42,7 @@ final class UnfilteredFragments {
             Table.ADDRESSES.call(),
             Table.PARTNER.call()),
         Table.PARTNER.rule(1, REMOTE_GROUP.is(0), Table.PASSED.call()),
-        Table.PARTNER.rule(Match.ANY, Register.FRAGMENTED.set(1), Table.FILTER.call()));
+        Tracking.ofFragments(0, Match.ANY));
   }
 
   /** The actions of a rule that leads to the port by another address than its own. */

@@ -71,7 +71,18 @@ public final class EveryFeature {
             {'direction':'ingress','family':'ipv6','protocol':'icmp','remote_group':'g'},
             {'direction':'ingress','protocol':'udp','port_min':53,'remote_cidr':'fd00::/96'}]}]""");
 
-  public static final List<String> CHANGES = Stream.concat(IPV4.stream(), IPV6.stream()).toList();
+  private static final List<String> BALANCERS =
+      List.of(
+          """
+          [{'op':'put','kind':'port','tenant':'t','name':'vip','subnet':'u','security_groups':['g']},
+           {'op':'put','kind':'load_balancer','tenant':'t','name':'lb','port':'vip',
+            'members':['c','d'],'listeners':[{'protocol':'tcp','port':80,'target_port':81},
+             {'protocol':'udp','port':53}]}]""",
+          """
+          [{'op':'patch','kind':'load_balancer','tenant':'t','name':'lb','members':['d']}]""");
+
+  public static final List<String> CHANGES =
+      Stream.of(IPV4, IPV6, BALANCERS).flatMap(List::stream).toList();
 
   private EveryFeature() {}
 }

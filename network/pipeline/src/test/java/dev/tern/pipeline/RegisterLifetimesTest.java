@@ -52,14 +52,14 @@ class RegisterLifetimesTest {
           new Lifetime(Register.MEASURED_IN, "SIZED", "FILTER", "ADDRESSES GROUP FILTER"),
           new Lifetime(
               Register.SERVICE_PORT,
-              "GATEWAY CONNECTION VERDICT ROLE CHECK SERVICE",
-              "PING ALLOW DIGITS NOTE",
+              "GATEWAY CONNECTION VERDICT ROLE CHECK SERVICE READ_FLOW ARRIVE LISTENER TARGET_PORT",
+              "PING ALLOW DIGITS NOTE LISTENER TARGET_PORT WRITE_FLOW",
               "MTU SIZE TRANSLATED"),
           new Lifetime(
               Register.MTU,
               "MTU SIZE TRANSLATED",
               "REWRITE",
-              "CHECK CONNECTION ROLE SERVICE VERDICT"),
+              "CHECK CONNECTION ROLE SERVICE VERDICT ARRIVE READ_FLOW"),
           new Lifetime(Register.TALLY, "DIGITS UNARY", "DIGITS", ""),
           new Lifetime(Register.ERROR_FOR, "RESUME", "ROLE", "DIGITS VERDICT"),
           new Lifetime(
@@ -71,26 +71,27 @@ class RegisterLifetimesTest {
               Register.LABEL_MARK,
               "FROM_INTERFACE DELIVER LOCATE",
               "DHCP OUTSIDE PREFIXES ENTRANCE",
-              "DEPART ENTRANCE FILTER FORWARD INWARD REWRITE ROUTE SHARER SIZED SOURCE TRACKED"),
+              "DEPART ENTRANCE FILTER FORWARD INWARD REWRITE ROUTE SHARER SIZED SOURCE TRACKED CHOSEN ONWARD"),
           new Lifetime(
               Register.LEFT,
-              "ARP ASKER FORWARD SHARER TRACKED CONNECTION RECALL REMOTE ROLE COMPARE PEERS INWARD TRANSLATED REWRITE NARROWER NOTE SIZED",
-              "COMPARE NARROWER NOTE SIZED",
+              "ARP ASKER FORWARD SHARER TRACKED CONNECTION RECALL REMOTE ROLE COMPARE PEERS INWARD TRANSLATED REWRITE NARROWER NOTE SIZED CHOSEN OWN_ADDRESS ONWARD",
+              "COMPARE NARROWER NOTE SIZED ONWARD",
               ""),
           new Lifetime(
               Register.LEFT,
-              "FORWARD ROUTE TARGET GROUP FILTER CONNECTION ORIENT QUOTED QUOTED_END ROLE DEPART ENTRANCE INWARD SOURCE",
+              "FORWARD LOCATE ROUTE TARGET GROUP FILTER CONNECTION ORIENT QUOTED QUOTED_END ROLE DEPART ENTRANCE INWARD SOURCE",
               "ALIAS SUBNET6",
               ""),
           // A quote passes through it, from the agent to the stack and on each reading.
           new Lifetime(Register.LEFT, "QUOTED CHECK", "RESUME QUOTED CHECK", ""),
+
           // An address is also looked up while no group is being tried, and then no allow rule
           // matches.
           new Lifetime(
               Register.LEFT,
               "GROUP CHECK",
               "ALLOW",
-              "ENTRANCE FILTER LOCATE PEERS ROLE SHARER SIZED TRACKED"));
+              "ENTRANCE FILTER LOCATE PEERS ROLE SHARER SIZED TRACKED CHOSEN ONWARD"));
 
   /** A MAC is the low part of an identity, and no value of its own. */
   private static final Set<Register> ONE_VALUE = Set.of(Register.IDENTITY, Register.MAC);

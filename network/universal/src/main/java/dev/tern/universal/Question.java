@@ -53,7 +53,12 @@ public enum Question {
    */
   SENT(13),
   /** The same for a packet to it. */
-  RECEIVED(14);
+  RECEIVED(14),
+  /**
+   * A fragment or an error is {@link Balanced}. The flag for that tells it from a {@link
+   * ServedPort}'s packet.
+   */
+  BALANCED(15);
 
   /** The id of the agent's connection. */
   public static final int AGENT = 0x7472;

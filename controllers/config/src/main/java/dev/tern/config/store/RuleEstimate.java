@@ -36,9 +36,11 @@ public final class RuleEstimate {
   private static final int LOCAL_PER_OUTLET = 8;
   private static final int SHARED_PER_MTU = 2;
   private static final int SHARED_PER_SERVICES = 4;
-  private static final int SHARED_PER_BALANCER = 3;
-  private static final int SHARED_PER_MEMBER = 3;
-  private static final int LOCAL_PER_TARGET = 3;
+  private static final int SHARED_PER_BALANCER = 4;
+  private static final int SHARED_PER_LISTENER = 2;
+  private static final int SHARED_PER_MEMBER = 2;
+  private static final int LOCAL_PER_MEMBER = 1;
+  private static final int LOCAL_PER_TARGET = 4;
   private static final int LOCAL_PER_CHECK = 3;
   private static final int PER_GROUP6 = 5;
   private static final int LOCAL_PER_IP6 = 2;
@@ -224,7 +226,8 @@ public final class RuleEstimate {
           router.routes().size() + (router.outlet() == null ? 0 : SHARED_PER_OUTLET);
       case Network network -> network.mtuOrDefault() == Network.DEFAULT_MTU ? 0 : SHARED_PER_MTU;
       case LoadBalancer balancer ->
-          SHARED_PER_BALANCER * (1 + balancer.listeners().size())
+          SHARED_PER_BALANCER
+              + SHARED_PER_LISTENER * balancer.listeners().size()
               + SHARED_PER_MEMBER * balancer.members().size();
       case Switch _, Tenant _, ExternalNetwork _, SecurityGroup _, FloatingIp _ -> 0;
     };
@@ -246,7 +249,8 @@ public final class RuleEstimate {
 
   /** What a balancer puts on a switch for each member there. */
   public static int perSeat(LoadBalancer balancer) {
-    return LOCAL_PER_TARGET * balancer.listeners().size()
+    return LOCAL_PER_MEMBER
+        + LOCAL_PER_TARGET * balancer.listeners().size()
         + (balancer.check() == null ? 0 : LOCAL_PER_CHECK);
   }
 

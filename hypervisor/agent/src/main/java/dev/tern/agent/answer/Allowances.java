@@ -8,6 +8,7 @@ import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import dev.tern.universal.Association;
+import dev.tern.universal.Balanced;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -44,6 +45,7 @@ final class Allowances {
     Match asker =
         switch (question) {
           case ASSOCIATION -> like(packet, Question.ASKER, Question.CODE, Association.STRANGER);
+          case BALANCED -> like(packet, Question.ASKER, Question.CODE, Balanced.BY_AGENT);
           case ORPHAN -> like(packet, Question.ASKER, Question.CODE);
           case QUOTE -> like(packet, Question.ASKER, Question.CODE, Question.NETWORK);
           case SOLICITED -> like(packet, Question.ASKER, Question.CODE, MatchField.IN_PORT.all());
@@ -108,6 +110,7 @@ final class Allowances {
       case ANNOUNCED, HOLDS -> 10_000;
       case SOLICITED -> 2_000;
       case ASSOCIATION, QUOTE -> 200;
+      case BALANCED -> 100;
       default -> 1_000;
     };
   }

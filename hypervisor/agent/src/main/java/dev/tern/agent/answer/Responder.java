@@ -65,6 +65,7 @@ public final class Responder implements Runnable {
     DhcpServer.register(desk);
     Solicitations.register(desk);
     PathMtu.register(desk);
+    BalancedPackets.register(desk);
     Quotes.register(desk);
     GatewayAnswers.register(desk, onKernel, uplinks, () -> NextHops.inUse(ovs));
     AssociationTracker.register(desk, onKernel);

@@ -7,6 +7,7 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Slice;
 import dev.tern.universal.Association;
+import dev.tern.universal.Balanced;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import dev.tern.universal.Quote;
@@ -21,7 +22,9 @@ public enum Register {
   ADDRESS(
       Question.ADDRESS,
       "The IP to look up: sender, ARP target, next hop or remote end. For IPv6, its alias"),
-  IDENTITY(Association.PEER, "Who has that IP: the low bits of the port's key, then its MAC"),
+  IDENTITY(
+      Association.PEER,
+      "Who has that IP: the low bits of the port's key, then its MAC. Or the low half of a balanced server's address"),
   MAC(Question.MAC, "That MAC alone"),
   SEAT(
       MatchField.REG3.slice(0, 16),
@@ -60,7 +63,16 @@ public enum Register {
   QUOTE_READ(
       MatchField.REG4.slice(26, 1),
       "It is an IPv6 error, and the stack holds the connection that it quotes"),
-  GROUP(MatchField.REG5.all(), "The key of the port's group being tried. IPv6 sets the top bit"),
+  BALANCED(Balanced.ANSWER, "A member gets it from a load balancer, or answers through one"),
+  MAYBE_BALANCED(
+      MatchField.REG4.slice(28, 1),
+      "It is from a member's target port, and its connection is not known"),
+  HAIRPIN(Balanced.HAIRPIN, "The member is its own client"),
+  BY_AGENT(Balanced.BY_AGENT, "The agent reads its flow and rewrites it"),
+  DECIDED(Balanced.DECIDED, "The registers say how to rewrite it"),
+  GROUP(
+      MatchField.REG5.all(),
+      "The key of the port's group being tried, for IPv6 with the top bit set. After the filter, a load balancer's"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
   MEASURED_IN(
       MatchField.REG6.slice(0, 16),
@@ -71,6 +83,7 @@ public enum Register {
   MTU(Question.MTU, "An MTU, for the agent"),
   PROTOCOL(Quote.PROTOCOL, "The connection's IP protocol"),
   INGRESS(Association.SERVING, "The remote end opened the connection"),
+  PIN(MatchField.REG7.slice(25, 7), "A member's slot, and a bit that makes it a pin"),
   OWNER(Question.OWNER, "The port's key, with which its connections are marked"),
   REVERSED(MatchField.REG2.slice(31, 1), "The first packet that the tracker saw was a reply"),
   CLAIM(Association.CLAIM, "What the sender's switch says of the packet"),
@@ -86,7 +99,7 @@ public enum Register {
   ERROR_FOR(MatchField.REG9.slice(16, 16), "The zone of the port whose packet an error quotes"),
   TALLIES(
       MatchField.XREG5.all(),
-      "All four digits in unary; at a gateway, the high half of an IPv6 next hop"),
+      "All four digits in unary; or the high half of an IPv6 next hop or server"),
   LABEL_MARK(
       InterfaceMap.MARK.all(), "The hash of an interface's label, as a packet enters or leaves"),
   LEFT(Quote.REMOTE_HIGH, "One side of a comparison, or the high half of an IPv6 address"),

@@ -3,11 +3,13 @@ package dev.tern.pipeline.core;
 import static dev.tern.openflow.CtState.INVALID;
 import static dev.tern.openflow.CtState.TRACKED;
 import static dev.tern.pipeline.core.Packets.IP;
+import static dev.tern.pipeline.core.Register.LEFT;
 import static dev.tern.pipeline.core.Register.ZONE;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import java.util.List;
 
@@ -23,17 +25,45 @@ public final class Tracking {
   /** Marks a frame that has been judged, for its next visit. */
   public static final Slice STAMP = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT, 1);
 
+  /** Set where a load balancer has led the connection to the port. */
+  public static final Slice BALANCED = MatchField.CT_LABEL.slice(122, 1);
+
+  /** OpenFlow's number for no port at all. */
+  private static final long NO_PORT = 0xffff_ffffL;
+
+  /** It may then go back the way that it came: into the tunnel, or to its own sender. */
+  public static final List<Action> AS_IF_NEW =
+      List.of(Action.CT_CLEAR, LEFT.set(NO_PORT), LEFT.copyTo(MatchField.IN_PORT));
+
   private Tracking() {}
+
+  /** Has these fragments of an unfiltered port tracked. */
+  public static Rule ofFragments(int priority, Match match) {
+    return Table.PARTNER.rule(priority, match, Register.FRAGMENTED.set(1), Table.FILTER.call());
+  }
 
   /**
    * Sets a bit of the mark by a copy. The packet does not wait for the tracker, since the
    * user-space datapath allows six visits, and one between two guests has used them.
    */
-  public static Action note(Slice inMark, Action... toTheCopy) {
+  public static Action note(Slice inMark) {
+    return note(Action.set(inMark, 1));
+  }
+
+  public static Action note(Action toTheMark, Action... toTheCopy) {
     return new Action.Clone(
         Steps.of(
             List.of(toTheCopy),
             Action.set(STAMP, 1),
-            Action.commit(ZONE.slice(), Action.Ct.NO_TABLE, Action.set(inMark, 1))));
+            Action.commit(ZONE.slice(), Action.Ct.NO_TABLE, toTheMark)));
+  }
+
+  /**
+   * Fragments for the guest's own floating IP come straight back to this zone. The user-space
+   * tracker would take them for duplicates of their copies, so those get the inside source again.
+   */
+  public static Action noteByFragment(Action toTheMark) {
+    return note(
+        toTheMark, Action.CT_CLEAR, Action.move(Register.ADDRESS.slice(), MatchField.IP_SRC.all()));
   }
 }

@@ -182,6 +182,7 @@ final class Interpreter {
               && packet.asks()
               && packet.get(Question.MAC) == 0 -> {} // The agent has no answer.
       case Action.Controller _ -> exit = new Exit(switchKey, AGENT, packet.copy());
+      case Action.HashSource hash -> packet.set(hash.to(), hash.of(packet.get(MatchField.ETH_SRC)));
       case Action.Note _ -> {}
       case Action.CheckLength _ -> {} // A traced packet is small.
       default -> throw new IllegalStateException("trace cannot follow the action " + action);

@@ -3,8 +3,10 @@ package dev.tern.pipeline.trace;
 import static dev.tern.model.Addresses.ip;
 import static dev.tern.model.Addresses.mac;
 
+import dev.tern.model.FloatingIp;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
+import dev.tern.model.LoadBalancer;
 import dev.tern.model.Port;
 import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
@@ -16,6 +18,7 @@ import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.trace.Interpreter.Entry;
 import dev.tern.pipeline.trace.Interpreter.Visit;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +84,9 @@ final class Narrator {
               ? packet.source() + " is in no subnet that is routed outside, so it does not leave"
               : null;
       case TO_SERVICES -> "metadata and names are served only to a port's own address";
+      case READ_FLOW ->
+          packet.destination() + " is a load balancer's address, and takes only TCP and UDP";
+      case LISTENER -> "no load balancer listens for " + describe(packet);
       case GATEWAY, PING -> router(packet) + " answers only pings";
       case NEXT_HOP -> "the next hop " + address(packet) + " is on no subnet of " + router(packet);
       case ADDRESSES -> resolving(packet) ? NOBODY + address(packet) + on(packet) : null;
@@ -115,6 +121,10 @@ final class Narrator {
               : null;
       case ADMIT6 -> "link-local, multicast and loopback addresses reach no other port";
       case TRANSLATE -> visit.packet().isV6() ? NOBODY + visit.packet().destination() : null;
+      case CHOSEN ->
+          names.of(Kind.LOAD_BALANCER, visit.packet().get(Register.GROUP))
+              + " has no enabled, plugged-in member"
+              + (visit.packet().isV6() ? " with IPv6" : "");
       case ARP -> "probes from 0.0.0.0 are not answered";
       case HOP -> "its TTL runs out at " + router(visit.packet());
       case ROLE -> "its connection was opened the other way round";
@@ -136,13 +146,17 @@ final class Narrator {
     }
     String name = Names.of(cause.resource());
     return switch (visit.table()) {
-      case FLOATING -> Names.of(sender) + " has " + name;
+      case FLOATING -> names.of(Kind.PORT, ((FloatingIp) cause.resource()).port()) + " has " + name;
       case TRANSLATED ->
           name
               + (packet.isV6()
                   ? " is routed outside"
                   : " translates the source to " + packet.source());
       case INWARD -> name + " translates the destination to " + packet.destination();
+      case LISTENER -> name + " listens for " + describe(packet);
+      case MEMBER -> choice((LoadBalancer) cause.resource(), packet);
+      case TARGET_PORT ->
+          packet.get(Register.INBOUND) == 1 ? null : "the answer gets the address of " + name;
       case OUTSIDE -> address(packet) + " belongs to " + name;
       case PREFIXES -> packet.destination() + " belongs to " + name;
       case DHCP, ADMIT, ADMIT6, LINK -> name + " sends " + describe(packet);
@@ -152,7 +166,7 @@ final class Narrator {
         String role =
             cause.resource() instanceof Port port
                 ? port.ip() == packet.get(Register.ADDRESS) ? " is " : " is shared by "
-                : " is the gateway of ";
+                : cause.resource() instanceof LoadBalancer ? " belongs to " : " is the gateway of ";
         yield resolving(packet) ? address(packet) + role + name : null;
       }
       case ALLOW ->
@@ -171,6 +185,10 @@ final class Narrator {
     Packet packet = visit.packet();
     boolean filtered = packet.get(Register.FILTERED) == 1;
     return switch (visit.table()) {
+      case OWN_CLIENT ->
+          visit.entry() == null
+              ? null
+              : "it has drawn itself, so it sees the balancer's address and needs no ingress rule";
       case FILTER, PING -> filtered ? null : Names.of(filteredPort(visit)) + " is not filtered";
       case ROLE ->
           filtered && packet.get(Register.UNKNOWN) == 0
@@ -179,6 +197,23 @@ final class Narrator {
               : null;
       default -> null;
     };
+  }
+
+  private String choice(LoadBalancer balancer, Packet packet) {
+    List<LoadBalancer.Member> drawn = balancer.drawn(packet.destination().family());
+    LoadBalancer.Member member =
+        drawn.stream()
+            .filter(each -> each.slot() == packet.get(Register.PIN) % LoadBalancer.SLOTS)
+            .findFirst()
+            .orElseThrow();
+    return "source port %d draws %s, %s, at %s"
+        .formatted(
+            packet.get(Packet.SOURCE_PORT),
+            names.of(Kind.PORT, member.end().port()),
+            member.down()
+                ? "which is down like all that could serve"
+                : "1 of " + drawn.size() + " up",
+            service(packet, packet.get(Register.PROTOCOL), packet.get(Register.SERVICE_PORT)));
   }
 
   private static String route(Cause cause, IpAddress destination) {

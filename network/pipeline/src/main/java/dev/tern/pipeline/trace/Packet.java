@@ -184,17 +184,21 @@ final class Packet {
   }
 
   long get(MatchField field) {
-    if (field == MatchField.UDP_DST) {
-      return get(DESTINATION_PORT);
-    }
-    if (field == MatchField.ICMPV6_TYPE) {
-      return get(MatchField.ICMP_TYPE);
-    }
+
     int high = field.firstOverlaidRegister();
     if (high >= 0) {
       return get(MatchField.register(high)) << 32 | get(MatchField.register(high + 1));
     }
-    return values.getOrDefault(field, 0L);
+    return values.getOrDefault(keptAs(field), 0L);
+  }
+
+  private static MatchField keptAs(MatchField field) {
+    return switch (field) {
+      case UDP_SRC -> SOURCE_PORT;
+      case UDP_DST -> DESTINATION_PORT;
+      case ICMPV6_TYPE -> MatchField.ICMP_TYPE;
+      default -> field;
+    };
   }
 
   long get(Slice slice) {
@@ -220,7 +224,7 @@ final class Packet {
     if (high >= 0) {
       return set(MatchField.register(high), whole >>> 32).set(MatchField.register(high + 1), whole);
     }
-    values.put(field, whole);
+    values.put(keptAs(field), whole);
     return this;
   }
 

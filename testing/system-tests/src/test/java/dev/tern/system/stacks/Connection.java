@@ -14,6 +14,12 @@ record Connection(Rack rack, String name, int client, int server) {
       return rack.call("transfer", from, to, bytes, Site.PATIENCE_SECONDS).asBoolean();
     }
 
+    /** Closes the receiver of UDP, and says whether the sender is told so. */
+    boolean isRefusedOnceClosed() {
+      rack.call("close_end", to);
+      return rack.call("is_refused", from, Site.PATIENCE_SECONDS).asBoolean();
+    }
+
     /** Sends, whether or not anybody listens. */
     void say(int bytes) {
       rack.call("say", from, bytes);
@@ -31,6 +37,11 @@ record Connection(Rack rack, String name, int client, int server) {
 
   Way backwards() {
     return new Way(rack, name + ", the server speaking", server, client);
+  }
+
+  void close() {
+    rack.call("close_end", client);
+    rack.call("close_end", server);
   }
 
   List<Way> ways() {

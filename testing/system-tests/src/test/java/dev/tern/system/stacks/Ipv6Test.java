@@ -5,6 +5,7 @@ import static dev.tern.system.stacks.Frames6.UDP;
 import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static dev.tern.system.stacks.Rules.in;
+import static dev.tern.system.stacks.Rules.six;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -391,10 +392,6 @@ class Ipv6Test extends AtAGateway {
 
   private static void solicitRouter(Vm vm, String from) {
     vm.inject(Frames6.toGroup(vm.port().mac(), from, "ff02::2").plain(ICMP, "8500SSSS00000000"));
-  }
-
-  private static String six(String rule) {
-    return rule.replace("{", "{'family':'ipv6',");
   }
 
   private static void patchOutside(String fields) {

@@ -16,6 +16,10 @@ final class Rules {
     return in(protocol, port).replace("ingress", "egress");
   }
 
+  static String six(String rule) {
+    return rule.replace("{", "{'family':'ipv6',");
+  }
+
   static String allInFrom(String cidr) {
     return "{'direction':'ingress','remote_cidr':'%s'}".formatted(cidr);
   }

@@ -1,0 +1,43 @@
+# Load balancers in the rules
+
+## The problem
+
+A tenant needed three guests to balance one service, and its servers lost the clients' addresses. A balancer had to be plain rules, so that it is
+part of a switch's prefix. It could not add a visit to the tracker, since one path already uses all six that user space allows. It had to survive
+a switch that forgets its connections, as direct connections do. A prototype had shown that for TCP. UDP, fragments and ICMP errors were untried.
+
+## Where the addresses change
+
+| Place | For | Against |
+| --- | --- | --- |
+| NAT in the client's tracker | Translates fragments and errors by itself | Lost with that tracker, and no other end could vouch for it. Not built |
+| NAT in the member's tracker | The same | A member that speaks first after its switch forgot makes an entry that the translation then collides with. Not built |
+| On the member's switch, before its filter (the prototype) | The frame needs no tag | Fragments are not joined yet, also in the kernel, and only the first has the port that names the listener |
+| **After the sender's filter, both ways** | Each tracker sees what its guest sees, so roles, claims, revocation and errors work unchanged. The kernel has joined the fragments by then | The other switch must be told. The source MAC carries that, as it carries a routed frame's network |
+
+Rules cannot read a later fragment's ports, or write into an error's quote. Those packets visit the agent twice: it reads the flow, the rules
+choose, and it rewrites. One visit would do if the agent chose, but it would then need the members, from the same prefix as the rules.
+
+## The draw
+
+The prototype compared groups and `multipath`'s own algorithms. With each, about 90% of flows went elsewhere on a build with SSE4.2.
+Only the hash of the source MAC is the same everywhere, so the client is put there, and hashed to one of 64 slots until one is filled.
+
+A switch's cache needs an entry for each value that is hashed, so only 8 bits of the client's port count. The prototype had 6, with which one client
+would leave a third of 64 members idle. The busiest member's share over the mean, median and worst of 200 sets of clients, computed with the switch's hash:
+
+| Members | 1 client | 10 | 100 |
+| --- | --- | --- | --- |
+| 2 | 1.04, 1.18 | 1.01, 1.06 | 1.00, 1.02 |
+| 10 | 1.29, 1.72 | 1.09, 1.23 | 1.03, 1.06 |
+| 64 | 2.25, 3.75 | 1.38, 1.68 | 1.12, 1.18 |
+
+## Wrong guesses
+
+All of these passed the tests with real stacks. The packet model found them before the rules were merged.
+
+- A filtered TCP client got no pin. The rule that read the answer's slot matched its claim, which the filter withdraws before it looks the address up again.
+  The test had let the client's switch forget first, and learning a connection takes another way.
+- Open vSwitch 3.1 makes no true copy for a clone that does not name the tracker, and leaves out a `ct_clear` after it. The two ways of a forgotten answer
+  then shared the verdict "invalid", if the client was on the same switch.
+- A member's rules matched its key, which a migration's destination erases from the registers. They match its seat.

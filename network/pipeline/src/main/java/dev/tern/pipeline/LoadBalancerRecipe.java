@@ -1,0 +1,94 @@
+package dev.tern.pipeline;
+
+import dev.tern.model.Kind;
+import dev.tern.model.LoadBalancer;
+import dev.tern.model.LoadBalancer.Member;
+import dev.tern.model.Port;
+import dev.tern.openflow.Rule;
+import dev.tern.pipeline.SubnetRecipe.Segment;
+import dev.tern.pipeline.balancer.Balancing;
+import dev.tern.pipeline.core.Aliases;
+import dev.tern.pipeline.core.Table;
+import dev.tern.universal.UniversalRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A balancer's address and its choice are on the whole span, and the way back with each member. */
+record LoadBalancerRecipe(LoadBalancer balancer) implements Recipe {
+
+  @Override
+  public List<Source> reads() {
+    return List.of(new Source(Kind.SUBNET, balancer.address().subnet()));
+  }
+
+  @Override
+  public List<Site> sites() {
+    return seats().map(seat -> new Site(seat.switchKey(), List.of(), false)).distinct().toList();
+  }
+
+  /** Balancers that share an address each have its rules, at the priority of their place. */
+  @Override
+  public List<UniversalRule> spanRules(List<Fact> facts) {
+    if (!balancer.enabled()) {
+      return List.of();
+    }
+    int network = ((Segment) facts.getFirst()).network();
+    LoadBalancer.End own = balancer.address();
+    List<Rule> rules = new ArrayList<>();
+    rules.add(
+        Table.ADDRESSES.rule(
+            AddressBook.OWN_PRIORITY,
+            AddressBook.address(network, own.ip()),
+            AddressBook.offering(
+                AddressBook.identify(own.port(), Balancing.MAC), balancer.securityGroups()),
+            Table.PINNED.call()));
+    if (own.ip6() != null) {
+      rules.add(Aliases.of(network, own.ip6(), own.ip()));
+    }
+    rules.replaceAll(
+        rule ->
+            new Rule(rule.table(), rule.priority() + own.place(), rule.match(), rule.actions()));
+
+    return Pipeline.shared(
+        balancer.tenant(), Stream.concat(rules.stream(), Balancing.choice(balancer, network)));
+  }
+
+  @Override
+  public List<UniversalRule> localRules(Site site, List<Fact> facts) {
+    List<Rule> rules = new ArrayList<>();
+    for (Member member : balancer.members()) {
+      for (Port.Binding seat : member.seats()) {
+        if (balancer.enabled() && seat.switchKey() == site.switchKey()) {
+          rules.addAll(Balancing.wayBack(balancer, member, seat));
+        }
+      }
+    }
+    return Pipeline.local(balancer.tenant(), site, rules);
+  }
+
+  @Override
+  public int mostShared() {
+    return families() * (2 + balancer.listeners().size() + balancer.members().size());
+  }
+
+  @Override
+  public int mostLocal() {
+    long mostOnOneSwitch =
+        seats()
+            .collect(Collectors.groupingBy(Port.Binding::switchKey, Collectors.counting()))
+            .values()
+            .stream()
+            .reduce(0L, Math::max);
+    return (int) mostOnOneSwitch * (1 + 2 * families() * balancer.listeners().size());
+  }
+
+  private Stream<Port.Binding> seats() {
+    return balancer.members().stream().flatMap(member -> member.seats().stream());
+  }
+
+  private int families() {
+    return balancer.address().addresses().size();
+  }
+}

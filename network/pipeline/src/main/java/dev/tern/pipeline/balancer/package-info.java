@@ -1,0 +1,2 @@
+/** The rules of load balancers. */
+package dev.tern.pipeline.balancer;

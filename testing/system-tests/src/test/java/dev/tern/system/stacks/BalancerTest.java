@@ -1,0 +1,310 @@
+package dev.tern.system.stacks;
+
+import static dev.tern.system.stacks.Outside.FLOATING;
+import static dev.tern.system.stacks.Outside.MACHINE;
+import static dev.tern.system.stacks.Rules.ALL_IN;
+import static dev.tern.system.stacks.Rules.ALL_OUT;
+import static dev.tern.system.stacks.Rules.in;
+import static dev.tern.system.stacks.Rules.out;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.system.stacks.Connection.Way;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** A balancer on subnet b leads TCP and UDP from port 80 to port 8080 of two members. */
+@RealStacks
+class BalancerTest extends AtAGateway {
+  private static final String ADDRESS = "10.0.2.100";
+  private static final String ADDRESS6 = "2001:db8:100:b::100";
+  private static final String UPSTREAM6 = "2001:db8:ff::1";
+  private static final List<String> PROTOCOLS = List.of("tcp", "udp");
+  private static final String[] SERVING = dual(in("tcp", 8080), in("udp", 8080));
+  private static final String[] CALLING = dual(out("tcp", 80), out("udp", 80));
+
+  /** The outside keeps its sockets from test to test. */
+  private static int nextSource = 40_000;
+
+  private final List<Vm> members = new ArrayList<>();
+  private Vm client;
+
+  /** Who calls which address, and as whom a member must see it. */
+  private record Route(String machine, String address, String seenAs) {}
+
+  private record Call(Connection connection, Vm member, String seenAs, int source) {}
+
+  @BeforeAll
+  static void giveTheOutsideIpv6() {
+    site.fixTunnelRoutes();
+    outside.run("sysctl -qw net.ipv6.conf.eth0.accept_dad=0 net.ipv6.conf.all.disable_ipv6=0");
+    outside.run("ip address add " + UPSTREAM6 + "/64 dev eth0 nodad");
+    outside.run("ip route add 2001:db8:100::/48 dev eth0 mtu " + Vm.MTU);
+  }
+
+  @BeforeEach
+  void makeTheBalancer() {
+    site.install(
+        """
+        {'op':'patch','kind':'external_network','name':'public','cidr6':'2001:db8:ff::/64',
+         'pool6':'2001:db8:100::/48'},
+        {'op':'patch','kind':'subnet','tenant':'red','name':'a','cidr6':'2001:db8:100:a::/64'},
+        {'op':'patch','kind':'subnet','tenant':'red','name':'b','cidr6':'2001:db8:100:b::/64'}""");
+    outside.run("ip -6 route flush cache");
+    site.port("red", "vip", ADDRESS).patch("'ip6':'%s'".formatted(ADDRESS6));
+    client = guest("client", "10.0.1.2", "hv-0", CALLING);
+    members.add(guest("m0", "10.0.2.10", "hv-2", SERVING));
+    members.add(guest("m1", "10.0.2.11", "hv-2", SERVING));
+    site.install(
+        """
+        {'op':'put','kind':'load_balancer','tenant':'red','name':'lb','port':'vip',
+         'members':['m0','m1'],'listeners':[{'protocol':'tcp','port':80,'target_port':8080},
+          {'protocol':'udp','port':80,'target_port':8080}]}""");
+    outside.floatTo("vip");
+  }
+
+  @Test
+  void everyClientReachesTheMemberThatATraceNamesAlsoInFragments() {
+    members.getLast().migrate("hv-1");
+    Vm neighbour = guest("neighbour", "10.0.2.2", "hv-1", CALLING);
+    List<Route> routes = new ArrayList<>(routes());
+    routes.addAll(from(neighbour));
+    routes.add(new Route(client.device(), FLOATING, Outside.ROUTER));
+    routes.add(new Route(neighbour.device(), FLOATING, Outside.ROUTER));
+    for (Route route : routes) {
+      List<Call> calls = toEachMember(route);
+      assertThat(calls).extracting(Call::seenAs).containsOnly(route.seenAs);
+      assertThat(ways(calls)).allMatch(way -> way.carries(100) && way.carries(3000));
+    }
+
+    for (Route route : from(client)) {
+      for (int each = 0; each < 8; each++) {
+        Call call = call("tcp", route);
+        String query =
+            "?protocol=tcp&dst_port=80&to=%s&src_port=%d".formatted(route.address, call.source);
+        JsonNode trace =
+            site.client().get("/v1/tenants/red/ports/client/trace" + query).get("trace");
+        assertThat(trace.get("port").asString()).isEqualTo("m" + members.indexOf(call.member));
+        assertThat(trace.at("/reply/port").asString()).isEqualTo("client");
+      }
+    }
+  }
+
+  @Test
+  void theOnlyMemberCallsItselfOnTheGatewayAndOffIt() {
+    Vm member = members.getFirst();
+    patch("'members':['m0']");
+    for (String home : List.of("hv-2", "hv-1")) {
+      member.migrate(home);
+      member.port().allow(CALLING);
+      for (String address : List.of(ADDRESS, ADDRESS6, FLOATING)) {
+        boolean floating = address.equals(FLOATING);
+        if (floating) {
+          member.port().allow(ALL_OUT, Rules.allInFrom(Outside.ROUTER + "/32"));
+        }
+        for (String protocol : PROTOCOLS) {
+          Call call = call(protocol, new Route(member.device(), address, ""));
+          assertThat(call.seenAs).isEqualTo(floating ? Outside.ROUTER : address);
+          assertThat(call.connection.ways().reversed())
+              .allMatch(way -> way.carries(3000) && way.carries(100));
+        }
+      }
+    }
+  }
+
+  @Test
+  void connectionsOutliveANewMemberAndEachSwitchsMemory() {
+    patch("'members':['m0']");
+    for (boolean open : List.of(false, true)) {
+      members.getFirst().port().allow(open ? dual(ALL_IN, ALL_OUT) : SERVING);
+      // A member that may open flows also sends a forgotten datagram directly, and is told off.
+      List<String> protocols = open ? List.of("tcp") : PROTOCOLS;
+      List<Call> calls = new ArrayList<>();
+      for (int each = 0; each < 2; each++) {
+        routes().forEach(route -> protocols.forEach(protocol -> calls.add(call(protocol, route))));
+      }
+      assertThat(ways(calls).reversed()).allMatch(way -> way.carries(100));
+
+      patch("'add_members':['m1']");
+      assertThat(ways(calls)).allMatch(way -> way.carries(100));
+      for (String forgetful : List.of("hv-0", "hv-1", "hv-2")) {
+        forget(forgetful);
+        assertThat(ways(calls).reversed()).as(forgetful).allMatch(way -> way.carries(100));
+      }
+
+      patch("'remove_members':['m1']");
+      for (String forgetful : List.of("hv-0", "hv-1", "hv-2")) {
+        forget(forgetful);
+        assertThat(ways(calls)).as(forgetful).allMatch(way -> way.carries(100));
+      }
+    }
+  }
+
+  @Test
+  void aRevocationOrARemovalStopsFlowsAndAnAddresssHeirGetsNothing() {
+    List<Call> inside = from(client).stream().flatMap(each -> toEachMember(each).stream()).toList();
+    List<Call> calls = routes().stream().flatMap(each -> toEachMember(each).stream()).toList();
+    assertThat(ways(calls)).allMatch(way -> way.carries(100));
+
+    client.port().allow(dual(ALL_IN, out("tcp", 8080), out("udp", 8080)));
+    assertThat(Connection.leaking(ways(inside))).isEmpty();
+    client.port().allow(dual(ALL_IN, ALL_OUT));
+
+    members.getLast().port().allow(dual(ALL_OUT, in("tcp", 80), in("udp", 80)));
+    patch("'remove_members':['m0']");
+    assertThat(Connection.leaking(ways(calls))).isEmpty();
+
+    members.getFirst().port().delete();
+    Vm heir = guest("heir", "10.0.2.10", "hv-2", dual(ALL_IN));
+    for (String step : List.of("'patch','members':[]", "'delete'")) {
+      site.install("{'kind':'load_balancer','tenant':'red','name':'lb','op':%s}".formatted(step));
+      assertThat(Connection.leaking(ways(calls))).isEmpty();
+    }
+    assertThat(heir.overheard()).noneMatch(frame -> frame.endsWith("00".repeat(100)));
+  }
+
+  @Test
+  void errorsReachTheSenderAndQuoteWhatItSent() {
+    Vm member = members.getFirst();
+    patch("'members':['m0']");
+    member.port().allow(dual(in("tcp", 8080), in("udp", 8080), out("udp", 80)));
+    for (Route route : Stream.concat(routes().stream(), from(member).stream()).toList()) {
+      Connection toAClosedPort = call("udp", route).connection;
+      Connection fromAClosedPort = call("udp", route).connection;
+      assertThat(List.of(toAClosedPort.forwards(), fromAClosedPort.backwards()))
+          .allMatch(Way::isRefusedOnceClosed);
+    }
+
+    site.install(
+        """
+        {'op':'patch','kind':'external_network','name':'public','mtu':1300},
+        {'op':'patch','kind':'network','tenant':'red','name':'a','mtu':1300}""");
+    for (Route route : routes()) {
+      assertThat(call("tcp", route).connection.backwards().carries(50_000)).isTrue();
+      assertThat(member.run("ip route get " + route.seenAs)).contains("mtu 1300");
+    }
+
+    site.install("{'op':'patch','kind':'network','tenant':'red','name':'b','mtu':1280}");
+    for (Route route : routes()) {
+      assertThat(call("tcp", route).connection.forwards().carries(50_000)).isTrue();
+      assertThat(site.shell(route.machine, "ip route get " + route.address)).contains("mtu 1280");
+    }
+  }
+
+  @Test
+  void oneSourcePortReachesAMemberThroughTwoBalancersAndThenDirectly() {
+    Vm member = members.getFirst();
+    patch("'members':['m0']");
+    site.install(
+        """
+        {'op':'put','kind':'load_balancer','tenant':'red','name':'other','port':'vip',
+         'members':['m0'],'listeners':[{'protocol':'tcp','port':81,'target_port':8081},
+          {'protocol':'udp','port':81,'target_port':8081}]}""");
+    member.port().allow(ALL_IN);
+    client.port().allow(ALL_OUT);
+    Route balanced = from(client).getFirst();
+    var direct = new Route(client.device(), member.port().ip(), "");
+    for (String protocol : PROTOCOLS) {
+      Call other = attempt(protocol, balanced, 5000, 81, 8081).orElseThrow();
+      for (Route route : List.of(balanced, direct, balanced)) {
+        Call call =
+            attempt(protocol, route, 5000, route.equals(direct) ? 8080 : 80, 8080).orElseThrow();
+        assertThat(ways(List.of(call, other))).allMatch(way -> way.carries(100));
+        call.connection.close();
+      }
+    }
+  }
+
+  private List<Route> routes() {
+    return Stream.concat(
+            from(client).stream(),
+            Stream.of(
+                new Route(MACHINE, FLOATING, Outside.UPSTREAM),
+                new Route(MACHINE, ADDRESS6, UPSTREAM6)))
+        .toList();
+  }
+
+  private static List<Route> from(Vm vm) {
+    return List.of(
+        new Route(vm.device(), ADDRESS, vm.port().ip()),
+        new Route(vm.device(), ADDRESS6, vm.port().ip6()));
+  }
+
+  /** One call of each protocol for each member. */
+  private List<Call> toEachMember(Route route) {
+    List<Call> calls = new ArrayList<>();
+    for (String protocol : PROTOCOLS) {
+      for (Vm member : members) {
+        calls.add(
+            Stream.generate(() -> call(protocol, route))
+                .limit(40)
+                .filter(call -> call.member == member)
+                .findFirst()
+                .orElseThrow());
+      }
+    }
+    return calls;
+  }
+
+  private Call call(String protocol, Route route) {
+    nextSource += 2;
+    return attempt(protocol, route, nextSource, 80, 8080)
+        .orElseThrow(() -> new AssertionError("no member hears " + protocol + " by " + route));
+  }
+
+  private Optional<Call> attempt(String protocol, Route route, int source, int port, int target) {
+    JsonNode made =
+        site.rack()
+            .call(
+                "call_any",
+                protocol,
+                route.machine,
+                source,
+                List.of(route.address, port),
+                members.stream().map(Vm::device).toList(),
+                target,
+                Site.PATIENCE_SECONDS);
+    if (made.isNull()) {
+      return Optional.empty();
+    }
+    Vm member = members.get(made.get("server").asInt());
+    String name = "%s from %d by %s to %s".formatted(protocol, source, route, member);
+    var connection =
+        new Connection(site.rack(), name, made.get("near").asInt(), made.get("far").asInt());
+    return Optional.of(new Call(connection, member, made.get("seen_as").asString(), source));
+  }
+
+  private static List<Way> ways(List<Call> calls) {
+    return calls.stream().flatMap(call -> call.connection.ways().stream()).toList();
+  }
+
+  private static void patch(String fields) {
+    site.install(
+        "{'op':'patch','kind':'load_balancer','tenant':'red','name':'lb',%s}".formatted(fields));
+  }
+
+  private static String[] dual(String... rules) {
+    return Stream.of(rules)
+        .flatMap(rule -> Stream.of(rule, Rules.six(rule)))
+        .toArray(String[]::new);
+  }
+
+  /** It takes no advertisement, and so keeps its MTU. */
+  private static Vm guest(String name, String ip, String switchName, String... rules) {
+    Vm vm = site.vm("red", name, ip, switchName, rules);
+    site.shell(
+        vm.device(),
+        """
+        cd /proc/sys/net/ipv6/conf/eth0
+        echo 0 | tee accept_ra accept_dad disable_ipv6
+        ip address add %s/64 dev eth0 nodad
+        ip route add default via fe80::1 dev eth0"""
+            .formatted(vm.port().ip6()));
+    return vm;
+  }
+}
