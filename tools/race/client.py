@@ -1,0 +1,53 @@
+"""Sends the changes in an open loop, and notes when each is saved and when each timed port is said to be up."""
+import asyncio
+import multiprocessing
+import statistics
+import time
+
+import clock
+from host import Lap
+from workload import Workload
+
+FAR_TOO_SLOW_SECONDS = 1  # A load with such a median ends the run.
+
+
+async def send_all(api, lap, changes):
+    saved, up = [], {}
+
+    async def send(change):
+        await api.send(change)
+        if not change.span:
+            saved.append(time.monotonic() - lap.start - change.due)
+
+    async def await_up(change):
+        up[change.port.name] = await api.up(change.port) - lap.start - change.due
+
+    waits = [asyncio.create_task(await_up(change)) for change in changes if change.span]
+    await lap.play(changes, send)
+    await asyncio.wait(waits, timeout=lap.load.patience)
+    lap.facts.update(saved=saved, up=[min(up.get(change.port.name, lap.load.patience), lap.load.patience)
+                                      for change in changes if change.span])
+
+
+async def drive(host, system):
+    work, laps = Workload(host.plan), []
+    host.clock.meet()
+    api = await system.connect()
+    await api.populate(work)
+    for load in host.plan.loads:
+        changes = work.changes(load)
+        laps.append(lap := await asyncio.to_thread(Lap, host, load))
+        before = api.retries
+        await send_all(api, lap, changes)
+        lap.facts["retries"] = api.retries - before
+        if await asyncio.to_thread(lap.finish, statistics.median(lap.facts["up"]) > FAR_TOO_SLOW_SECONDS):
+            break
+    await asyncio.to_thread(host.clock.meet)
+    return laps
+
+
+def run(host, system):
+    multiprocessing.Process(target=clock.serve, args=[host.plan], daemon=True).start()
+    laps = asyncio.run(drive(host, system))
+    time.sleep(3)  # The others are still reading the clock.
+    return laps
