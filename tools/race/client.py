@@ -8,7 +8,7 @@ import clock
 from host import Lap
 from workload import Workload
 
-FAR_TOO_SLOW_SECONDS = 1  # A load with such a median ends the run.
+FAR_TOO_SLOW_SECONDS = 1  # A load with such a median ends the run, unless it is the first.
 
 
 async def send_all(api, lap, changes):
@@ -40,7 +40,8 @@ async def drive(host, system):
         before = api.retries
         await send_all(api, lap, changes)
         lap.facts["retries"] = api.retries - before
-        if await asyncio.to_thread(lap.finish, statistics.median(lap.facts["up"]) > FAR_TOO_SLOW_SECONDS):
+        hopeless = len(laps) > 1 and statistics.median(lap.facts["up"]) > FAR_TOO_SLOW_SECONDS
+        if await asyncio.to_thread(lap.finish, hopeless):
             break
     await asyncio.to_thread(host.clock.meet)
     return laps
