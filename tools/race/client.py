@@ -1,5 +1,7 @@
 """Sends the changes in an open loop, and notes when each is saved and when each timed port is said to be up."""
 import asyncio
+import contextlib
+import math
 import multiprocessing
 import statistics
 import time
@@ -8,25 +10,23 @@ import clock
 from host import Lap
 from workload import Workload
 
+BACKLOG_SECONDS = 20  # After a load, for the changes that are still unanswered.
 FAR_TOO_SLOW_SECONDS = 1  # A load with such a median ends the run, unless it is the first.
 
 
 async def send_all(api, lap, changes):
-    saved, up = [], {}
+    saved, ups = [], [(change, api.up(change.port)) for change in changes if change.span]
 
     async def send(change):
         await api.send(change)
         if not change.span:
             saved.append(time.monotonic() - lap.start - change.due)
 
-    async def await_up(change):
-        up[change.port.name] = await api.up(change.port) - lap.start - change.due
-
-    waits = [asyncio.create_task(await_up(change)) for change in changes if change.span]
-    await lap.play(changes, send)
-    await asyncio.wait(waits, timeout=lap.load.patience)
-    lap.facts.update(saved=saved, up=[min(up.get(change.port.name, lap.load.patience), lap.load.patience)
-                                      for change in changes if change.span])
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(lap.play(changes, send), lap.load.seconds + BACKLOG_SECONDS)
+    await asyncio.wait([up for _, up in ups], timeout=lap.load.patience)
+    lap.facts["saved"] = saved + [math.inf] * (len(changes) - len(ups) - len(saved))
+    lap.facts["up"] = [up.result() - lap.start - change.due if up.done() else math.inf for change, up in ups]
 
 
 async def drive(host, system):
@@ -41,7 +41,7 @@ async def drive(host, system):
         await send_all(api, lap, changes)
         lap.facts["retries"] = api.retries - before
         hopeless = len(laps) > 1 and statistics.median(lap.facts["up"]) > FAR_TOO_SLOW_SECONDS
-        if await asyncio.to_thread(lap.finish, hopeless):
+        if await asyncio.to_thread(lap.finish, hopeless or math.inf in lap.facts["saved"]):
             break
     await asyncio.to_thread(host.clock.meet)
     return laps

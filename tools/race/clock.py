@@ -5,9 +5,9 @@ import time
 from typing import NamedTuple
 
 PORT_OFFSET = 30
-QUESTION = struct.Struct("!HH?d")  # Who asks, at which meeting, whether it wants to end the run, and when.
+QUESTION = struct.Struct("!IHH?d")  # Of which run, who asks, at which meeting, whether it wants to end the run, and when.
 ANSWER = struct.Struct("!ddd?")  # When it was asked, the time here, when all had come or 0, and whether to end.
-PATIENCE_SECONDS = 180
+PATIENCE_SECONDS = 75
 READINGS = 10
 
 
@@ -24,7 +24,9 @@ def serve(plan):
     come, complete, ending = {}, {}, set()
     while True:
         question, sender = line.recvfrom(QUESTION.size)
-        host, meeting, ends, asked = QUESTION.unpack(question)
+        run, host, meeting, ends, asked = QUESTION.unpack(question)
+        if run != plan.id:
+            continue
         come.setdefault(meeting, set()).add(host)
         if ends:
             ending.add(meeting)
@@ -35,7 +37,7 @@ def serve(plan):
 
 class Clock:
     def __init__(self, plan, host):
-        self.host, self.meetings = plan.hosts.index(host), 0
+        self.run, self.host, self.meetings = plan.id, plan.hosts.index(host), 0
         self.server = socket.gethostbyname(plan.client), plan.base_port + PORT_OFFSET
 
     def meet(self, last=False):
@@ -48,7 +50,7 @@ class Clock:
                 if time.monotonic() > deadline:
                     raise TimeoutError(f"not every host came to meeting {self.meetings}")
                 time.sleep(0.03 if readings else 0.2)
-                line.sendto(QUESTION.pack(self.host, self.meetings, last, time.monotonic()), self.server)
+                line.sendto(QUESTION.pack(self.run, self.host, self.meetings, last, time.monotonic()), self.server)
                 try:
                     asked, there, complete, ends = ANSWER.unpack(line.recv(ANSWER.size))
                 except TimeoutError:

@@ -1,5 +1,6 @@
 """One run: which system, which loads, and which host does what."""
 import json
+import zlib
 from pathlib import Path
 from typing import NamedTuple
 
@@ -36,7 +37,8 @@ def make(args):
 
 class Plan:
     def __init__(self, folder):
-        saved = json.loads((folder / FILE).read_text())
+        text = (folder / FILE).read_bytes()
+        saved, self.id = json.loads(text), zlib.crc32(text)
         self.folder, self.prefix, self.release = folder, Path(saved["prefix"]), Path(saved["release"])
         self.system, self.hosts, self.seed, self.span, self.base_port, self.election_ms, self.monitor_all = (
             saved[key] for key in ("system", "hosts", "seed", "span", "base_port", "election_ms", "monitor_all"))

@@ -140,20 +140,25 @@ class Api:
         body = json.dumps({"ops": operations})
         request = (f"POST /v1/changes{query} HTTP/1.1\r\nHost: tern\r\nAuthorization: Bearer {self.token}\r\n"
                    f"Idempotency-Key: {next(self.keys)}\r\nContent-Length: {len(body)}\r\n\r\n{body}").encode()
+        while True:
+            with contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
+                status, answer = await self.exchange(request)
+                if status == 200:
+                    return answer
+                # In an overload, a subnet's new ports can overtake the deletions that make room for them.
+                if status not in (429, 503, 504) and b"problem:exhausted" not in answer:
+                    raise RuntimeError(f"{status} {answer} for {body}")
+                await asyncio.sleep(RETRY_SECONDS)
+            self.retries += 1
+
+    async def exchange(self, request):
         async with self.room:
-            while True:
-                with contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
-                    reader, writer = await self.connection()
-                    writer.write(request)
-                    head = (await reader.readuntil(b"\r\n\r\n")).lower()
-                    answer = await reader.readexactly(int(head.partition(b"content-length:")[2].split()[0]))
-                    self.idle.append((reader, writer))
-                    if (status := int(head[9:12])) == 200:
-                        return answer
-                    if status not in (429, 503, 504):
-                        raise RuntimeError(f"{status} {answer} for {body}")
-                    await asyncio.sleep(RETRY_SECONDS)
-                self.retries += 1
+            reader, writer = await self.connection()
+            writer.write(request)
+            head = (await reader.readuntil(b"\r\n\r\n")).lower()
+            answer = await reader.readexactly(int(head.partition(b"content-length:")[2].split()[0]))
+            self.idle.append((reader, writer))
+            return int(head.split()[1]), answer
 
     def up(self, port):
         return self.ups[port]
