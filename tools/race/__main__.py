@@ -39,7 +39,10 @@ def arguments():
     making.add_argument("--release", type=folder, default=folder(__file__).parents[2] / "target/tern", help="Tern, unpacked")
     making.add_argument("--loads", type=plan.Load.parse, nargs="+", required=True, metavar="RATE:SECONDS",
                         help="in order, until one is far too much; begin with one that warms up")
-    making.add_argument("--death", action="store_true", help="kill the leader during the last load")
+    either = making.add_mutually_exclusive_group()
+    either.add_argument("--death", action="store_true", help="kill the leader during the last load")
+    either.add_argument("--leader-only", action="store_true",
+                        help="give ovn-controller only the southbound leader; claims through followers starve under load")
     making.add_argument("--election-ms", type=int, default=100, help="OVN's timer for that; the default is Tern's own")
     making.add_argument("--monitor-all", action="store_true", help="set ovn-monitor-all")
     making.add_argument("--span", type=float, default=0.2, help="the share of the hypervisors that a tenant may be on")

@@ -10,9 +10,9 @@ import subprocess
 from pathlib import Path
 
 from clock import Clock, sleep_until
+from plan import DEATH_SECONDS
 
 LEAD_SECONDS = 1.5  # From a meeting until its load begins.
-DEATH_SECONDS = 3  # From then until the leader dies.
 
 
 class Lap:

@@ -58,8 +58,9 @@ class Ovn:
         host.call("ovsdb-client", "-vconsole:off", "--timeout=120", "wait", self.addresses(short)[index], DATABASES[short], "connected")
 
     def start_agent(self, host, number):
+        members = self.addresses("sb")[:1 if self.plan.leader_only else None]
         settings = {"system-id": switch_name(number), "hostname": switch_name(number),
-                    "ovn-remote": ",".join(self.addresses("sb")), "ovn-encap-type": "geneve",
+                    "ovn-remote": ",".join(members), "ovn-encap-type": "geneve",
                     "ovn-encap-ip": tunnel_ip(number), "ovn-monitor-all": str(self.plan.monitor_all).lower(),
                     "ovn-remote-probe-interval": 0, "ovn-openflow-probe-interval": 0}
         host.call("ovs-vsctl", "set", "open_vswitch", ".", *(f'external_ids:{key}="{value}"' for key, value in settings.items()))

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 FILE = "plan.json"
 CENTRAL_HOSTS = 3
+DEATH_SECONDS = 3  # From the start of its load.
 
 
 class Load(NamedTuple):
@@ -40,8 +41,9 @@ class Plan:
         text = (folder / FILE).read_bytes()
         saved, self.id = json.loads(text), zlib.crc32(text)
         self.folder, self.prefix, self.release = folder, Path(saved["prefix"]), Path(saved["release"])
-        self.system, self.hosts, self.seed, self.span, self.base_port, self.election_ms, self.monitor_all = (
-            saved[key] for key in ("system", "hosts", "seed", "span", "base_port", "election_ms", "monitor_all"))
+        self.system, self.hosts, self.seed, self.span, self.base_port = (
+            saved[key] for key in ("system", "hosts", "seed", "span", "base_port"))
+        self.election_ms, self.monitor_all, self.leader_only = (saved[key] for key in ("election_ms", "monitor_all", "leader_only"))
         self.loads = [Load(*load) for load in saved["loads"]]
         self.client, *others = self.hosts
         self.centrals, self.hypervisors = others[:CENTRAL_HOSTS], others[CENTRAL_HOSTS:]

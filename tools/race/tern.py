@@ -49,13 +49,14 @@ class Tern:
         host.call(self.bin / "tern-attach", "--no-tls", "--datapath-id", datapath_id(number), "--listen", host.ip,
                   "--openflow-port", self.plan.base_port + OPENFLOW_OFFSET)
 
-    def leading_job(self, host):
+    def leader(self):
         access = self.access()
-        request = urllib.request.Request(f"{access['api'][self.plan.centrals.index(host.name)]}/v1/status",
-                                         headers={"Authorization": f"Bearer {access['token']}"})
+        request = urllib.request.Request(f"{access['api'][0]}/v1/status", headers={"Authorization": f"Bearer {access['token']}"})
         with urllib.request.urlopen(request) as answer:
-            status = json.load(answer)
-        return "input" if status["leader"] == status["node"] else None
+            return int(json.load(answer)["leader"].removeprefix("input-"))
+
+    def leading_job(self, host):
+        return "input" if self.plan.centrals[self.leader()] == host.name else None
 
     def expect_death(self, host):
         """No timer changes. The first status is slow to make, so it is not left until the load."""
@@ -78,6 +79,7 @@ class Tern:
             {"op": "put", "kind": "switch", "name": switch_name(number), "tunnel_ip": tunnel_ip(number),
              "address": f"tcp:{socket.gethostbyname(host)}:{self.plan.base_port + OPENFLOW_OFFSET}", "datapath_id": datapath_id(number)}
             for number, host in enumerate(self.plan.hypervisors)])
+        api.turn_to(self.leader())
         return api
 
 
@@ -121,27 +123,24 @@ def translate(change):
 
 
 class Api:
-    """One request for each change, over kept connections to all the input controllers."""
+    """One request for each change, over kept connections to one input controller while that lives."""
 
     def __init__(self, access):
-        self.servers, self.token = itertools.cycle(map(urlsplit, access["api"])), access["token"]
-        self.idle, self.room, self.keys = collections.deque(), asyncio.Semaphore(MOST_REQUESTS), itertools.count()
+        self.servers, self.token = list(map(urlsplit, access["api"])), access["token"]
+        self.turn_to(0)
+        self.room, self.keys = asyncio.Semaphore(MOST_REQUESTS), itertools.count()
         self.ups, self.turns, self.retries = collections.defaultdict(asyncio.Future), collections.defaultdict(asyncio.Lock), 0
 
-    async def connection(self):
-        while self.idle:
-            reader, writer = self.idle.popleft()
-            if not reader.at_eof():
-                return reader, writer
-        server = next(self.servers)
-        return await asyncio.open_connection(server.hostname, server.port)
+    def turn_to(self, index):
+        self.index, self.idle = index, []
 
     async def post(self, query, operations):
         body = json.dumps({"ops": operations})
         request = (f"POST /v1/changes{query} HTTP/1.1\r\nHost: tern\r\nAuthorization: Bearer {self.token}\r\n"
                    f"Idempotency-Key: {next(self.keys)}\r\nContent-Length: {len(body)}\r\n\r\n{body}").encode()
         while True:
-            with contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
+            index = self.index
+            try:
                 status, answer = await self.exchange(request)
                 if status == 200:
                     return answer
@@ -149,15 +148,21 @@ class Api:
                 if status not in (429, 503, 504) and b"problem:exhausted" not in answer:
                     raise RuntimeError(f"{status} {answer} for {body}")
                 await asyncio.sleep(RETRY_SECONDS)
+            except (ConnectionError, asyncio.IncompleteReadError):
+                if index == self.index:
+                    self.turn_to(index + 1)
             self.retries += 1
 
     async def exchange(self, request):
         async with self.room:
-            reader, writer = await self.connection()
+            server, idle = self.servers[self.index % len(self.servers)], self.idle
+            while idle and idle[-1][0].at_eof():
+                idle.pop()
+            reader, writer = idle.pop() if idle else await asyncio.open_connection(server.hostname, server.port)
             writer.write(request)
             head = (await reader.readuntil(b"\r\n\r\n")).lower()
             answer = await reader.readexactly(int(head.partition(b"content-length:")[2].split()[0]))
-            self.idle.append((reader, writer))
+            idle.append((reader, writer))
             return int(head.split()[1]), answer
 
     def up(self, port):

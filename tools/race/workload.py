@@ -6,6 +6,8 @@ import random
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from plan import DEATH_SECONDS
+
 PORTS_PER_SWITCH, PORTS_PER_TENANT, PORTS_PER_SUBNET = 15, 20, 100
 ZIPF_EXPONENT = 0.8
 MIX = {"add": 0.3, "delete": 0.3, "move": 0.2, "rule": 0.18, "renumber": 0.02}
@@ -99,7 +101,11 @@ class Workload:
             if kind in ("add", "delete") and abs(len(self.ports) - self.size) > self.size / 10:
                 kind = "add" if len(self.ports) < self.size else "delete"
             changes.append(getattr(self, kind)())
-            self.now += self.random.expovariate(load.rate)
+            following = self.now + self.random.expovariate(load.rate)
+            if load.death and self.now < DEATH_SECONDS <= following:  # So that a short stall cannot go unseen.
+                self.now = DEATH_SECONDS
+                changes.append(self.add(timed=True))
+            self.now = following
         return changes
 
     def pick(self, fits=lambda port: True):
@@ -131,11 +137,11 @@ class Workload:
         subnet.ports[port] = None
         return self.change("add", subnet, port=port, plug=self.arrive(port, switch))
 
-    def add(self):
+    def add(self, timed=False):
         """Goes by the tenants' first sizes, or chance would make a few of them take all."""
         subnet = next(first.subnet for first in map(self.random.choice, itertools.repeat(self.first_ports))
                       if first.subnet.free)
-        timed = self.random.random() < self.timed_chance
+        timed |= self.random.random() < self.timed_chance
         change = self.create(subnet, self.random.choice(subnet.tenant.homes), TIMED_MACS if timed else UNTIMED_MACS)
         if timed:
             change.span = dict.fromkeys(subnet.tenant.ports_on, math.inf)
