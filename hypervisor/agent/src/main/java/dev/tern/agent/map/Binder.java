@@ -85,6 +85,7 @@ public final class Binder implements Runnable {
     this.mapper = new Mapper(notes.lines());
     this.entryRules = new EntryRules(new Holds(new Bequest(ovs.ownFile("devices"))));
     database.onNews(this::wake);
+    database.onTicket(this::wake);
     complaints.onChange(this::wake);
   }
 

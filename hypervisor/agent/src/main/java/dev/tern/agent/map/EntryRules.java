@@ -2,12 +2,14 @@ package dev.tern.agent.map;
 
 import dev.tern.agent.ovs.Database;
 import dev.tern.agent.ovs.Interface;
+import dev.tern.agent.ovs.Memo;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.InterfaceMap.Entry;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,19 @@ import org.jspecify.annotations.Nullable;
 final class EntryRules {
   private static final Duration PROBES_APART = Duration.ofMillis(500);
 
+  /** An entry's rules under no hold, and those by which a hold is known. */
+  private record Encoded(List<EncodedRule> free, EncodedRule strange, EncodedRule silent) {
+    Encoded(Entry entry) {
+      this(entry.rules(), Hold.STRANGE.bar(entry), Hold.SILENT.bar(entry));
+    }
+
+    Hold holdIn(SwitchView view) {
+      return view.has(strange) ? Hold.STRANGE : view.has(silent) ? Hold.SILENT : Hold.NONE;
+    }
+  }
+
   private final Holds holds;
+  private final Memo<Entry, Encoded> encoded = new Memo<>(Encoded::new);
 
   /** The guests that strange devices may belong to, by the numbers of their ports. */
   private final Map<Integer, Guest> expected = new HashMap<>();
@@ -52,22 +66,31 @@ final class EntryRules {
       reading.bridge().interfaces().forEach(row -> rows.put(row.ofport(), row));
     }
     Map<Integer, Hold> ended = view.takeEnded();
-    Map<Long, Guest> guests = view.guests();
-    Set<EncodedRule> rules = new HashSet<>();
+    Map<Entry, Hold> decided = new HashMap<>();
     for (Entry entry : entries) {
       Interface row = rows.get(entry.number());
       SwitchPort port = view.ports().get(entry.number());
-      Hold hold = held.contains(entry) ? view.hold(entry) : Hold.SILENT;
+      Hold hold = held.contains(entry) ? encoded.of(entry).holdIn(view) : Hold.SILENT;
       if (row != null && port != null) {
         hold = holds.of(row, port, hold, ended.getOrDefault(entry.number(), Hold.NONE));
       }
-      Guest guest = guests.get(entry.mark());
-      if (hold == Hold.STRANGE && guest != null) {
-        expected.put(entry.number(), guest);
-      }
-      rules.addAll(hold.rules(entry, guest));
+      decided.put(entry, hold);
     }
     holds.keep();
+    return rulesUnder(decided, view.guests(decided.containsValue(Hold.STRANGE)));
+  }
+
+  private Set<EncodedRule> rulesUnder(Map<Entry, Hold> decided, Map<Long, Guest> guests) {
+    Set<EncodedRule> rules = new HashSet<>();
+    decided.forEach(
+        (entry, hold) -> {
+          Guest guest = guests.get(entry.mark());
+          if (hold == Hold.STRANGE && guest != null) {
+            expected.put(entry.number(), guest);
+          }
+          rules.addAll(hold == Hold.NONE ? encoded.of(entry).free() : hold.rules(entry, guest));
+        });
+    encoded.endRound();
     return rules;
   }
 }

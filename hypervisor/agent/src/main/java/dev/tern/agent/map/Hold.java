@@ -13,7 +13,6 @@ import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.InterfaceMap.Entry;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Why a mapped device is not yet given its port's packets. It may send all the same. */
@@ -36,29 +35,20 @@ enum Hold {
   /** The id of the connection that hears such devices. */
   static final int LISTENER = 0x7e02;
 
-  /** The one that these rules put on an entry. */
-  static Hold in(Set<EncodedRule> rules, Entry entry) {
-    return rules.contains(STRANGE.bar(entry))
-        ? STRANGE
-        : rules.contains(SILENT.bar(entry)) ? SILENT : NONE;
-  }
-
   /** The one that this frame ends. */
   static Hold endedBy(PacketIn frame) {
     return frame.note()[0] == 0 ? SILENT : STRANGE;
   }
 
-  private EncodedRule bar(Entry entry) {
+  /** The rule that keeps packets from the entry. */
+  EncodedRule bar(Entry entry) {
     Match to = Match.ANY.with(MARK, entry.mark());
     return Rule.of(InterfaceMap.TO, 1, this == SILENT ? to.with(InterfaceMap.ARRIVING, 1) : to)
         .encode();
   }
 
-  /** The entry's rules under this hold. There is no guest while the switch lacks the port. */
+  /** A held entry's rules. There is no guest while the switch lacks the port. */
   List<EncodedRule> rules(Entry entry, @Nullable Guest guest) {
-    if (this == NONE) {
-      return entry.rules();
-    }
     var rules = new ArrayList<>(entry.rules(Action.resubmit(InterfaceMap.HEAR)));
     rules.add(bar(entry));
     Match from = Match.ANY.with(IN_PORT, entry.number());

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.agent.ovs.Complaints;
+import dev.tern.agent.ovs.Memo;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.agent.ovs.TableWatch;
 import dev.tern.openflow.Action;
@@ -26,10 +27,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 
 /** The switch's ports and the agent's tables, as one connection shows them. */
 final class SwitchView {
@@ -70,6 +70,8 @@ final class SwitchView {
   private final Set<EncodedRule> rules = new HashSet<>();
   private final List<EncodedRule> admitting = new ArrayList<>();
   private final Map<Integer, Hold> ended = new HashMap<>();
+  private final Memo<EncodedRule, Optional<Entry>> entryIn =
+      new Memo<>(rule -> Optional.ofNullable(Entry.of(rule)));
   private final Rollback rollback;
   private final TableWatch version;
 
@@ -80,6 +82,11 @@ final class SwitchView {
 
   /** Whether to read again at the next beat, after a refusal or for want of a monitor. */
   private boolean doubtful;
+
+  /** Every port that comes or goes edits the rules that admit guests, but few looks need those. */
+  private boolean guestsWanted;
+
+  private boolean guestsOutdated;
 
   private boolean unmonitored;
   private long beatAt = System.nanoTime();
@@ -109,8 +116,9 @@ final class SwitchView {
         PacketIn.send(link.out(), UNCHECKED, TO_PULSE, EMPTY_FRAME);
       }
     }
-    if (outdated && !reading) {
+    if ((outdated || (guestsOutdated && guestsWanted)) && !reading) {
       outdated = false;
+      guestsOutdated = false;
       reading = true;
       called = false;
       sealed = false;
@@ -151,7 +159,7 @@ final class SwitchView {
       case PacketIn frame ->
           ended.put((int) frame.fields().value(MatchField.IN_PORT), Hold.endedBy(frame));
       case Reply.Barrier _ -> reading = false;
-      case Reply.Edits edits -> outdated |= edits.events().stream().anyMatch(SwitchView::outdates);
+      case Reply.Edits edits -> edits.events().forEach(this::heard);
       case Reply.Bundle _ when !doubtful -> complaints.set(TOPIC, null);
       case Reply.Failure failure when failure.xid() == MONITOR -> unmonitored = true;
       case Reply.Failure failure when failure.xid() != UNCHECKED -> {
@@ -165,8 +173,12 @@ final class SwitchView {
         || reply instanceof Reply.Barrier;
   }
 
-  private static boolean outdates(FlowEvent event) {
-    return event.kind() != FlowEvent.Kind.OWN && event.table() != InterfaceMap.VERSION;
+  private void heard(FlowEvent event) {
+    if (event.table() == InterfaceMap.ADMIT && !guestsWanted) {
+      guestsOutdated = true;
+    } else {
+      outdated |= event.kind() != FlowEvent.Kind.OWN && event.table() != InterfaceMap.VERSION;
+    }
   }
 
   private void put(SwitchPort port) {
@@ -255,8 +267,8 @@ final class SwitchView {
     return rules.stream().filter(rule -> InterfaceMap.uplinkIn(rule) != Seat.UNMARKED).toList();
   }
 
-  Hold hold(Entry entry) {
-    return Hold.in(rules, entry);
+  boolean has(EncodedRule rule) {
+    return rules.contains(rule);
   }
 
   /** The holds that frames have ended since the last call, by the numbers of their ports. */
@@ -266,9 +278,13 @@ final class SwitchView {
     return taken;
   }
 
-  /** The switch's ports, by their marks. */
-  Map<Long, Guest> guests() {
-    return Guest.byMark(admitting);
+  /**
+   * The switch's ports, by their marks, if they are wanted. There are none while they have yet to
+   * be read again, and news follows that.
+   */
+  Map<Long, Guest> guests(boolean wanted) {
+    guestsWanted = wanted;
+    return wanted && !guestsOutdated ? Guest.byMark(admitting) : Map.of();
   }
 
   void send(int number, byte[] frame) {
@@ -276,7 +292,10 @@ final class SwitchView {
   }
 
   Set<Entry> entries() {
-    return rules.stream().map(Entry::of).filter(Objects::nonNull).collect(Collectors.toSet());
+    Set<Entry> entries = new HashSet<>();
+    rules.forEach(rule -> entryIn.of(rule).ifPresent(entries::add));
+    entryIn.endRound();
+    return entries;
   }
 
   /** Makes the agent's tables hold just these rules. */

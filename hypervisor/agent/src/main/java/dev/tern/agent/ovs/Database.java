@@ -32,6 +32,7 @@ public final class Database implements Runnable {
   private final LocalSwitch ovs;
   private final Complaints complaints;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final List<Runnable> ticketListeners = new CopyOnWriteArrayList<>();
 
   private @Nullable JsonRpc link;
   private @Nullable Bridge bridge;
@@ -45,9 +46,14 @@ public final class Database implements Runnable {
     this.complaints = complaints;
   }
 
-  /** The listener is run on the database's thread whenever there may be a new reading. */
+  /** The listener is run on the database's thread whenever the bridge may have changed. */
   public void onNews(Runnable listener) {
     listeners.add(listener);
+  }
+
+  /** The same for a reading that has only a newer ticket. */
+  public void onTicket(Runnable listener) {
+    ticketListeners.add(listener);
   }
 
   /** Null while the database is away, or has no such bridge. */
@@ -128,7 +134,7 @@ public final class Database implements Runnable {
         ask();
         complaints.set(TOPIC, now == null ? "its database has no bridge " + ovs.bridge() : null);
       }
-      listeners.forEach(Runnable::run);
+      (tables.isObject() ? listeners : ticketListeners).forEach(Runnable::run);
     }
   }
 }

@@ -14,6 +14,7 @@ public final class TableWatch {
   private final ByteBuf link;
   private final int table;
   private final ObjLongConsumer<List<EncodedRule>> listener;
+  private final Memo<EncodedRule, EncodedRule> respelled = new Memo<>(EncodedRule::respelled);
 
   private List<EncodedRule> reading = new ArrayList<>();
   private int asked;
@@ -44,10 +45,11 @@ public final class TableWatch {
       case Reply.Edits edits -> outdated |= edits.events().stream().anyMatch(this::concerns);
       case Reply.Failure failure -> unmonitored |= failure.xid() == table;
       case Reply.Flows part when part.xid() == table -> {
-        reading.addAll(part.rules());
+        part.asListed().forEach(rule -> reading.add(respelled.of(rule)));
         if (!part.more()) {
           listener.accept(reading, now);
           reading = new ArrayList<>();
+          respelled.endRound();
           asked--;
         }
       }

@@ -1,6 +1,7 @@
 package dev.tern.agent.upkeep;
 
 import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.ovs.Memo;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.node.Pause;
 import dev.tern.openflow.EncodedRule;
@@ -48,6 +49,7 @@ public final class Zones implements Runnable {
   private final LocalSwitch ovs;
   private final Path file;
   private final BitSet all = new BitSet();
+  private final Memo<EncodedRule, Map<Seat, LimitsNote>> given = new Memo<>(Zones::givenBy);
   private volatile Runnable listener = () -> {};
   private @Nullable Known known;
   private int run;
@@ -113,31 +115,33 @@ public final class Zones implements Runnable {
     }
   }
 
+  private static Map<Seat, LimitsNote> givenBy(EncodedRule listed) {
+    EncodedRule rule = listed.respelled();
+    Seat seat = Seat.givenBy(rule);
+    return seat == null ? Map.of() : Map.of(seat, LimitsNote.in(rule));
+  }
+
   private void follow(SwitchLink link) throws IOException {
     Messages.monitorTable(link.out(), XID, Seat.TABLE);
     long patience = MONITORED_MILLIS;
     while (true) {
       Messages.barrier(Messages.dumpFlows(link.out(), XID, Seat.TABLE), XID);
-      Map<Integer, Seat> seats = new HashMap<>();
       Map<Seat, LimitsNote> noted = new HashMap<>();
       boolean edited = false;
       for (Reply reply = null; !(reply instanceof Reply.Barrier); reply = link.receive(patience)) {
         switch (reply) {
           case Reply.Flows part -> {
             edited = false; // The dump has every edit that was reported before it.
-            for (EncodedRule rule : part.rules()) {
-              Seat seat = Seat.givenBy(rule);
-              if (seat != null) {
-                seats.put(seat.zone(), seat);
-                noted.put(seat, LimitsNote.in(rule));
-              }
-            }
+            part.asListed().forEach(rule -> noted.putAll(given.of(rule)));
           }
           case Reply.Edits _ -> edited = true;
           case Reply.Failure _ -> patience = UNMONITORED_MILLIS;
           case null, default -> {}
         }
       }
+      given.endRound();
+      Map<Integer, Seat> seats = new HashMap<>();
+      noted.keySet().forEach(seat -> seats.put(seat.zone(), seat));
       learn(seats);
       limits = noted;
       listener.run();
