@@ -26,7 +26,7 @@ final class SeatKeeper {
 
   /** Returns whether the update changes a seat. */
   boolean add(Update update) {
-    return wanted != null && wanted.add(update);
+    return wanted != null && wanted.add(update.local(), update.group());
   }
 
   /** Whether a confirmation may change what is reported. */

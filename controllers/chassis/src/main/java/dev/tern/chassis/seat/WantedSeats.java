@@ -1,11 +1,13 @@
 package dev.tern.chassis.seat;
 
 import dev.tern.chassis.table.RuleEdit;
-import dev.tern.chassis.table.Update;
 import dev.tern.universal.Seat;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +16,10 @@ public final class WantedSeats {
   private final Set<Seat> seats;
   private long changedAt;
 
-  /**
-   * The seats when the switch had last confirmed them all; null unless its table is vouched for.
-   */
+  /** The group that gave each seat which the switch has yet to confirm. */
+  private final Map<Seat, Long> awaited = new HashMap<>();
+
+  /** The seats that the switch has confirmed; null unless its table is vouched for. */
   private @Nullable Set<Seat> confirmed;
 
   private boolean unconfirmed;
@@ -29,16 +32,22 @@ public final class WantedSeats {
     this.changedAt = group;
   }
 
-  /** Returns whether the update changes a seat. */
-  public boolean add(Update update) {
-    if (update.local().size() == 0) {
+  /** Takes a group's edit of the switch's local rules, and returns whether that changes a seat. */
+  public boolean add(RuleEdit local, long group) {
+    if (local.size() == 0) {
       return false;
     }
-    SeatChanges effect = SeatChanges.in(List.of(update.local()));
+    SeatChanges effect = SeatChanges.in(List.of(local));
     boolean changed = seats.removeAll(effect.takenAway());
-    changed |= seats.addAll(effect.given());
+    awaited.keySet().removeAll(effect.takenAway());
+    for (Seat seat : effect.given()) {
+      if (seats.add(seat)) {
+        awaited.put(seat, group);
+        changed = true;
+      }
+    }
     if (changed) {
-      changedAt = update.group();
+      changedAt = group;
       unconfirmed = true;
       count();
     }
@@ -61,8 +70,13 @@ public final class WantedSeats {
       confirmed = null;
       taken = null;
     } else if (unconfirmed() && firstUnconfirmed > changedAt) {
-      confirmed = Set.copyOf(seats);
+      confirmed = new HashSet<>(seats);
+      awaited.clear();
       unconfirmed = false;
+      count();
+    } else if (confirmed != null && awaited.values().removeIf(group -> group < firstUnconfirmed)) {
+      // A busy switch may never have confirmed all at once.
+      seats.stream().filter(seat -> !awaited.containsKey(seat)).forEach(confirmed::add);
       count();
     }
   }

@@ -43,8 +43,11 @@ public final class SeatReports {
   /** How long a replica that is newly heard may take to look at its switches. */
   static final int START_TICKS = 1000;
 
-  /** Bounds what one command costs the apply thread. */
-  private static final int SEATS_PER_COMMAND = 4096;
+  /** Bounds what the commands between two ticks cost the apply thread. */
+  private static final int SEATS_PER_TICK = 4096;
+
+  /** A command costs at least as much as so many seats. */
+  private static final int LEAST_SEATS = 512;
 
   private record Word(
       Replica from, long cluster, boolean driven, IntSet taken, long order, IntSet checks) {
@@ -91,7 +94,7 @@ public final class SeatReports {
 
   private long cluster;
   private long ticks;
-  private long recordedAt = -1;
+  private int seatsLeft = SEATS_PER_TICK;
   private boolean recording;
 
   public SeatReports(Executor loop) {
@@ -111,7 +114,7 @@ public final class SeatReports {
         });
   }
 
-  /** Gives what to run at each tick. At most one command goes to the log between two. */
+  /** Gives what to run at each tick. */
   public Runnable recordIn(UpLog upLog) {
     log = upLog;
     return this::tick;
@@ -119,6 +122,7 @@ public final class SeatReports {
 
   private void tick() {
     ticks++;
+    seatsLeft = SEATS_PER_TICK;
     cluster = log.cluster();
     for (Replica replica : replicas) {
       long speaksOf = replica.loaded.getAsLong() == cluster ? cluster : 0;
@@ -255,12 +259,12 @@ public final class SeatReports {
       reconsiderRecords();
       due.replaceAll((_, _) -> ++order);
     }
-    if (recording || recordedAt == ticks) {
+    if (recording) {
       return;
     }
     Map<Integer, IntSet> news = new HashMap<>();
     int seats = 0;
-    for (var each = due.keySet().iterator(); each.hasNext() && seats < SEATS_PER_COMMAND; ) {
+    for (var each = due.keySet().iterator(); each.hasNext() && seats < seatsLeft; ) {
       int switchKey = each.nextInt();
       Word word = difference(switchKey);
       if (word == null) {
@@ -273,13 +277,14 @@ public final class SeatReports {
     }
     if (!news.isEmpty()) {
       recording = true;
-      recordedAt = ticks;
+      seatsLeft -= Math.max(seats, LEAST_SEATS);
       var _ = log.record(news).whenCompleteAsync((_, cause) -> recorded(news, cause == null), loop);
     }
   }
 
   private void recorded(Map<Integer, IntSet> news, boolean saved) {
     recording = false;
+    seatsLeft = saved ? seatsLeft : 0;
     news.forEach(
         (switchKey, told) -> {
           Word word = wordOn(switchKey);

@@ -92,6 +92,18 @@ class SeatReportsTest {
   }
 
   @Test
+  void newsWaitsForTheNextTickOnlyInAFlood() {
+    var driver = new Link(leader);
+    settle();
+    for (int seat = 1; seat <= 100; seat++) {
+      driver.say(true, IntSet.of(seat)).echo();
+    }
+    assertThat(recorded).hasSize(8);
+    run(2);
+    assertThat(recorded).hasSize(9).endsWith(IntSet.of(100));
+  }
+
+  @Test
   void aDeafLeaderChangesNothingAndAFollowerStepsIn() {
     var toLeader = new Link(leader).say(true, A);
     var toFollower = new Link(follower).say(true, A);
