@@ -20,12 +20,12 @@ async def send_all(api, lap, changes):
     async def send(change):
         await api.send(change)
         if not change.span:
-            saved.append(time.monotonic() - lap.start - change.due)
+            saved.append(round(time.monotonic() - lap.start - change.due, 4))
 
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(lap.play(changes, send), lap.load.seconds + BACKLOG_SECONDS)
     await asyncio.wait([up for _, up in ups], timeout=lap.load.patience)
-    lap.facts["saved"] = saved + [math.inf] * (len(changes) - len(ups) - len(saved))
+    lap.facts["saved"] = sorted(saved) + [math.inf] * (len(changes) - len(ups) - len(saved))
     lap.facts["up"] = [up.result() - lap.start - change.due if up.done() else math.inf for change, up in ups]
 
 
