@@ -37,9 +37,9 @@ async def drive(host, system):
     for load in host.plan.loads:
         changes = work.changes(load)
         laps.append(lap := await asyncio.to_thread(Lap, host, load))
-        before = api.retries
+        api.retries.clear()
         await send_all(api, lap, changes)
-        lap.facts["retries"] = api.retries - before
+        lap.facts["retries"] = dict(api.retries)
         hopeless = len(laps) > 1 and statistics.median(lap.facts["up"]) > FAR_TOO_SLOW_SECONDS
         if await asyncio.to_thread(lap.finish, hopeless or math.inf in lap.facts["saved"]):
             break

@@ -153,10 +153,10 @@ def operations(change):
 
 class Northbound:
     """One connection to the leader. Changes that fall due during a transaction share the next."""
-    retries = 0
 
     def __init__(self):
         self.ups, self.turn, self.batch = collections.defaultdict(asyncio.Future), asyncio.Lock(), []
+        self.retries = {}
 
     def hear(self, tables):
         for row, versions in tables[PORT].items():

@@ -129,7 +129,8 @@ class Api:
         self.servers, self.token = list(map(urlsplit, access["api"])), access["token"]
         self.turn_to(0)
         self.room, self.keys = asyncio.Semaphore(MOST_REQUESTS), itertools.count()
-        self.ups, self.turns, self.retries = collections.defaultdict(asyncio.Future), collections.defaultdict(asyncio.Lock), 0
+        self.ups, self.turns = collections.defaultdict(asyncio.Future), collections.defaultdict(asyncio.Lock)
+        self.retries = collections.Counter()
 
     def turn_to(self, index):
         self.index, self.idle = index, []
@@ -147,11 +148,12 @@ class Api:
                 # In an overload, a subnet's new ports can overtake the deletions that make room for them.
                 if status not in (429, 503, 504) and b"problem:exhausted" not in answer:
                     raise RuntimeError(f"{status} {answer} for {body}")
+                self.retries[f"{status} {operations[0]['kind']}"] += 1
                 await asyncio.sleep(RETRY_SECONDS)
             except (ConnectionError, asyncio.IncompleteReadError):
+                self.retries["no answer"] += 1
                 if index == self.index:
                     self.turn_to(index + 1)
-            self.retries += 1
 
     async def exchange(self, request):
         async with self.room:
