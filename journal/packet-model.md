@@ -24,8 +24,24 @@ and compared only addresses and ports. Neither knew fragments, ICMP errors, rese
 - [An opener's fragments teach a gateway nothing](bugs/openers-fragments-teach-no-gateway.md).
 - [Fragments for a shared address on the gateway come only in part](bugs/shared-fragments-come-in-part.md).
 
-**On the kernel datapath no run has been finished.** One played 11 rounds, and stopped at the model's wrong guess about unfiltered ports. A second was stopped after about five.
-It lost seven packets of UDP-Lite that were required, and found nothing else. Whether those packets or the rules are at fault is not known, and the model now sends none there.
+On the kernel datapath:
+
+- [A SYN against a gateway's turned entry is lost](bugs/syn-against-a-turned-entry-is-lost.md).
+- [TCP that had fragments stalls when its port becomes filtered](bugs/filtering-stalls-tcp-that-had-fragments.md).
+- An early run lost seven packets of UDP-Lite that were required. Whether those packets or the rules are at fault is not known, and the model now sends none there.
+
+In the balancers' rules, before they were merged:
+
+- No filtered TCP client got a pin, so a new member broke open connections.
+- At a migration's destination, a member lost its balanced answers, and its direct SYN-ACKs for a client on the same switch.
+
+## Balancers
+
+| Question | Chosen | Not chosen, by reasoning alone |
+| --- | --- | --- |
+| Which member? | Any one. The packet is required only if every member would have to take it. Later ones must follow it while it is pinned, or the members are as they were | To copy the hash, which would hold the rules to themselves. To ask `tern trace`, which knows no lagging switch. The trace must name the member that was seen |
+| Which are down? | Those that drain. A round waits until no other is, and judges no choice while a switch is held back, or if the leader has changed a balancer meanwhile | To answer health checks. The leader acts at times of its own, so verdicts would depend on the machine's speed |
+| Is a seed repeatable? | Guests get fixed IPv6 addresses, since allocated ones differ between clusters, and so would the draws | |
 
 ## Wrong guesses
 
@@ -40,6 +56,10 @@ Each of these was the model's fault, or the manual's silence.
 - **An heir never gets replies.** While a switch lags behind a port's deletion, that port still sends from its address. The others take it for the heir, which gets the replies if its own egress rules allow the connection.
 - **An unfiltered port vouches like any other.** Its fragments are not tracked, and the kernel's tracker never catches up with a TCP connection that has had some.
 - **A flow with no ports is its own.** Sent to its sender's own outside address, it comes back as its own reply. The model does not draw that.
+- **An error about the MTU always finds its sender.** It returns through the port's first switch, which relays nothing while it has yet to hear of a migration. That looked like a fault of GRE on the kernel datapath, where a seed draws other packets. With the same packets, user space lost it too.
+- **A SYN-ACK needs a switch that saw the SYN.** A migrating guest may hear that at its source.
+- **Metadata fails on the kernel datapath.** The model's hypervisors have no `--metadata`, so their services start at the first served port. Emulated, that took 100 s, and the model asked for 60. With the option, `tern-attach` waits for them.
+- **A balancer opens nothing.** Whoever gets a client's address may get its answers as first packets, if its own ingress rules allow them. So it is with any server.
 
 ## What it does not draw
 
@@ -74,6 +94,15 @@ The command has eleven more, which were not played to the end. Most need several
 
 ## Cost
 
-The default seed has 102 rounds and about 100,000 packets, and covers 609 pairs. It took 141 and 167 s on two cores of a busy machine.
-With 84 rounds it took 101 s on four, after the cluster had started, and over 200 s when those were shared.
-Under emulation a round on the kernel datapath takes about 30 s.
+The default seed has about 100 rounds and 175,000 packets, and covers 795 pairs. It takes about five minutes on a busy machine.
+
+Under emulation a round took 25 to 30 s on that machine, and now takes 10 to 20. Each of these was timed once there:
+
+| Change | Before | After |
+| --- | --- | --- |
+| The TSC as the clock, no random addresses, and two smaller options of the kernel: five starts of `ovs-vsctl` | 0.70 s | 0.43 s |
+| An archive of classes, and later compiling: an agent and its services start | 60 s | 28 s |
+| The rack keeps its files in `/proc` open: one look at 18 threads | 9.7 ms | 1.4 ms |
+| 16 fragmented datagrams at once, since only the user-space tracker needs 4: exchanges in a round | 110 | 80 |
+
+A guest with one core took 250 s to the end of its first round, and one with two took 170.

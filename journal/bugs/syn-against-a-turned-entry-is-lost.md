@@ -5,7 +5,7 @@ Status: open
 **Found by** the packet model.
 
 **How it showed.** A guest had a TCP connection to the outside through its floating IP. After a failover the server spoke first. The guest then sent a SYN from the same port, as after a crash, and that never left.
-A connection from any other port opens. By the rules, a client outside should meet the same.
+A connection from any other port opens. A client outside meets the same.
 
 **Cause.** The new gateway's entry has the server as its opener. The kernel calls a SYN from the other side of an open connection invalid, and then translates nothing. The rules let an invalid SYN go on,
 but this one still has its inside source, and is dropped. The user-space tracker translates it all the same, and IPv6 needs no translation.

@@ -7,7 +7,9 @@ import dev.tern.system.model.Intent.Machine;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -19,6 +21,12 @@ public final class Arrival {
   private final Function<byte[], Optional<Piece>> fit;
   private final BitSet heard = new BitSet();
   private int total = -1;
+
+  /** If any part of one of these comes, this need not and must not. */
+  private final List<Arrival> rivals = new ArrayList<>();
+
+  private BooleanSupplier possible = () -> true;
+  private BooleanSupplier excused = () -> false;
 
   private Arrival(Plug plug, boolean required, Object what, Function<byte[], Optional<Piece>> fit) {
     this.plug = plug;
@@ -36,6 +44,33 @@ public final class Arrival {
   /** What comes of a way: its packet, in pieces if need be, or else an error for its sender. */
   public static List<Arrival> of(Way way, boolean required) {
     return way.bounces() ? errors(way, required) : pieces(way, required);
+  }
+
+  /** A packet goes where one draw leads, and not also where another would. */
+  static void exclude(Map<Way, List<Arrival>> arrivals) {
+    arrivals.forEach(
+        (way, own) ->
+            arrivals.forEach(
+                (other, others) -> {
+                  if (way.excludes(other) && !way.bounces()) {
+                    own.forEach(each -> each.rivals.addAll(others));
+                  }
+                }));
+  }
+
+  /** The condition is asked only if this comes. */
+  Arrival onlyIf(BooleanSupplier condition) {
+    possible = condition;
+    return this;
+  }
+
+  /** The condition is asked only if this does not come. */
+  void unless(BooleanSupplier condition) {
+    excused = condition;
+  }
+
+  private boolean excluded() {
+    return rivals.stream().anyMatch(each -> !each.heard.isEmpty());
   }
 
   private static List<Arrival> pieces(Way way, boolean required) {
@@ -100,7 +135,9 @@ public final class Arrival {
   /** Counts the frame, if it is a part of this that has not come yet. */
   boolean takes(Frame frame) {
     Optional<Piece> piece = frame.plug().equals(plug) ? fit.apply(frame.bytes()) : Optional.empty();
-    if (piece.filter(each -> heard.get(each.from(), each.to()).isEmpty()).isEmpty()) {
+    if (excluded()
+        || piece.filter(each -> heard.get(each.from(), each.to()).isEmpty()).isEmpty()
+        || !possible.getAsBoolean()) {
       return false;
     }
     heard.set(piece.get().from(), piece.get().to());
@@ -121,7 +158,7 @@ public final class Arrival {
   }
 
   boolean missing() {
-    return required && !came();
+    return required && !came() && !excluded() && !excused.getAsBoolean();
   }
 
   @Override

@@ -10,7 +10,6 @@ import dev.tern.system.model.Verdicts.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The two ends of one connection. They draw their packets from a seed of their own. */
 final class Conversation {
@@ -64,6 +64,7 @@ final class Conversation {
   private final Random random;
   private final Memory memory = new Memory();
   private final Verdicts verdicts;
+  private final Choice choice;
   private final Set<String> features = new HashSet<>();
   private final Deque<Boolean> script = new ArrayDeque<>();
   private final Replay replay;
@@ -105,6 +106,7 @@ final class Conversation {
     opened = world.round;
     client = opening.client();
     verdicts = new Verdicts(dialogue, memory, this::isClient);
+    choice = new Choice(world, dialogue, memory);
     features.addAll(List.of(protocol.name(), opening.family().name()));
     observe();
     identities = identities();
@@ -133,8 +135,9 @@ final class Conversation {
     Packet request = sentBy(client, opening.carrying(dialogue.say(false, SMALL)));
     forth =
         Way.of(world, client, request, Optional.empty()).stream()
-            .filter(way -> way.promised && way.agreed())
+            .filter(way -> way.promised && way.agreed() && !choice.strays(way))
             .toList();
+    choice.observe();
     memory.follow(forth);
     memory.leaveBehind(world);
     if (established && !identities().equals(identities)) {
@@ -196,7 +199,7 @@ final class Conversation {
     String speakers = World.pick(random, established ? SCRIPTS : FIRST_SCRIPTS);
     if (!established && !forth.isEmpty() && random.nextInt(25) == 0) {
       speakers = "S";
-      address(forth.getFirst());
+      begin(forth.getFirst());
       heard.put(true, forth.getFirst().packet);
     }
     script.clear();
@@ -217,6 +220,16 @@ final class Conversation {
     return party instanceof Party.Guest guest && !dialogue.symmetric()
         ? guest.heir(world).<Party>map(heir -> heir).orElse(party)
         : party;
+  }
+
+  /** The first packet has taken this way, or would have. */
+  private void begin(Way way) {
+    address(way);
+    if (way.balanced()) {
+      choice.make(way);
+      observe();
+      identities = identities();
+    }
   }
 
   private void address(Way way) {
@@ -247,7 +260,8 @@ final class Conversation {
     Optional<String> asker =
         reply ? Optional.of(opening.from().address()) : asked.map(each -> each.to().address());
     int mtu = sender.mtu(world);
-    List<Way> plainWays = Way.of(world, sender, plain, asker);
+    Way.Stage first = reply && choice.isMade() ? Way.Stage.ANSWERING : Way.Stage.SENT;
+    List<Way> plainWays = Way.of(world, sender, asCalled(plain, first), asker, first);
     if (!dialogue.distinct(plain, plainWays)) {
       over = true;
       return Optional.empty();
@@ -270,10 +284,10 @@ final class Conversation {
     Collections.shuffle(moves, random);
 
     for (Move move : moves) {
-      Optional<Packet> made = move.make(cue);
+      Optional<Packet> made = move.make(cue).map(packet -> asCalled(packet, first));
       if (made.isPresent()) {
         List<Way> ways =
-            made.get().equals(plain) ? plainWays : Way.of(world, sender, made.get(), asker);
+            made.get().equals(plain) ? plainWays : Way.of(world, sender, made.get(), asker, first);
         Optional<String> fault = KnownFaults.met(ways, reply, dialogue, memory);
         fault.ifPresent(name -> world.note("ended before " + name));
         over = fault.isPresent();
@@ -283,61 +297,51 @@ final class Conversation {
     return Optional.empty();
   }
 
-  private Turn turn(Party sender, Packet packet, List<Way> ways, boolean reply, Move move) {
+  /** A member answers from the port at which it was called. */
+  private Packet asCalled(Packet packet, Way.Stage first) {
+    return first == Way.Stage.ANSWERING
+        ? packet.with(packet.body().withPort(true, asked.orElseThrow().body().end(false).port()))
+        : packet;
+  }
+
+  private Turn turn(Party sender, Packet packet, List<Way> possible, boolean reply, Move move) {
+    List<Way> all = choice.narrow(possible);
+    List<Way> ways = all.stream().filter(way -> !way.bare).toList();
     verdicts.before(ways, reply);
-    var arrivals = new ArrayList<Arrival>();
-    var due = new ArrayList<Way>();
-    boolean unseen = false;
-    for (Way way : ways.stream().sorted(Comparator.comparing(way -> !way.promised)).toList()) {
-      Verdict verdict = verdicts.on(way, reply);
-      boolean required = verdict == Verdict.REQUIRED;
-      if (verdict != Verdict.FORBIDDEN) {
-        arrivals.addAll(Arrival.remnants(way));
-      }
-      // However many copies it would have had, it is measured once.
-      if (verdict == Verdict.FORBIDDEN
-          || (way.bounces() && arrivals.stream().anyMatch(each -> each.plug().equals(way.entry)))) {
-        continue;
-      }
-      List<Arrival> arrival = Arrival.of(way, required);
-      arrivals.addAll(arrival);
-      if (arrival.isEmpty()) {
-        world.note("to a port with no interface");
-      }
-      unseen |= arrival.isEmpty() || way.inPieces();
-      if (required && !arrival.isEmpty()) {
-        due.add(way);
-      }
-    }
+    var fate = new Fate(all, way -> verdict(way, reply));
     Entry entry =
         world
             .ledger()
             .entry(
                 sender,
                 packet,
-                arrivals,
+                Stream.concat(fate.arrivals().stream(), choice.ifUpset(possible, all)).toList(),
                 () -> replay.text(opening.family(), List.of(client, server)));
-    replay.add(sender + ": " + packet + " is " + entry.verdict() + "; " + verdicts);
-    note(ways, reply, !due.isEmpty(), arrivals.isEmpty() && !unseen);
-    if (!established
-        && !reply
-        && packet.cutting().at() == 0
-        && !ways.stream().anyMatch(Way::tooLarge)) {
-      Traces.compare(world, opening, packet, dialogue, ways, number);
-    }
-    boolean blind = unseen;
+    replay.add(sender + ": " + packet + " is " + entry.verdict() + "; " + verdicts + choice);
+    note(ways, reply, fate.required(), fate.arrivals().isEmpty() && !fate.mayHaveArrived());
+    boolean traced =
+        !established
+            && !reply
+            && packet.cutting().at() == 0
+            && ways.stream().noneMatch(Way::tooLarge);
     return new Turn(
         entry,
-        !due.isEmpty() || (arrivals.isEmpty() && established && !ways.isEmpty())
+        fate.required() || (fate.arrivals().isEmpty() && established && !ways.isEmpty())
             ? combined(ways, move)
             : Set.of(),
-        () ->
-            settle(
-                ways,
-                reply,
-                packet,
-                due.stream().filter(way -> !reply || memory.mirrors(way)).toList(),
-                blind || arrivals.stream().anyMatch(Arrival::came)));
+        () -> {
+          if (traced) {
+            Traces.compare(world, opening, packet, dialogue, fate.taken(), number);
+          }
+          settle(fate, reply, packet);
+        });
+  }
+
+  /** Another member cannot go on with a sequence, and knows nothing that an error could quote. */
+  private Verdict verdict(Way way, boolean reply) {
+    Verdict verdict = verdicts.on(way, reply);
+    boolean useless = choice.strays(way) && (dialogue.sequenced() || way.sent.body().isError());
+    return useless && verdict == Verdict.REQUIRED ? Verdict.PERMITTED : verdict;
   }
 
   private Set<String> combined(List<Way> ways, Move move) {
@@ -381,13 +385,26 @@ final class Conversation {
     }
   }
 
-  private void settle(
-      List<Way> ways, boolean reply, Packet packet, List<Way> due, boolean mayHaveArrived) {
-    verdicts.after(ways, reply, packet.body(), due, mayHaveArrived);
+  private void settle(Fate fate, boolean reply, Packet packet) {
+    List<Way> ways = fate.taken();
+    List<Way> due = fate.due().stream().filter(way -> !reply || memory.mirrors(way)).toList();
+    Optional<Way> arrived = due.stream().filter(way -> !way.bounces()).findAny();
+    if (world.health.noticed() && ways.stream().anyMatch(Way::balanced)) {
+      over = true;
+      return;
+    }
+    if (ways.stream().anyMatch(choice::strays) && !packet.body().isError()) {
+      world.note("drawn anew");
+      over = true;
+      return;
+    }
+    if (!established && !reply) {
+      arrived.ifPresent(this::begin);
+    }
+    verdicts.after(ways, reply, packet.body(), due, fate.mayHaveArrived());
     if (packet.body().isError()) {
       return;
     }
-    Optional<Way> arrived = due.stream().filter(way -> !way.bounces()).findAny();
     over |= !dialogue.after(reply, packet.body(), arrived.isPresent());
     over |= ways.stream().anyMatch(way -> way.answered || way.renumbers());
     arrived.ifPresent(way -> heard.put(!reply, way.packet));
@@ -399,7 +416,7 @@ final class Conversation {
       script.clear();
       over = reply || ways.isEmpty() || ways.getFirst().answered;
       if (!over) {
-        address(ways.getFirst());
+        begin(ways.getFirst());
         script.add(true);
       }
     }

@@ -31,14 +31,16 @@ public final class Groups {
   static boolean letOut(Way way, boolean reply, Service service) {
     Intent view = way.world.view(way.entry.switchName());
     String remote = way.sent.to().address();
+    Service seen = way.sentAs.filter(_ -> reply == way.draw.isEmpty()).orElse(service);
     return way.sender.stream()
-        .allMatch(port -> passes(way, view, port, !reply, service, way.seenOn, remote));
+        .allMatch(port -> passes(way, view, port, !reply, seen, way.seenOn, remote));
   }
 
   static boolean letIn(Way way, boolean reply, Service service) {
     String remote = way.packet.body().peer(way.packet);
+    Service seen = way.receivedAs.filter(_ -> reply == way.draw.isEmpty()).orElse(service);
     return way.receiver.stream()
-        .allMatch(port -> passes(way, way.view(), port, reply, service, way.cameFrom, remote));
+        .allMatch(port -> passes(way, way.view(), port, reply, seen, way.cameFrom, remote));
   }
 
   /** Whether the receiver lets in all that comes from the packet's own source. */
@@ -66,6 +68,9 @@ public final class Groups {
     String direction = egress ? "egress" : "ingress";
     // Neither an address pair nor an outside address is in any group.
     Optional<Machine> member = view.owner(way.family(), port.tenant(), network, remote);
+    if (!egress && way.drewItself() && member.filter(Machine::isFront).isPresent()) {
+      return true;
+    }
     List<String> groups = member.map(Machine::groups).orElse(List.of());
     List<JsonNode> allowing =
         rules(view, port)

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -17,7 +18,14 @@ import tools.jackson.databind.node.ObjectNode;
 /** Every tenant's resources at one moment, as the API lists them. */
 public final class Intent {
   private static final List<String> LISTS =
-      List.of("networks", "subnets", "routers", "security-groups", "ports", "floating-ips");
+      List.of(
+          "networks",
+          "subnets",
+          "routers",
+          "security-groups",
+          "ports",
+          "floating-ips",
+          "load-balancers");
 
   /** Fields that each switch obeys by itself, or that move a port and change nothing else. */
   private static final List<String> LOCAL_FIELDS =
@@ -27,6 +35,8 @@ public final class Intent {
           "security_groups",
           "up",
           "up_stale",
+          "down_members",
+          "found_down",
           "ofport",
           "switch",
           "migrating_to",
@@ -34,7 +44,7 @@ public final class Intent {
           "earlier_sources");
 
   /**
-   * A port that is bound to a switch.
+   * A port that is bound to a switch, or a front: one that holds the address of a balancer.
    *
    * @param era tells its tenant from an earlier one with the same name
    */
@@ -77,6 +87,10 @@ public final class Intent {
       return migrating()
           ? List.of(switchName(), text(port, "migrating_to"))
           : List.of(switchName());
+    }
+
+    public boolean isFront() {
+      return !port.hasNonNull("switch");
     }
 
     public boolean migrating() {
@@ -125,7 +139,8 @@ public final class Intent {
     }
   }
 
-  private record Tenant(long era, Map<String, List<JsonNode>> byKind, List<Machine> machines) {}
+  private record Tenant(
+      long era, Map<String, List<JsonNode>> byKind, List<Machine> machines, List<Machine> fronts) {}
 
   private final Map<String, Tenant> tenants;
   private final List<Machine> machines;
@@ -161,12 +176,16 @@ public final class Intent {
       }
     }
     long era = tenant.get("revision").asLong();
-    List<Machine> bound =
-        byKind.getOrDefault("port", List.of()).stream()
-            .filter(port -> port.hasNonNull("switch"))
-            .map(port -> new Machine(port, find(byKind.get("subnet"), text(port, "subnet")), era))
+    List<String> fronts =
+        byKind.getOrDefault("load_balancer", List.of()).stream()
+            .map(each -> text(each, "port"))
             .toList();
-    return new Tenant(era, byKind, bound);
+    Map<Boolean, List<Machine>> ports =
+        byKind.getOrDefault("port", List.of()).stream()
+            .filter(port -> port.hasNonNull("switch") || fronts.contains(text(port, "name")))
+            .map(port -> new Machine(port, find(byKind.get("subnet"), text(port, "subnet")), era))
+            .collect(Collectors.partitioningBy(Machine::isFront));
+    return new Tenant(era, byKind, ports.get(false), ports.get(true));
   }
 
   private static JsonNode find(Collection<JsonNode> all, String name) {
@@ -178,7 +197,7 @@ public final class Intent {
     return resource.hasNonNull(field) ? resource.get(field).asString() : "";
   }
 
-  private static List<String> texts(JsonNode list) {
+  public static List<String> texts(JsonNode list) {
     return list.valueStream().map(JsonNode::asString).toList();
   }
 
@@ -220,10 +239,31 @@ public final class Intent {
     return machines.stream().filter(machine -> machine.switchName().equals(switchName)).toList();
   }
 
-  /** The bound and enabled ports of a network. */
+  /** The bound ports and the fronts. */
+  public Stream<Machine> portsOf(String tenant) {
+    return Stream.ofNullable(tenants.get(tenant))
+        .flatMap(each -> Stream.concat(each.machines.stream(), each.fronts.stream()));
+  }
+
+  /** Those of a balancer's members that can take this family's packets. */
+  public Stream<Machine> members(Family family, JsonNode balancer) {
+    List<String> names = texts(balancer.path("members"));
+    return machinesOf(text(balancer, "tenant")).stream()
+        .filter(port -> names.contains(port.name()))
+        .filter(port -> port.enabled() && !port.address(family).isEmpty());
+  }
+
+  /** Those of them that get new connections: all that are not draining, or else all. */
+  public List<Machine> drawn(Family family, JsonNode balancer) {
+    List<String> draining = texts(balancer.path("draining_members"));
+    List<Machine> up =
+        members(family, balancer).filter(port -> !draining.contains(port.name())).toList();
+    return up.isEmpty() ? members(family, balancer).toList() : up;
+  }
+
+  /** The enabled ports of a network. */
   public Stream<Machine> live(String tenant, String network) {
-    return machinesOf(tenant).stream()
-        .filter(port -> port.network().equals(network) && port.enabled());
+    return portsOf(tenant).filter(port -> port.network().equals(network) && port.enabled());
   }
 
   public Optional<Machine> owner(Family family, String tenant, String network, String address) {
@@ -235,7 +275,7 @@ public final class Intent {
   }
 
   public Optional<Machine> named(String tenant, String name) {
-    return machinesOf(tenant).stream().filter(machine -> machine.name().equals(name)).findAny();
+    return portsOf(tenant).filter(machine -> machine.name().equals(name)).findAny();
   }
 
   /** All of a tenant that two switches must agree on, for its packets to be promised. */

@@ -26,9 +26,15 @@ final class Memory {
    */
   private static final Duration LIFE = Duration.ofSeconds(Rack.KERNEL ? 1_800 : 15);
 
-  /** A station, with the partner and the addresses that it sees. */
+  /** A station, with the partner and the addresses that it sees, and where a balancer leads. */
   private record Key(
-      String name, String identity, String switchName, String partner, String from, String to) {}
+      String name,
+      String identity,
+      String switchName,
+      String partner,
+      String from,
+      String to,
+      String target) {}
 
   /** False for one that has only sent, and so may have picked the connection up in the middle. */
   private final Map<Key, Boolean> entries = new HashMap<>();
@@ -39,6 +45,12 @@ final class Memory {
   /** Those that the last packet of the client, and of the server, passed whole. */
   private final Map<Boolean, Set<Key>> passed =
       Map.of(false, new HashSet<>(), true, new HashSet<>());
+
+  /**
+   * Those that a whole, vouched answer has reached, and so told which member of a balancer it is
+   * with.
+   */
+  private final Set<Key> answered = new HashSet<>();
 
   /** Those that have tracked every packet since the first. */
   private final Set<Key> witnesses = new HashSet<>();
@@ -69,7 +81,10 @@ final class Memory {
               station.switchName(),
               stations.get(i ^ 1).identity(),
               seen.from().address(),
-              seen.to().address()));
+              seen.to().address(),
+              way.balanced() && i >= stations.size() - 2
+                  ? i + way.packet.to().address() + way.receivedAs + way.draw
+                  : ""));
     }
     upsets += now.equals(keys) ? 0 : 1;
     keys = now;
@@ -110,6 +125,7 @@ final class Memory {
   private void drop(Predicate<Key> which) {
     entries.keySet().removeIf(which);
     spoken.removeIf(which);
+    answered.removeIf(which);
     witnesses.removeIf(which);
     passed.values().forEach(each -> each.removeIf(which));
   }
@@ -148,6 +164,19 @@ final class Memory {
 
   boolean sure(int i) {
     return holds(i) && entries.get(keys.get(i));
+  }
+
+  boolean serverHolds() {
+    return !keys.isEmpty() && holds(keys.size() - 1);
+  }
+
+  /** Whether the station before the server has the connection. */
+  boolean callerHolds() {
+    return !keys.isEmpty() && holds(keys.size() - 2);
+  }
+
+  boolean pinned() {
+    return callerHolds() && answered.contains(keys.get(keys.size() - 2));
   }
 
   boolean serverIsSure() {
@@ -201,9 +230,9 @@ final class Memory {
   }
 
   /**
-   * Learns from a packet that had to arrive. An unfiltered port tracks no fragments, and none of
-   * them vouches for a reply. A migration's destination follows a sequence only once its guest has
-   * spoken.
+   * Learns from a packet that had to arrive. An unfiltered port tracks only a balancer's fragments,
+   * and none of them vouches for a reply. A migration's destination follows a sequence only once
+   * its guest has spoken.
    */
   void learn(boolean reply, Packet.Body body, boolean inPieces, boolean sequenced) {
     if (!inPieces) {
@@ -217,7 +246,7 @@ final class Memory {
     for (int i = 0; i < keys.size(); i++) {
       Key key = keys.get(i);
       boolean receives = (i % 2 == 0) == reply;
-      boolean untracked = inPieces && is(i, Kind.UNFILTERED);
+      boolean untracked = inPieces && is(i, Kind.UNFILTERED) && key.target.isEmpty();
       if (!receives && body.opens() && !untracked) {
         spoken.add(key);
       }
@@ -237,6 +266,9 @@ final class Memory {
               : body.opens() && (receives || (body.starts() && stations.get(i).isPort()));
       if (learns || holds(i) || (!reply && body.opens())) {
         entries.put(key, learns || sure(i));
+      }
+      if (reply && !inPieces && holds(i) && sure(i ^ 1)) {
+        answered.add(key);
       }
       if (!inPieces && holds(i) && !is(i, Kind.UNFILTERED)) {
         passed.get(reply).add(key);

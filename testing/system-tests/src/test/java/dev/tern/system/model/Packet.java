@@ -63,6 +63,16 @@ public record Packet(
       return this;
     }
 
+    /** The protocol and port of its connection, at its sender or else at its receiver. */
+    default Service end(boolean sender) {
+      return new Service("", -1);
+    }
+
+    /** Itself, with another port at that end. */
+    default Body withPort(boolean sender, int port) {
+      return this;
+    }
+
     /** The address of its connection's other end, for its receiver. */
     default String peer(Packet carrier) {
       return carrier.from.address;

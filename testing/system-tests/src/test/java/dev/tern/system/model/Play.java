@@ -159,6 +159,7 @@ final class Play implements World.Listener {
 
   private void round() {
     world.features().forEach(feature -> feature.settle(world));
+    world.health.beginRound();
     world.site().forgetCachedVerdicts();
     var random = new Random(seed << 20 | world.round);
     world.features().forEach(feature -> feature.beforeRound(world, random));
@@ -184,6 +185,10 @@ final class Play implements World.Listener {
         coverage.add(turn.features());
       }
     } while (!turns.isEmpty());
+    if (world.health.upset()) {
+      world.note("members went down by themselves");
+      changed();
+    }
     world.features().forEach(feature -> feature.afterRound(world, random));
     open.removeIf(each -> each.over() || world.round - each.opened >= ROUNDS_OF_A_CONVERSATION);
     names.keySet().retainAll(Set.copyOf(open));

@@ -49,6 +49,10 @@ final class Replay {
         .sorted(Comparator.comparingInt(Event::round))
         .forEach(each -> lines.add("  round %d: %.400s".formatted(each.round(), each.text())));
     guests.forEach(port -> lines.add(describe(family, port)));
+    tenants.stream()
+        .distinct()
+        .flatMap(tenant -> world.intent().all(tenant, "load_balancer"))
+        .forEach(balancer -> lines.add(World.brief(balancer)));
     world.switches().forEach(name -> lines.addAll(tracked(name)));
     return String.join("\n", lines);
   }

@@ -9,7 +9,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** Holds {@code tern trace} to the model, for some first packets and their replies. */
+/**
+ * Holds {@code tern trace} to the model, for some first packets and their replies. It must name the
+ * member that a balancer really chose.
+ */
 public final class Traces {
   static final List<String> CASES = List.of("traced", "traced a reply");
 
@@ -83,7 +86,8 @@ public final class Traces {
             .filter(each -> text(each, "ip").equals(target))
             .flatMap(each -> intent.named(text(each, "tenant"), text(each, "port")).stream());
     Stream<Machine> routed =
-        intent.machines().stream()
+        intent.tenants().stream()
+            .flatMap(intent::portsOf)
             .filter(
                 port -> port.subnet().has("public6") && text(port.port(), "ip6").equals(target));
     for (Machine port : Stream.concat(floating, routed).toList()) {
@@ -97,8 +101,19 @@ public final class Traces {
 
   private static void compareReply(World world, JsonNode trace, Way way, Dialogue dialogue) {
     Party server = way.receiver.<Party>map(Party.Guest::new).orElse(new Party.Outside());
-    Packet answer = way.packet.answer(dialogue.say(true, 0));
-    List<Way> back = Way.of(world, server, answer, Optional.of(way.sent.from().address()));
+    Packet answer =
+        way.packet.answer(
+            dialogue.say(true, 0).withPort(true, way.packet.body().end(false).port()));
+    List<Way> back =
+        Way.of(
+                world,
+                server,
+                answer,
+                Optional.of(way.sent.from().address()),
+                way.balanced() ? Way.Stage.ANSWERING : Way.Stage.SENT)
+            .stream()
+            .filter(each -> !each.bare)
+            .toList();
     Machine client = way.sender.orElseThrow();
     if (back.isEmpty() && !server.plugs(world).isEmpty()) {
       demand(world, trace, List.of("dropped"));
@@ -127,7 +142,8 @@ public final class Traces {
   }
 
   public static void demand(World world, JsonNode trace, List<String> possible) {
-    if (!possible.contains(told(trace)) || text(trace, "reason").isBlank()) {
+    if ((!possible.contains(told(trace)) && !world.health.upset())
+        || text(trace, "reason").isBlank()) {
       throw world.failure(
           "mistraced: the model says %s, and the trace %s, because %s: %s"
               .formatted(

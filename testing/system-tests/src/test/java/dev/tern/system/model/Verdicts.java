@@ -93,9 +93,15 @@ final class Verdicts {
 
   Verdict on(Way way, boolean reply) {
     Body body = way.sent.body();
+    if (way.bare) {
+      // Only a switch that has forgotten the connection may let its member open one instead.
+      boolean opens = leaves(way, true, true) && (way.bounces() || enters(way, true, true));
+      return Verdict.of(opens && !memory.serverHolds(), false);
+    }
     if (way.bounces()) {
       // It is measured before it meets its receiver's groups.
-      boolean leaves = leaves(way, reply, false) || leaves(way, reply, true);
+      boolean leaves =
+          leaves(way, reply, false) || Groups.letOut(way, !reply, dialogue.service(true));
       boolean known =
           (!reply || memory.heldByAll(false))
               && !missesErrors(way, way.stations.getFirst(), !reply);
@@ -114,7 +120,9 @@ final class Verdicts {
       return Verdict.of(Groups.letInAnything(way), false);
     }
     boolean unread = body.isError() && missesErrors(way, way.stations.getLast(), reply);
-    return verdict == Verdict.REQUIRED && (unread || !due(way)) ? Verdict.PERMITTED : verdict;
+    return verdict == Verdict.REQUIRED && (unread || !due(way) || (reply && mayBeBalanced(way)))
+        ? Verdict.PERMITTED
+        : verdict;
   }
 
   /** Only a client whose switch has known the connection from its start needs no agent. */
@@ -123,6 +131,15 @@ final class Verdicts {
         && end.kind() == Kind.FILTERED
         && !way.world.hasAgent(end.switchName())
         && (!client || memory.upsets() > 1 || end.arriving() || guessed || inherited || inDoubt());
+  }
+
+  /** A segment that nobody remembers could belong to a balancer, and its client would reset it. */
+  private boolean mayBeBalanced(Way back) {
+    return back.fromATarget
+        && dialogue.sequenced()
+        && back.sent.cutting().at() == 0
+        && !memory.serverIsSure()
+        && !memory.callerHolds();
   }
 
   private boolean due(Way way) {
@@ -146,6 +163,7 @@ final class Verdicts {
 
   private Verdict judge(Way way, boolean reply) {
     if (!way.translated()
+        && !way.balanced()
         && way.stations.stream().allMatch(each -> each.kind() == Kind.UNFILTERED)) {
       return Verdict.of(true, !inDoubt());
     }
@@ -206,6 +224,12 @@ final class Verdicts {
   /** Whether the stations know enough to pass a packet that the rules allow. */
   private boolean carried(Way way, boolean reply) {
     Body body = way.sent.body();
+    if (reply
+        && way.balanced()
+        && !memory.serverHolds()
+        && (way.inPieces() || !memory.callerHolds())) {
+      return false;
+    }
     if (body.isError()) {
       return memory.passedAll(!reply) && !guessed;
     }
@@ -249,12 +273,15 @@ final class Verdicts {
         && enters(way, reply, true);
   }
 
+  /** A balancer opens no connection. */
   private boolean leaves(Way way, boolean reply, boolean reversed) {
-    return Groups.letOut(way, reply != reversed, dialogue.service(reversed));
+    return !(reversed && way.balanced())
+        && Groups.letOut(way, reply != reversed, dialogue.service(reversed));
   }
 
   private boolean enters(Way way, boolean reply, boolean reversed) {
-    return Groups.letIn(way, reply != reversed, dialogue.service(reversed));
+    return !(reversed && way.draw.isPresent())
+        && Groups.letIn(way, reply != reversed, dialogue.service(reversed));
   }
 
   /**

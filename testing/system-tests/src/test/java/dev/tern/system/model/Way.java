@@ -26,7 +26,11 @@ public final class Way {
     /** It is at that gateway, and has an outside source. */
     LEFT,
     /** It is for an outside address, which this switch may serve. */
-    ENTERING
+    ENTERING,
+    /** It is for a port that holds the address of balancers. */
+    BALANCING,
+    /** A port has sent it, on a connection that came through a balancer. */
+    ANSWERING
   }
 
   public final World world;
@@ -78,6 +82,20 @@ public final class Way {
   /** Whether the sender's own switch answers it. */
   public boolean answered;
 
+  /** The choice by which a balancer sends it this way. */
+  public Optional<Draw> draw = Optional.empty();
+
+  /** What its sender's and its receiver's rules see, if a balancer lies between them. */
+  public Optional<Service> sentAs = Optional.empty();
+
+  public Optional<Service> receivedAs = Optional.empty();
+
+  /** Whether it is a member's answer, taken for a packet of that member's own. */
+  public boolean bare;
+
+  /** Whether it is from a member's target port, so that it could be such an answer. */
+  public boolean fromATarget;
+
   /** In pairs. The two of a pair vouch for each other. */
   public final List<Station> stations = new ArrayList<>();
 
@@ -86,6 +104,7 @@ public final class Way {
 
   final Set<String> tags = new HashSet<>();
   final Set<String> measurers = new HashSet<>();
+  private Optional<String> reader = Optional.empty();
   private final Set<String> switches = new HashSet<>();
   private final Set<String> tenants = new HashSet<>();
 
@@ -104,12 +123,18 @@ public final class Way {
 
   /** All the ways that a packet takes. */
   public static List<Way> of(World world, Party party, Packet packet, Optional<String> asker) {
+    return of(world, party, packet, asker, Stage.SENT);
+  }
+
+  static List<Way> of(
+      World world, Party party, Packet packet, Optional<String> asker, Stage first) {
     return party.plugs(world).stream()
-        .flatMap(plug -> from(world, plug, packet, asker).stream())
+        .flatMap(plug -> from(world, plug, packet, asker, first).stream())
         .toList();
   }
 
-  private static List<Way> from(World world, Plug plug, Packet packet, Optional<String> asker) {
+  private static List<Way> from(
+      World world, Plug plug, Packet packet, Optional<String> asker, Stage first) {
     if (packet.family().unrouted().stream()
         .anyMatch(
             range ->
@@ -129,7 +154,7 @@ public final class Way {
     way.enter(sender.get().tenant());
     way.network = way.seenOn = way.cameFrom = sender.get().network();
     way.stations.add(Station.of(sender.get(), way.at));
-    return way.onward(Stage.SENT);
+    return way.onward(first);
   }
 
   public List<Way> onward(Stage next) {
@@ -168,6 +193,12 @@ public final class Way {
     copy.beheaded = beheaded;
     copy.answerAt = answerAt;
     copy.promised = promised;
+    copy.draw = draw;
+    copy.sentAs = sentAs;
+    copy.receivedAs = receivedAs;
+    copy.bare = bare;
+    copy.fromATarget = fromATarget;
+    copy.reader = reader;
     copy.stations.addAll(stations);
     copy.tags.addAll(tags);
     copy.measurers.addAll(measurers);
@@ -195,6 +226,13 @@ public final class Way {
     return this;
   }
 
+  /** It counts for this path alone, so that the others must be drawn without it too. */
+  public void tagOnly(Feature path) {
+    tags.forEach(other -> world.note(path.name() + " and " + other));
+    tags.clear();
+    tag(path);
+  }
+
   public void enter(String owner) {
     tenant = owner;
     tenants.add(owner);
@@ -204,6 +242,27 @@ public final class Way {
   public void measure(int most) {
     mtu = Math.min(mtu, most);
     measurers.add(at);
+  }
+
+  /** This switch balances it. Its agent must read the ports of a fragment or an error. */
+  public void balance(Service service) {
+    sentAs = Optional.of(service);
+    reader = Optional.of(at);
+  }
+
+  public boolean balanced() {
+    return sentAs.isPresent();
+  }
+
+  /** Whether the two part at a balancer's choice. Two gateways each make their own. */
+  boolean excludes(Way other) {
+    return entry.equals(other.entry) && !draw.equals(other.draw);
+  }
+
+  boolean drewItself() {
+    return balanced()
+        && !translated()
+        && sender.map(Machine::label).equals(receiver.map(Machine::label));
   }
 
   /** Takes it to another switch, and says whether that knows the same tenant. */
@@ -219,6 +278,9 @@ public final class Way {
    * both its switches, and a switch that the port has left by a live migration passes it on.
    */
   public List<Way> deliver(Machine port) {
+    if (port.isFront()) {
+      return onward(Stage.BALANCING);
+    }
     packet = packet.framed(packet.from().mac(), port.mac());
     Optional<Machine> there = travel(port.switchName()) ? addressee() : Optional.empty();
     if (there.filter(found -> found.servedBy(at)).isEmpty()) {
@@ -233,7 +295,9 @@ public final class Way {
         continue;
       }
       boolean itself =
-          !translated() && sender.map(Machine::label).equals(found.map(Machine::label));
+          !translated()
+              && !balanced()
+              && sender.map(Machine::label).equals(found.map(Machine::label));
       if (itself && !relays && place.equals(entry.switchName())) {
         return dropped("back to its sender");
       }
@@ -310,7 +374,8 @@ public final class Way {
 
   /** Whether it needs an agent that is not there. */
   boolean stranded() {
-    return inPieces() && !measurers.stream().allMatch(world::hasAgent);
+    return (inPieces() && !measurers.stream().allMatch(world::hasAgent))
+        || ((inPieces() || sent.body().isError()) && !reader.stream().allMatch(world::hasAgent));
   }
 
   @Override

@@ -56,6 +56,7 @@ public final class World {
 
   final SortedMap<String, Integer> cases = new TreeMap<>();
   final List<Event> story = new ArrayList<>();
+  final Health health;
   int round;
 
   private final long seed;
@@ -81,6 +82,7 @@ public final class World {
     var fabric = new Fabric(site.rack());
     plugging = new Plugging(site.client(), fabric, random, this::note);
     ledger = new Ledger(this, fabric);
+    health = new Health(this, site.client());
     intent = Intent.read(site.client());
   }
 

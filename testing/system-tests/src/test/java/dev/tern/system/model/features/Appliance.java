@@ -72,7 +72,7 @@ final class Appliance implements Feature.Path {
             ? any(random, Estates.guests(world, guest.tenant()).filter(each -> !each.equals(guest)))
                 .orElseThrow()
             : guest;
-    String behind = family.like("172.16.1." + (1 + random.nextInt(200)));
+    String behind = hostBehind(family, random);
     boolean neighbours = other.network().equals(appliance.network());
     return switch (random.nextInt(6)) {
       case 0, 1 ->
@@ -91,6 +91,10 @@ final class Appliance implements Feature.Path {
                   family,
                   new End(neighbours ? appliance.mac() : World.GATEWAY_MAC, behind)));
     };
+  }
+
+  static String hostBehind(Family family, Random random) {
+    return family.like("172.16.1." + (1 + random.nextInt(200)));
   }
 
   @Override

@@ -47,7 +47,10 @@ final class Estates implements Feature {
           op("put", "security_group", tenant, Witnesses.GROUP, "'rules':[" + Witnesses.RULE + "]"));
       for (String name : GUESTS) {
         ops.add(Revocation.group(world, tenant, name));
-        ops.add(guest(world, tenant, name, host(name.substring(0, 1), 1 + name.charAt(1) - '0')));
+        String ip = host(name.substring(0, 1), 1 + name.charAt(1) - '0');
+        ops.add(guest(world, tenant, name, ip));
+        // An allocated one differs from cluster to cluster, and so would a balancer's choice.
+        ops.add(op("patch", "port", tenant, name, "'ip6':'" + RandomTenants.ipv6Like(ip) + "'"));
       }
       ops.add(Witnesses.port(tenant, "witness", world.pick(world.switches()), Witnesses.HOST));
       world.change(ops.toArray(String[]::new));

@@ -5,8 +5,8 @@ import static dev.tern.system.model.World.pick;
 import dev.tern.pipeline.RandomTenants;
 import dev.tern.system.model.Arrival;
 import dev.tern.system.model.Family;
+import dev.tern.system.model.Fate;
 import dev.tern.system.model.Feature;
-import dev.tern.system.model.Groups;
 import dev.tern.system.model.Intent.Machine;
 import dev.tern.system.model.Ledger.Entry;
 import dev.tern.system.model.Opening;
@@ -44,6 +44,16 @@ final class ExtensionHeaders implements Feature {
 
   /** A header of nothing but padding. As a fragment header, it says that the packet is whole. */
   private record Wrapped(int protocol, int size, Body inner) implements Body {
+    @Override
+    public Service end(boolean sender) {
+      return inner.end(sender);
+    }
+
+    @Override
+    public Body withPort(boolean sender, int port) {
+      return new Wrapped(protocol, size, inner.withPort(sender, port));
+    }
+
     @Override
     public byte[] bytes(Packet carrier) {
       byte[] rest = inner.bytes(carrier.with(inner));
@@ -86,6 +96,10 @@ final class ExtensionHeaders implements Feature {
       entries.add(datagram(world, opening, random));
       entries.add(forgery(world, opening, random));
     }
+    for (Fronts path : List.of(Fronts.INSIDE, Fronts.OUTSIDE)) {
+      path.open(world, family, pick(random, Estates.guests(world).toList()), random)
+          .ifPresent(opening -> entries.add(datagram(world, opening, random)));
+    }
     world.ledger().send(entries);
   }
 
@@ -99,10 +113,10 @@ final class ExtensionHeaders implements Feature {
             : plain.to().address();
     Packet packet = world.ledger().number(plain.between(plain.from().address(), to));
     List<Arrival> arrivals =
-        Way.of(world, opening.client(), packet, Optional.empty()).stream()
-            .filter(way -> Groups.allow(way, false, new Service("udp", service)))
-            .flatMap(way -> Arrival.of(way, way.promised && !world.lagging()).stream())
-            .toList();
+        Fate.ofOne(
+            Way.of(world, opening.client(), packet, Optional.empty()),
+            new Service("udp", service),
+            way -> way.promised && (way.balanced() ? world.calm() : !world.lagging()));
     world.note(arrivals.isEmpty() ? "refused behind headers" : "passed behind headers");
     return world.ledger().entry(opening.client(), packet, arrivals, packet::toString);
   }

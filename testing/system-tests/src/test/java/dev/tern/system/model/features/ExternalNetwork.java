@@ -27,7 +27,7 @@ final class ExternalNetwork implements Feature {
   private static final List<String> GATEWAYS = List.of("hv-1", "hv-2");
 
   /** There are few, so that each soon passes to another tenant. */
-  private static final int ADDRESSES = 12;
+  private static final int ADDRESSES = 16;
 
   private String gateway = GATEWAYS.getFirst();
 

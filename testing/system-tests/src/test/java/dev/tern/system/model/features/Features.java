@@ -26,6 +26,9 @@ public final class Features {
         new Ping(),
         new Portless(),
         // Paths
+        new Balancer(),
+        Fronts.INSIDE,
+        Fronts.OUTSIDE,
         new Routed(),
         new Appliance(),
         new SharedAddress(),
@@ -69,6 +72,7 @@ public final class Features {
         new SourceNat.Change(),
         new PublicPrefix.Change(),
         new ExternalNetwork.Failover(),
+        new Pools(),
         new Forgetting(),
         new Restart(),
         new AbsentAgent(),

@@ -65,13 +65,17 @@ final class FloatingIp implements Feature.Path {
   @Override
   public void settle(World world) {
     for (String tenant : Estates.TENANTS) {
+      if (!world.intent().get(tenant, "router", Estates.ROUTER).hasNonNull("external_network")) {
+        continue;
+      }
       for (String name : NAMES) {
-        if (find(world, tenant, name).isEmpty()
-            && world
-                .intent()
-                .get(tenant, "router", Estates.ROUTER)
-                .hasNonNull("external_network")) {
+        if (find(world, tenant, name).isEmpty()) {
           give(world, name, without(world, tenant));
+        }
+      }
+      for (Machine front : world.intent().portsOf(tenant).filter(Machine::isFront).toList()) {
+        if (find(world, tenant, front.name()).isEmpty()) {
+          give(world, front.name(), front);
         }
       }
     }
@@ -145,7 +149,13 @@ final class FloatingIp implements Feature.Path {
   }
 
   private Optional<List<Way>> leave(Way way) {
-    Optional<Machine> port = Switched.owner(way, way.packet.from().address());
+    // A switch that lags may still send for a port that is disabled.
+    Optional<Machine> port =
+        way.view()
+            .portsOf(way.tenant)
+            .filter(each -> each.network().equals(way.network))
+            .filter(each -> each.address(way.family()).equals(way.packet.from().address()))
+            .findAny();
     return port.flatMap(each -> of(way.view(), each).findAny())
         .map(each -> way.field(each, "ip"))
         .map(

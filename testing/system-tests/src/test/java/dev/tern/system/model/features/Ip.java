@@ -85,6 +85,17 @@ abstract class Ip implements Family {
       return quoted.to().address();
     }
 
+    @Override
+    public Service end(boolean sender) {
+      return quoted.body().end(!sender);
+    }
+
+    @Override
+    public Body withPort(boolean sender, int port) {
+      Packet inner = quoted.with(quoted.body().withPort(!sender, port));
+      return new Complaint(family, type, code, mtu, inner, most);
+    }
+
     /** The quoted packet went the other way. The error may come from somebody between its ends. */
     @Override
     public Body translated(Packet before, String source, String destination) {

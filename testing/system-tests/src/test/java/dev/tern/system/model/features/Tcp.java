@@ -41,8 +41,18 @@ final class Tcp implements Feature.Protocol {
 
     @Override
     public Body renumberedAs(byte[] heard) {
+      return withPort(true, ByteBuffer.wrap(heard).getChar());
+    }
+
+    @Override
+    public Service end(boolean sender) {
+      return new Service("tcp", sender ? from : to);
+    }
+
+    @Override
+    public Body withPort(boolean sender, int port) {
       return new Segment(
-          ByteBuffer.wrap(heard).getChar(), to, flags, sequence, acknowledged, size, reused);
+          sender ? port : from, sender ? to : port, flags, sequence, acknowledged, size, reused);
     }
 
     @Override

@@ -29,6 +29,16 @@ final class Udp implements Feature.Protocol {
     }
 
     @Override
+    public Service end(boolean sender) {
+      return new Service("udp", sender ? from : to);
+    }
+
+    @Override
+    public Body withPort(boolean sender, int port) {
+      return new Message(sender ? port : from, sender ? to : port, size);
+    }
+
+    @Override
     public byte[] bytes(Packet carrier) {
       var body = ByteBuffer.allocate(HEADER + size).putChar((char) from).putChar((char) to);
       body.putInt((HEADER + size) << 16).put(Data.filler(size));
