@@ -16,8 +16,8 @@ import java.util.Optional;
  * @param path what to get by HTTP, or empty if a connection is enough
  */
 public record MemberCheck(int id, int tenant, int alias, int ip, int port, String path) {
-  /** Of the rules in {@link ServedPort#TABLE} that have such a note. No alias is so large. */
-  public static final long COOKIE = 1L << Integer.SIZE;
+  /** Of the rules in {@link ServedPort#TABLE} that have such a note. No alias is so small. */
+  public static final long COOKIE = 1;
 
   /** The device's address for checks, which no guest sees. */
   public static final int DEVICE_IP = ServedPort.DEVICE_IP - 1;

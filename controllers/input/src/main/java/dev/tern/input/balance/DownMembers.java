@@ -22,6 +22,7 @@ import dev.tern.model.LoadBalancer;
 import dev.tern.model.Resource;
 import dev.tern.node.Loop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +56,7 @@ public final class DownMembers implements Consumer<Group> {
   @Override
   public void accept(Group group) {
     for (ConfigRecord record : group.records()) {
-      if (record.kind() == Kind.LOAD_BALANCER || record.kind() == Kind.SWITCH) {
+      if (record.kind() == Kind.LOAD_BALANCER) {
         loop.execute(() -> health.apply(record));
       }
     }
@@ -64,7 +65,6 @@ public final class DownMembers implements Consumer<Group> {
   /** For the apply thread, once the state has been replaced. */
   public void reload() {
     List<Resource> all = machine.store().everywhere(Kind.LOAD_BALANCER);
-    machine.switches().forEach(all::add);
     loop.execute(() -> health.replace(all));
   }
 
@@ -91,10 +91,18 @@ public final class DownMembers implements Consumer<Group> {
     var status = new CompletableFuture<InstallStatus>();
     var results = new CompletableFuture<Int2ObjectMap<IntSet>>();
     installs.status(status::complete);
-    installs.checksOn(health.checkers(), results::complete);
+    IntCollection switches = health.checkers();
+    installs.checksOn(switches, results::complete);
     return status.thenCombineAsync(
         results,
-        (now, found) -> health.review(key -> HostHealth.Contact.of(key, now), found),
+        (now, found) -> {
+          // A switch with a port that is up is real, though no replica reports on it just now.
+          switches
+              .intStream()
+              .filter(key -> !found.containsKey(key) && !machine.upPorts().seatsOn(key).isEmpty())
+              .forEach(key -> found.put(key, IntSet.of()));
+          return health.review(key -> HostHealth.Contact.of(key, now), found);
+        },
         loop);
   }
 

@@ -41,12 +41,13 @@ final class HostHealth {
   private Contact latest = Contact.UNKNOWN;
   private int reviews;
 
-  /** Null if it has no agent by design, and so checks nobody. */
-  private @Nullable IntSet results = IntSet.of();
+  /** Null unless it has shown that it is real. A simulated switch checks nobody. */
+  private @Nullable IntSet results;
 
   /** Returns whether its members may now be judged otherwise. */
   @SuppressWarnings("UndefinedEquals") // Both are sets.
-  boolean review(Contact contact, @Nullable IntSet found) {
+  boolean review(Contact contact, @Nullable IntSet reported) {
+    IntSet found = reported == null && results != null ? IntSet.of() : reported;
     reviews = contact == latest ? Math.min(reviews + 1, REVIEWS) : 1;
     latest = contact;
     Contact now = reviews == REVIEWS ? contact : Contact.UNKNOWN;

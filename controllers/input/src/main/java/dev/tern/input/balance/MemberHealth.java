@@ -1,12 +1,10 @@
 package dev.tern.input.balance;
 
 import dev.tern.model.ConfigRecord;
-import dev.tern.model.Kind;
 import dev.tern.model.LoadBalancer;
 import dev.tern.model.LoadBalancer.Member;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.model.Switch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
@@ -72,7 +70,6 @@ final class MemberHealth {
 
   private final Int2ObjectMap<LoadBalancer> balancers = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<HostHealth> hosts = new Int2ObjectOpenHashMap<>();
-  private final IntSet withAgents = new IntOpenHashSet();
   private final Line failing = new Line();
   private final Line returning = new Line();
   private IntSet toJudge = new IntOpenHashSet();
@@ -81,27 +78,18 @@ final class MemberHealth {
   /** By tenant, what it has yet to wait for. */
   private final Map<Integer, Long> copies = new HashMap<>();
 
-  /** Takes the records of balancers and switches. */
   void apply(ConfigRecord record) {
-    Resource now = record instanceof ConfigRecord.Put(Resource resource) ? resource : null;
-    if (record.kind() == Kind.LOAD_BALANCER) {
-      forget(record.key());
-      if (now instanceof LoadBalancer balancer) {
-        balancers.put(balancer.key(), balancer);
-        hostsOf(balancer).forEach(host -> host.balancers.add(balancer.key()));
-        toJudge.add(balancer.key());
-      }
-    } else if (now instanceof Switch node && node.ovsdb() != null) {
-      withAgents.add(record.key());
-    } else {
-      withAgents.remove(record.key());
+    forget(record.key());
+    if (record instanceof ConfigRecord.Put(LoadBalancer balancer)) {
+      balancers.put(balancer.key(), balancer);
+      hostsOf(balancer).forEach(host -> host.balancers.add(balancer.key()));
+      toJudge.add(balancer.key());
     }
   }
 
-  /** Starts again from all balancers and switches. */
+  /** Starts again from all balancers. */
   void replace(List<Resource> all) {
     IntArrayList.wrap(balancers.keySet().toIntArray()).forEach(this::forget);
-    withAgents.clear();
     all.forEach(resource -> apply(new ConfigRecord.Put(resource)));
   }
 
@@ -127,7 +115,7 @@ final class MemberHealth {
 
   /** The switches whose results a review needs. */
   IntCollection checkers() {
-    return IntArrayList.toList(hosts.keySet().intStream().filter(withAgents::contains));
+    return new IntArrayList(hosts.keySet());
   }
 
   /** Returns whether there is something to save. */
@@ -138,8 +126,7 @@ final class MemberHealth {
     hosts.values().removeIf(host -> host.balancers.isEmpty());
     for (Int2ObjectMap.Entry<HostHealth> each : Int2ObjectMaps.fastIterable(hosts)) {
       int key = each.getIntKey();
-      IntSet found = withAgents.contains(key) ? results.getOrDefault(key, IntSet.of()) : null;
-      if (each.getValue().review(contact.apply(key), found)) {
+      if (each.getValue().review(contact.apply(key), results.get(key))) {
         toJudge.addAll(each.getValue().balancers);
       }
     }

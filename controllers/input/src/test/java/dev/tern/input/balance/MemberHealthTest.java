@@ -2,7 +2,6 @@ package dev.tern.input.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Driver;
 import dev.tern.input.balance.HostHealth.Contact;
 import dev.tern.input.balance.MemberHealth.Finding;
 import dev.tern.model.ConfigRecord;
@@ -26,24 +25,15 @@ import org.junit.jupiter.api.Test;
 
 /** Each balancer has one member, whose port has the balancer's key. Time passes by reviews. */
 class MemberHealthTest {
+  private static final int HOST = 1;
+  private static final int OTHER = 2;
+  private static final int SIMULATED = 3;
   private static final LoadBalancer.HealthCheck CHECK = new LoadBalancer.HealthCheck(80, "");
 
   private final MemberHealth health = new MemberHealth();
   private final Map<Integer, Contact> contacts = new HashMap<>();
   private final Int2ObjectMap<IntSet> results = new Int2ObjectOpenHashMap<>();
   private final Set<Integer> down = new HashSet<>();
-  private final int host;
-  private final int other;
-  private final int simulated;
-
-  MemberHealthTest() {
-    var driver = Driver.withTenants();
-    driver.accept("patch switch hv-1 {ovsdb: 'tcp:h:3'}", "patch switch hv-2 {ovsdb: 'tcp:h:4'}");
-    health.replace(driver.machine.switches().toList());
-    host = driver.key("switch hv-1");
-    other = driver.key("switch hv-2");
-    simulated = other + 1;
-  }
 
   private void put(int tenant, int key, boolean isDown, int... switches) {
     var end = new End(key, 0, 1, key, null, key);
@@ -82,24 +72,26 @@ class MemberHealthTest {
 
   @Test
   void aMemberFollowsItsCheckAndStaysAsItIsWithoutAResult() {
-    put(1, 1, false, host);
-    put(1, 2, true, host);
+    put(1, 1, false, HOST);
+    put(1, 2, true, HOST);
+    results.put(HOST, IntSet.of());
     assertThat(review(20)).isZero();
 
-    results.put(host, IntSet.of(result(1, false), result(2, true)));
+    results.put(HOST, IntSet.of(result(1, false), result(2, true)));
     assertThat(findings()).as("which are not saved").hasSize(2);
     review(1);
     assertThat(down).containsExactly(1);
 
-    contacts.put(host, Contact.UNKNOWN);
     results.clear();
+    assertThat(review(20)).isZero();
+    contacts.put(HOST, Contact.UNKNOWN);
     assertThat(review(20)).isZero();
   }
 
   @Test
   void aLostSwitchTakesItsMembersDownUnlessItIsSoonBack() {
-    put(1, 1, false, simulated);
-    contacts.put(simulated, Contact.LOST);
+    put(1, 1, false, SIMULATED);
+    contacts.put(SIMULATED, Contact.LOST);
     review(HostHealth.REVIEWS - 1);
     assertThat(down).isEmpty();
     review(1);
@@ -112,37 +104,38 @@ class MemberHealthTest {
 
   @Test
   void aHypervisorWithoutChecksHoldsNobodyDown() {
-    put(1, 1, true, host);
-    results.put(host, IntSet.of(CheckResults.OFF));
+    put(1, 1, true, HOST);
+    results.put(HOST, IntSet.of(CheckResults.OFF));
     review(HostHealth.REVIEWS);
     assertThat(down).isEmpty();
   }
 
   @Test
   void aMigratingMemberNeedsToPassOnOneSwitch() {
-    put(1, 1, false, host, other);
-    results.put(host, IntSet.of(result(1, false)));
-    results.put(other, IntSet.of(result(1, true)));
+    put(1, 1, false, HOST, OTHER);
+    results.put(HOST, IntSet.of(result(1, false)));
+    results.put(OTHER, IntSet.of(result(1, true)));
     assertThat(review(20)).isZero();
 
-    results.put(other, IntSet.of(result(1, false)));
+    results.put(OTHER, IntSet.of(result(1, false)));
     assertThat(review(20)).isEqualTo(1);
   }
 
   @Test
   void tenThousandFlappingMembersCostLittleAndHoldUpNoOtherTenant() {
     int quiet = 20_000;
-    IntStream.rangeClosed(1, 10_000).forEach(key -> put(key % 10, key, true, host));
-    put(99, quiet, false, other);
+    IntStream.rangeClosed(1, 10_000).forEach(key -> put(key % 10, key, true, HOST));
+    results.put(HOST, IntSet.of());
+    put(99, quiet, false, OTHER);
     review(HostHealth.REVIEWS);
 
     int changes = 0;
     for (int i = 0; i < 100; i++) {
       boolean passes = i % 2 == 1;
       results.put(
-          host,
+          HOST,
           IntOpenHashSet.toSet(IntStream.rangeClosed(1, 10_000).map(key -> result(key, passes))));
-      results.put(other, IntSet.of(result(quiet, passes)));
+      results.put(OTHER, IntSet.of(result(quiet, passes)));
       changes += review(1);
       assertThat(down.contains(quiet)).isNotEqualTo(passes);
     }
@@ -151,10 +144,10 @@ class MemberHealthTest {
 
   @Test
   void aWideTenantWaitsForItsOwnReturnsOnly() {
-    put(1, 1, true, simulated);
+    put(1, 1, true, SIMULATED);
     review(HostHealth.REVIEWS - 1);
     health.charge(findings().getFirst(), 50_000);
-    put(2, 2, true, simulated);
+    put(2, 2, true, SIMULATED);
 
     review(4);
     assertThat(down).containsExactly(1);

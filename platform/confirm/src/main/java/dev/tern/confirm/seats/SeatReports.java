@@ -50,9 +50,14 @@ public final class SeatReports {
   private static final int LEAST_SEATS = 512;
 
   private record Word(
-      Replica from, long cluster, boolean driven, IntSet taken, long order, IntSet checks) {
+      Replica from,
+      long cluster,
+      boolean driven,
+      IntSet taken,
+      long order,
+      @Nullable IntSet checks) {
     Word(Replica from, long cluster, boolean driven, IntSet taken, long order) {
-      this(from, cluster, driven, taken, order, IntSet.of());
+      this(from, cluster, driven, taken, order, null);
     }
   }
 
@@ -161,13 +166,13 @@ public final class SeatReports {
     return new Hearing(List.copyOf(started.values()), others);
   }
 
-  /** The results of health checks, for those of the switches that have any. */
+  /** The results of health checks, for those of the switches that a replica reports on. */
   public Int2ObjectMap<IntSet> checksOn(IntCollection switches) {
     var found = new Int2ObjectOpenHashMap<IntSet>();
     switches.forEach(
         (int switchKey) -> {
           Word word = wordOn(switchKey);
-          if (word != null && !word.checks.isEmpty()) {
+          if (word != null && word.checks != null) {
             found.put(switchKey, word.checks);
           }
         });
