@@ -1,5 +1,5 @@
 #!/bin/sh
-# udhcpc calls this for the guest of first-guest.sh.
+# udhcpc calls this for the guests of the examples.
 [ "$1" = bound ] || exit 0
 ip link set "${interface:?}" mtu "${mtu:?}"
 ip address add "${ip:?}/${mask:?}" dev "$interface"
