@@ -15,12 +15,13 @@ PATHS = dict(
     security_group="security-groups",
     port="ports",
     floating_ip="floating-ips",
+    load_balancer="load-balancers",
     switch="switches",
     tenant="tenants",
     external_network="external-networks",
 )
-OWNED = ["network", "router", "subnet", "security_group", "port", "floating_ip"]
-COUNTS = dict(network=3, router=2, subnet=4, security_group=4, port=24, floating_ip=3)
+OWNED = ["network", "router", "subnet", "security_group", "port", "floating_ip", "load_balancer"]
+COUNTS = dict(network=3, router=2, subnet=4, security_group=4, port=24, floating_ip=3, load_balancer=2)
 
 
 def url(kind, tenant=None, name=None):

@@ -59,7 +59,7 @@ class Judge:
             if not mark:
                 self.check(
                     "each change is somebody's",
-                    revision == 1 or {"migrated_from", "down_switches"} & set(change["ops"][0]),
+                    revision == 1 or {"migrated_from", "down_switches", "found_down"} & set(change["ops"][0]),
                     change,
                 )
                 continue

@@ -4,7 +4,7 @@ import functools
 import ipaddress
 
 ANY = "?"  # A value that Tern chooses, and that no client was shown.
-OWNED = ["network", "router", "subnet", "security_group", "port", "floating_ip"]
+OWNED = ["network", "router", "subnet", "security_group", "port", "floating_ip", "load_balancer"]
 HIDDEN = (
     "switch",
     "ofport",
@@ -23,6 +23,7 @@ DEFAULTS = dict(
     router=dict(routes=[]),
     security_group=dict(rules=[]),
     port=dict(security_groups=[], filtered=True, enabled=True),
+    load_balancer=dict(listeners=[], members=[]),
     external_network=dict(mtu=1500, down_switches=[]),
 )
 KEPT = dict(
@@ -35,10 +36,12 @@ KEPT = dict(
     + ["instance_id", "project_id", "limits"],
 )
 SHOWN_IF_SET = "labels quota limits description locked dns_servers host_routes metadata allowed_address_pairs".split()
+SHOWN_IF_SET += ["draining_members"]
 REFS = dict(
     subnet=dict(network="network", router="router"),
     router=dict(external_network="external_network"),
     floating_ip=dict(external_network="external_network", port="port"),
+    load_balancer=dict(port="port", members="port"),
     external_network=dict(switches="switch", tenants="tenant"),
     port=dict(
         subnet="subnet",
@@ -62,6 +65,9 @@ META = (
     "gateway_switch",
     "add_rules",
     "remove_rules",
+    "add_members",
+    "remove_members",
+    "down_members",
 )
 UNKNOWN = (0, 504)
 net = functools.cache(ipaddress.ip_network)
@@ -130,6 +136,32 @@ def with_sources(port, names):
         **({"migrated_from": names[0]} if names else {}),
         **({"earlier_sources": names[1:]} if names[1:] else {}),
     }
+
+
+def with_members_edited(key, it, op):
+    members, unwanted = it.get("members", []), op.get("remove_members", [])
+    left = list(dict.fromkeys([m for m in members if m not in unwanted] + op.get("add_members", [])))
+    if set(unwanted) - set(members) or set(op.get("draining_members") or ()) - set(left):
+        raise Refused(404, key)
+    return dict(it, members=left, draining_members=[m for m in left if m in it.get("draining_members", ())])
+
+
+def down_members(it, before, port_now, port_before):
+    """The last two give a port by its name. Tern's own changes say whom it has found down."""
+
+    def held(balancer, port, name):
+        return "switch" not in port or not port.get("enabled", True) or name in balancer.get("draining_members", ())
+
+    def down(name):
+        if held(it, port_now(name), name):
+            return True
+        if "found_down" in it:
+            return name in it["found_down"]
+        if before and name in before["members"] and port_before(name) and not held(before, port_before(name), name):
+            return name in before["down_members"]
+        return bool(before) and "health_check" in it
+
+    return [name for name in it["members"] if down(name)]
 
 
 def apply(state, ops, revision, deleted, shown=lambda key: {}):
@@ -214,6 +246,8 @@ def apply(state, ops, revision, deleted, shown=lambda key: {}):
             it["rules"] = [rule for rule in it.get("rules", []) if rule not in op.get("remove_rules", [])]
             for rule in op.get("add_rules", []):
                 it["rules"] += [rule] * (rule not in it["rules"])
+        if kind == "load_balancer":
+            it = with_members_edited(key, it, op)
         if op.get("ip") or op.get("gateway_ip"):
             pinned.add(key)
         if kind == "port":
@@ -257,6 +291,10 @@ def apply(state, ops, revision, deleted, shown=lambda key: {}):
     for key, it in everything("port") if renewed else ():  # A new switch of the name ends a migration's tail.
         if sources(it) and {*sources(it), it.get("switch")} & renewed:
             put(key, with_sources(it, [s for s in sources(it) if not {s, it.get("switch")} & renewed]))
+    for tenant in {k[1] for k in reached if k[0] == "port"}:
+        for key, it in list(new[tenant].items()):
+            if any(("port", tenant, name) in reached for name in it.get("members", ())):
+                put(key, it)
     for key in list(reached):
         if get(key) is None:
             continue
@@ -289,6 +327,14 @@ def apply(state, ops, revision, deleted, shown=lambda key: {}):
                 else []
             )
             it = with_sources(it, [s for s in may if s in sources(it) and s != it.get("migrating_to")])
+        if kind == "load_balancer":
+            it["down_members"] = down_members(
+                it,
+                before,
+                lambda name: get(("port", key[1], name)) or {},
+                lambda name: ("port", key[1], name) not in fresh and old(("port", key[1], name)),
+            )
+            it.pop("found_down", None)
         for k in SHOWN_IF_SET:
             if not it.get(k, True):
                 del it[k]
@@ -338,6 +384,14 @@ def violations(state, before, reached):
                         yield "overlap", key, other
             elif key[0] == "floating_ip" and "port" in it:
                 claims = [("floats", it["port"])]
+            elif key[0] == "load_balancer":
+                ports = [part.get(("port", tenant, name), {}) for name in [it["port"], *it["members"]]]
+                networks = {part.get(("subnet", tenant, port.get("subnet")), {}).get("network") for port in ports}
+                if "switch" in ports[0] or it["port"] in it["members"] or len(networks) > 1:
+                    yield "balancer", key
+                for each in it["listeners"]:
+                    claims.append(("listens", it["port"], each["protocol"], each["port"]))
+                    claims += [("serves", name, each["protocol"], each["target_port"]) for name in it["members"]]
             for claim in claims:
                 if claim in taken and claim[-1] != ANY:
                     yield "taken", key, claim

@@ -39,6 +39,16 @@ class Traffic(Client):
         def rules(n):
             return [self.rule(rng, tenant) for _ in range(rng.randrange(n))]
 
+        def listeners():
+            ports = rng.sample(range(80, 84), rng.randrange(3))
+            return [dict(protocol=rng.choice(["tcp", "udp"]), port=port, target_port=8000 + port) for port in ports]
+
+        def members(n):
+            return [pick("port") for _ in range(rng.randrange(n))]
+
+        def some_members():
+            return [each for each in was.get("members", []) if r() < 0.3]
+
         makers = dict(
             network=dict(mtu=lambda: rng.choice([1400, 1450, 9000])),
             router=dict(
@@ -72,9 +82,17 @@ class Traffic(Client):
                 ],
             ),
             floating_ip=dict(external_network=lambda: rng.choice(["x0", "x0", "x0", "x1"]), port=lambda: pick("port")),
+            load_balancer=dict(
+                port=lambda: "vip" if r() < 0.9 else pick("port"),
+                listeners=listeners,
+                members=lambda: members(5),
+                draining_members=some_members,
+                health_check=lambda: dict(protocol="http", port=80, path="/%d" % rng.randrange(2)),
+            ),
             tenant=dict(),
         )[kind]
         required = dict(subnet=["network", "cidr"], port=["subnet"], floating_ip=["external_network"]).get(kind, [])
+        required += ["port", "members", "listeners"] * (kind == "load_balancer")
         makers.update(
             labels=lambda: {k: rng.choice(["1", "2"] + [None] * (not put)) for k in rng.sample("abc", 2)},
             description=lambda: "d%d" % rng.randrange(3),
@@ -102,6 +120,8 @@ class Traffic(Client):
         if kind == "security_group" and not put and r() < 0.7:
             had = was.get("rules") or rules(3)
             return dict(add_rules=rules(3), remove_rules=rng.sample(had, min(len(had), rng.randrange(3))))
+        if kind == "load_balancer" and not put and r() < 0.5:
+            return dict(add_members=members(3), remove_members=some_members())
         chosen = (
             [k for k in makers if k in required or r() < (0.8 if k in ("router", "external_network", "port") else 0.25)]
             if put
@@ -112,13 +132,13 @@ class Traffic(Client):
             if not put
             and r() < 0.1
             and k not in ("subnet", "network", "cidr", "ip", "mac")
-            and (kind, k) != ("floating_ip", "external_network")
+            and (kind, k) not in (("floating_ip", "external_network"), ("load_balancer", "port"))
             else makers[k]()
             for k in chosen
         }
 
     def op(self, rng, tenant, role):
-        kind = "port" if role == "compute" else rng.choices(OWNED + ["tenant"], [4, 6, 12, 12, 55, 8, 2])[0]
+        kind = "port" if role == "compute" else rng.choices(OWNED + ["tenant"], [4, 6, 12, 12, 55, 8, 8, 2])[0]
         verb = (
             "patch"
             if role == "compute"
@@ -154,6 +174,7 @@ class Traffic(Client):
                 dict(t, kind="security_group", name="sg0"),
                 dict(t, kind="router", name="r0", external_network="x0"),
                 dict(t, kind="subnet", name="s0", network="n0", router="r0", cidr="10.0.0.0/24"),
+                dict(t, kind="port", name="vip", subnet="s0"),
             ],
             plain=True,
         )

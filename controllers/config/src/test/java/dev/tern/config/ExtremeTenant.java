@@ -2,8 +2,10 @@ package dev.tern.config;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.tern.config.field.Limits;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Operation;
+import dev.tern.model.LoadBalancer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -68,7 +70,7 @@ public final class ExtremeTenant {
     int few = Math.min(n, 30);
     int salt = random.nextInt(1, 100);
     Request request =
-        switch (random.nextInt(27)) {
+        switch (random.nextInt(30)) {
           case 0 ->
               repeat("create ports", n, i -> port(name(20_000 + 100 * salt + i), i + salt, false));
           case 1 -> repeat("delete ports", Math.min(n, ports), i -> "delete " + portName(i));
@@ -140,6 +142,14 @@ public final class ExtremeTenant {
           case 22 ->
               patchPorts(
                   "name guests", n, i -> "instance_id: 'i', hostname: 'h" + (salt + i) + "'");
+          case 27, 28 -> balancers(2 * few, salt);
+          case 29 ->
+              repeat(
+                  "drain a member",
+                  few,
+                  i ->
+                      "patch load_balancer t/b%d {draining_members: ['%s']}"
+                          .formatted(i, name(salt % Math.min(ports, LoadBalancer.SLOTS))));
           default -> replace("tenant t {cascade: true}", create().ops.toArray(String[]::new));
         };
     if (random.nextInt(5) > 0) {
@@ -148,6 +158,23 @@ public final class ExtremeTenant {
     var failing = new ArrayList<>(request.ops);
     failing.add("put port t/last {subnet: 'missing'}");
     return new Request(request.kind + ", and fail", failing);
+  }
+
+  private Request balancers(int count, int salt) {
+    var members = each(Math.min(ports, LoadBalancer.SLOTS), i -> "'" + name(i) + "'");
+    var ops = new ArrayList<>(List.of("put port t/address {subnet: 's0'}"));
+    for (int i = 0; i < count; i++) {
+      int first = 200 * i + salt;
+      ops.add(
+          "put load_balancer t/b%d {port: 'address', health_check: {}, members: %s, listeners: %s}"
+              .formatted(
+                  i,
+                  members,
+                  each(
+                      salt % 2 == 0 ? 1 : Limits.LISTENERS,
+                      k -> "{protocol: 'tcp', port: " + (first + k) + "}")));
+    }
+    return new Request("balance", ops);
   }
 
   private static Request replace(String what, String... puts) {

@@ -30,7 +30,7 @@ public final class RandomChanges {
    *
    * @param switchChurn whether switches are also deleted, registered again and given other tunnel
    *     addresses
-   * @param guests whether there are migrations, address pairs, DHCP options and ways out
+   * @param guests whether there are migrations, address pairs, DHCP options, balancers and ways out
    */
   public record Shape(
       int switches, int tenants, int portsPerTenant, boolean switchChurn, boolean guests) {
@@ -101,6 +101,10 @@ public final class RandomChanges {
       putTenant(ops, tenant);
       return;
     }
+    if (shape.guests && chance(10)) {
+      balance(ops, tenant);
+      return;
+    }
     if (shape.guests && chance(45)) {
       serveGuests(ops, tenant);
       return;
@@ -136,6 +140,35 @@ public final class RandomChanges {
       churnSwitch(ops, random.nextInt(shape.switches));
     } else {
       putPort(ops, tenant);
+    }
+  }
+
+  private void balance(ArrayNode ops, String tenant) {
+    String name = existing(Kind.LOAD_BALANCER, tenant);
+    switch (random.nextInt(8)) {
+      case 0, 1 -> {
+        op(ops, "put", Kind.PORT, tenant, "address").put("subnet", "subnet-0");
+        ObjectNode balancer =
+            op(ops, "put", Kind.LOAD_BALANCER, tenant, fresh(Kind.LOAD_BALANCER))
+                .put("port", "address");
+        balancer
+            .putArray("members")
+            .add(existing(Kind.PORT, tenant))
+            .add(existing(Kind.PORT, tenant));
+        ArrayNode listeners = balancer.putArray("listeners");
+        for (String protocol : List.of("tcp", "udp")) {
+          listeners.addObject().put("protocol", protocol).put("port", 80 + random.nextInt(9));
+        }
+        if (chance(50)) {
+          balancer.putObject("health_check").put("path", chance(50) ? "/up" : null);
+        }
+      }
+      case 2 -> op(ops, "delete", Kind.LOAD_BALANCER, tenant, name);
+      default ->
+          op(ops, "patch", Kind.LOAD_BALANCER, tenant, name)
+              .putArray(
+                  pick(List.of("add_members", "remove_members", "draining_members", "found_down")))
+              .add(existing(Kind.PORT, tenant));
     }
   }
 
