@@ -68,6 +68,7 @@ clean_up() {
 
 ./tern apply -f examples/balanced.yaml --wait >/dev/null
 trap clean_up EXIT
+trap 'exit 1' INT TERM
 
 boot db db db 30 'ip: 10.0.3.10'
 serve db

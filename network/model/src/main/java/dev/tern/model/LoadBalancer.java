@@ -124,6 +124,16 @@ public record LoadBalancer(
     /** Stands for the target port of the first listener for TCP. */
     public static final int TARGET = 0;
 
+    public int portAmong(List<Listener> listeners) {
+      return port != TARGET
+          ? port
+          : listeners.stream()
+              .filter(each -> each.protocol.equals(Protocol.TCP))
+              .findFirst()
+              .orElseThrow()
+              .targetPort;
+    }
+
     public void writeTo(ByteBuf out) {
       Wire.writeString(out.writeShort(port), path);
     }

@@ -11,6 +11,7 @@ import static dev.tern.pipeline.core.Packets.unsigned;
 import dev.tern.model.Instance;
 import dev.tern.model.Port;
 import dev.tern.model.Subnet;
+import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -113,15 +114,26 @@ final class GuestServices {
             instance.project());
     return Table.FROM_SERVICES
         .rule(
+            0,
             IP.with(IP_DST, alias),
-            set(IP_SRC, unsigned(subnet.services().ipOrDefault())),
-            set(IP_DST, unsigned(port.ip())),
-            set(MatchField.ETH_SRC, Packets.GATEWAY_MAC),
-            set(MatchField.ETH_DST, port.mac()),
-            Register.choose(port, here),
-            Table.DELIVER.call(),
+            toGuest(
+                subnet.services().ipOrDefault(),
+                port.ip(),
+                port.mac(),
+                Register.choose(port, here)),
             served.note())
         .withCookie(alias);
+  }
+
+  /** Hands a packet from the device to a port, as if it came from the source. */
+  static List<Action> toGuest(int source, int ip, long mac, Action choosePort) {
+    return List.of(
+        set(IP_SRC, unsigned(source)),
+        set(IP_DST, unsigned(ip)),
+        set(MatchField.ETH_SRC, Packets.GATEWAY_MAC),
+        set(MatchField.ETH_DST, mac),
+        choosePort,
+        Table.DELIVER.call());
   }
 
   /** A port's rule in the {@link AddressBook}, with its name if it has one. */

@@ -20,7 +20,11 @@ record LoadBalancerRecipe(LoadBalancer balancer) implements Recipe {
 
   @Override
   public List<Source> reads() {
-    return List.of(new Source(Kind.SUBNET, balancer.address().subnet()));
+    return Stream.concat(
+            Stream.of(balancer.address()), balancer.members().stream().map(Member::end))
+        .map(end -> new Source(Kind.SUBNET, end.subnet()))
+        .distinct()
+        .toList();
   }
 
   @Override
@@ -58,10 +62,13 @@ record LoadBalancerRecipe(LoadBalancer balancer) implements Recipe {
   @Override
   public List<UniversalRule> localRules(Site site, List<Fact> facts) {
     List<Rule> rules = new ArrayList<>();
+    List<Source> subnets = reads();
     for (Member member : balancer.members()) {
       for (Port.Binding seat : member.seats()) {
         if (balancer.enabled() && seat.switchKey() == site.switchKey()) {
           rules.addAll(Balancing.wayBack(balancer, member, seat));
+          Fact subnet = facts.get(subnets.indexOf(new Source(Kind.SUBNET, member.end().subnet())));
+          rules.addAll(HealthChecks.of(balancer, member.end(), seat, (Segment) subnet));
         }
       }
     }
@@ -81,7 +88,10 @@ record LoadBalancerRecipe(LoadBalancer balancer) implements Recipe {
             .values()
             .stream()
             .reduce(0L, Math::max);
-    return (int) mostOnOneSwitch * (1 + 2 * families() * balancer.listeners().size());
+    return (int) mostOnOneSwitch
+        * (1
+            + (balancer.check() == null ? 0 : HealthChecks.PER_MEMBER)
+            + 2 * families() * balancer.listeners().size());
   }
 
   private Stream<Port.Binding> seats() {

@@ -79,7 +79,8 @@ public final class EveryFeature {
             'members':['c','d'],'listeners':[{'protocol':'tcp','port':80,'target_port':81},
              {'protocol':'udp','port':53}]}]""",
           """
-          [{'op':'patch','kind':'load_balancer','tenant':'t','name':'lb','members':['d']}]""");
+          [{'op':'patch','kind':'load_balancer','tenant':'t','name':'lb','members':['d'],
+            'health_check':{'path':'/up'}}]""");
 
   public static final List<String> CHANGES =
       Stream.of(IPV4, IPV6, BALANCERS).flatMap(List::stream).toList();

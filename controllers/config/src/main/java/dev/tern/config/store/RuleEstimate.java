@@ -41,7 +41,7 @@ public final class RuleEstimate {
   private static final int SHARED_PER_MEMBER = 2;
   private static final int LOCAL_PER_MEMBER = 1;
   private static final int LOCAL_PER_TARGET = 4;
-  private static final int LOCAL_PER_CHECK = 3;
+  private static final int LOCAL_PER_CHECK = 4;
   private static final int PER_GROUP6 = 5;
   private static final int LOCAL_PER_IP6 = 2;
   private static final int SHARED_PER_CIDR6 = 4;

@@ -77,6 +77,46 @@ class ServicesTest {
   }
 
   @Test
+  void eachMemberOfABalancerIsJudgedByItsOwnAnswersToAHealthCheck() {
+    patchSubnet("blue", "a", "'router':null,'metadata':false,'dns_domain':null");
+    Vm red = site.vm("red", "web", "10.0.1.2", "hv-0");
+    Vm blue = site.vm("blue", "web", "10.0.1.2", "hv-0");
+    for (String tenant : List.of("red", "blue")) {
+      site.install(
+          """
+          {'op':'put','kind':'port','tenant':'%1$s','name':'vip','subnet':'a'},
+          {'op':'put','kind':'load_balancer','tenant':'%1$s','name':'tcp','port':'vip',
+           'members':['web'],'health_check':{'port':8080}},
+          {'op':'put','kind':'load_balancer','tenant':'%1$s','name':'http','port':'vip',
+           'members':['web'],'health_check':{'path':'/%1$s'},
+           'listeners':[{'protocol':'tcp','port':80,'target_port':8080}]}"""
+              .formatted(tenant));
+    }
+
+    String serve = "python3 " + MOCKS.replace("mocks.py", "member.py") + " 8080 /blue";
+    int server = blue.start(serve);
+    awaitUp("blue/http", "blue/tcp");
+    red.start(serve);
+    blue.run("kill " + server);
+    awaitUp("red/tcp");
+  }
+
+  /** Waits until just these balancers have no member that is down. */
+  private static void awaitUp(String... balancers) {
+    Site.await(
+        "only " + List.of(balancers) + " are up",
+        () ->
+            site.client()
+                .get("/v1/resources?kind=load_balancer")
+                .get("items")
+                .valueStream()
+                .filter(each -> each.get("down_members").isEmpty())
+                .map(each -> each.get("tenant").asString() + "/" + each.get("name").asString())
+                .toList()
+                .equals(List.of(balancers)));
+  }
+
+  @Test
   void twinsOfTwoTenantsEachGetTheirOwnWithEveryControllerDown() {
     Vm red = guest("red", "web", "10.0.1.2", "hv-0");
     assertThat(instanceOf(red)).as("the first request after up").isEqualTo("red-web");
