@@ -33,10 +33,10 @@ class RulesVersionTest {
 
     DHCP("6a330f345746151f", Table.LEASE, Table.DHCP, Table.MTU),
 
-    METADATA_AND_NAMES("9e5079fe54f8e57b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
+    METADATA_AND_NAMES("eefbe871502ccbca", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "abc9149c02701e9f",
+        "31f7173ce8150afc",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
