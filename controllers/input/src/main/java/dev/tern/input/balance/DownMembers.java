@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,6 +38,9 @@ import java.util.stream.Stream;
  */
 public final class DownMembers implements Consumer<Group> {
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** Between two changes. A burst would be one large bundle, behind which others wait. */
+  private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private record Patch(Finding finding, Operation op, int switches) {}
 
@@ -113,10 +117,19 @@ public final class DownMembers implements Consumer<Group> {
         .thenComposeAsync(
             patches ->
                 CompletableFuture.allOf(
-                    patches.stream()
-                        .map(patch -> submit(patch, changes))
+                    IntStream.range(0, patches.size())
+                        .mapToObj(
+                            i ->
+                                after(i * GAP_NANOS)
+                                    .thenCompose(_ -> submit(patches.get(i), changes)))
                         .toArray(CompletableFuture[]::new)),
             loop);
+  }
+
+  private CompletableFuture<Boolean> after(long nanos) {
+    var due = new CompletableFuture<Boolean>();
+    loop.schedule(nanos, () -> due.complete(true));
+    return due;
   }
 
   /** None if the balancer has changed since it was judged. */
