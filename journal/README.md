@@ -47,6 +47,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [batching](batching.md) | Groups closed by load, against one change each and a timer; a rest that grows with load and shards |
 | [pace](pace.md) | A rest between groups that wide changes skip; the apply thread at high rates |
 | [pipeline](pipeline.md) | Two span-wide rules for each port; revoking connections without a flush |
+| [balancer-members](balancer-members.md) | A record that repeats its ports; checks from the gateway's address; rationing only returns |
 | [metadata-and-names](metadata-and-names.md) | One device and an alias for each port; names as notes in the rules; a second process that the agent keeps |
 | [remote-groups](remote-groups.md) | An address book, against conjunctions and expansion |
 | [incremental-compiler](incremental-compiler.md) | Keeping resources and no rules |
