@@ -22,6 +22,7 @@ Measured at the receiver's interface for 20 s, after a restart of Open vSwitch, 
 | the same beside a limit in bytes | 998 |
 
 An earlier run counted what the receiving program read, and found 111 and 157 packets a second, and 871 kbit/s of payload in. That program was probably starved. High rates were not tried.
+A later run, with the filter below, gave 2,013, 958, 1,000 and 1,000.
 
 ## Floods
 
@@ -39,4 +40,26 @@ That last one had three runs, all under emulation on an overloaded machine:
 | Beside a cluster | No cap was reported, and after 20 s all three switches stopped answering. The cause is not known |
 | The same again | Capped after 9 s at 1,531, and after 15 s at 339. The other tenant got a ping through, and then still lost one of its checks |
 
-No such cap can cover a flood's first seconds. The patch also asks `ovs-vswitchd` for the count of losses, on a thread with other chores. A next attempt should ask the kernel, from a thread of its own.
+No such cap can cover a flood's first seconds.
+
+### A filter on the queue
+
+Every cap acts on the interface, where nothing tells a miss from a cached packet. But each queue is a netlink socket, and the kernel runs a socket's filter before it queues a message.
+So the agent borrows the switch's sockets by `pidfd_getfd`, and attaches an eBPF program that reads the miss's interface, or its VNI.
+
+| Question | Chosen | Rejected, without being built |
+| --- | --- | --- |
+| Where to act? | The socket's filter | Queues for each port, set behind the switch's back. It writes a dummy queue into the actions of ARP and pings, and every `ovs-dpctl` sets the mode back |
+| How much may a sender have? | Less than the room that is left | A rate. It depends on the machine, and any rate fills the queue of a switch that stalls. A fixed share, which a few floods together use up |
+| How does the filter know the room? | It counts down, and the agent corrects it from `/proc/net/netlink`: every 20 ms while misses come, and not at all otherwise | Reading the socket's own count, which needs the kernel's layout and a helper that only GPL programs may call |
+| What if the agent hangs? | The filter admits everything after 1 s | Going on, which would soon stop all new flows |
+
+**A wrong guess** was that half a queue is harmless. Nothing was lost, but a flood kept 4 MB waiting, another tenant's gateway ping took up to 2.4 s under emulation, and two of three tests ran out of patience.
+So the room that is offered now halves while a backlog stands, down to 1/32 of the queue. The flood then kept about 0.2 MB, the slowest of 24 pings took 93 ms, and the three tests passed. That is one run of each, on a shared machine.
+
+A test that purged the cache in a flood ended `ovs-vswitchd`. Its log was not kept. Upstream has since fixed a race there, which a bare switch with no filter logs too.
+
+**Cost.** The agent wakes ten times a second on a kernel datapath. A burst from one sender loses packets at half a queue where it did at a whole one: by the filter's count, after about 2,500 small misses with a queue of 8 MB.
+While the agent is stopped, the room is not given back for up to that 1 s. Rates on real hardware were not measured.
+
+**What stays.** All that comes through one uplink is one sender. Networks whose keys agree in their low 11 bits are one too. A flood still takes CPU from the switch, and room in its cache.

@@ -10,7 +10,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
-- [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
@@ -120,6 +119,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [floating-ip-without-a-way-out](floating-ip-without-a-way-out.md): A floating IP let packets in after its router had lost its way out
 - [floating-ips-not-counted](floating-ips-not-counted.md): Floating IPs' rules were never counted against their gateway
 - [flood-behind-the-bulk-lane-is-refused-late](flood-behind-the-bulk-lane-is-refused-late.md): In an overload, a controller that had room took 4.5 s to refuse
+- [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
 - [flow-outlives-its-floating-ip](flow-outlives-its-floating-ip.md): A guest with no egress rule went on through its router's address when its floating IP was deleted
 - [forced-drain-leaves-arriving-port](forced-drain-leaves-arriving-port.md): `drain --force` left a port that was migrating to the switch, and exited with 0
 - [forged-source-passes-closed-group](forged-source-passes-closed-group.md): A forged source from outside took datagrams through a closed group

@@ -1,6 +1,6 @@
 # On the kernel datapath, one guest's flood stops other tenants' new flows
 
-Status: open
+Status: fixed
 
 **Found by** the forwarding tests, under emulation.
 
@@ -10,8 +10,6 @@ Status: open
 not fit (`dpif_netlink_recv_cpu_dispatch` in `dpif-netlink.c`). `dpif_netlink_open` asks for that mode whenever the kernel has it, with no setting, and still does in 3.7.
 The loss comes before any rule is consulted.
 
-**Fix.** None in the rules. [Meters](../ordinary-hypervisors.md#meters) were tried: they cannot stop packets of new kinds, and they broke `ovs-ctl restart`.
-Policing the interface comes early enough. A port's `egress_kpps` does that, but caps the guest's allowed traffic too, so it is left to the operator.
-[A cap that lasts only while a guest floods](../limits.md#floods) was tried, and not shown to work.
+**Fix.** The agent puts a socket filter on each queue, which admits a miss only while its sender holds less than the room that is left. [The journal](../limits.md#floods) has what was tried before.
 
-**Test.** `NoisyNeighbourTest.onTheKernelAFloodStopsNoOtherTenantsNewFlows`, in `tools/kernel-test`, is expected to fail. It pauses the switch while the bully sends, so the queue fills on any machine.
+**Test.** `NoisyNeighbourTest.onTheKernelAFloodStopsNoOtherTenantsNewFlows` and its twin for the tunnel, in `tools/kernel-test`, and `MissQueueTest`. The first pauses the switch while the bully sends, so the queue fills on any machine.

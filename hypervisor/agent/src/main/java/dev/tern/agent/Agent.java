@@ -3,6 +3,7 @@ package dev.tern.agent;
 import dev.tern.agent.answer.Responder;
 import dev.tern.agent.count.Counters;
 import dev.tern.agent.map.Binder;
+import dev.tern.agent.misses.MissQueues;
 import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
@@ -54,6 +55,7 @@ public final class Agent {
     start("zones", zones);
     start("upkeep", upkeep);
     start("answers", new Responder(ovs, uplinks::needed, binder::knowsGuests, database::onKernel));
+    start("misses", new MissQueues(ovs, database::onKernel, complaints));
     start("services", new ServiceKeeper(ovs, database, complaints));
     start("counters", new Counters(ovs, database, complaints));
     start("tunnel", new TunnelProbe(ovs, database, binder::called, complaints));

@@ -81,7 +81,7 @@ final class Reopener {
   private boolean heard(int ifindex) {
     try (Stream<String> sockets = Files.lines(PACKET_SOCKETS)) {
       // Others may listen too, such as tcpdump. They count only if the switch cannot be seen.
-      Set<String> own = ovs.openFiles();
+      var own = ovs.openFiles().stream().map(LocalSwitch.OpenFile::name).toList();
       return sockets
           .map(line -> line.split(" +", -1))
           .filter(socket -> socket[4].equals(Integer.toString(ifindex)))

@@ -11,9 +11,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -102,21 +100,29 @@ public record LocalSwitch(Path folder, String bridge) {
     return name.startsWith("ovs-vswitchd.") && name.endsWith(".ctl");
   }
 
-  /** What {@code ovs-vswitchd} has open, as /proc names it. Empty if it runs in a container. */
-  public Set<String> openFiles() throws IOException {
-    Set<String> names = new HashSet<>();
+  /** Its name is that in /proc. */
+  public record OpenFile(long process, int descriptor, String name) {}
+
+  /** What {@code ovs-vswitchd} has open. Empty if it runs in a container. */
+  public List<OpenFile> openFiles() throws IOException {
+    List<OpenFile> open = new ArrayList<>();
     try (DirectoryStream<Path> sockets =
         Files.newDirectoryStream(folder, LocalSwitch::isControlSocket)) {
       for (Path socket : sockets) {
         Path process = Path.of("/proc", socket.getFileName().toString().split("\\.", -1)[1]);
         if (target(process.resolve("exe")).contains("ovs-vswitchd")) {
           try (Stream<Path> files = Files.list(process.resolve("fd"))) {
-            files.map(LocalSwitch::target).forEach(names::add);
+            files.forEach(
+                file -> open.add(new OpenFile(number(process), number(file), target(file))));
           }
         }
       }
     }
-    return names;
+    return open;
+  }
+
+  private static int number(Path inProc) {
+    return Integer.parseInt(inProc.getFileName().toString());
   }
 
   private static String target(Path link) {

@@ -6,8 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
 import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
@@ -48,10 +46,14 @@ class NoisyNeighbourTest {
   }
 
   private void assertQuietTenantWorks() {
+    assertQuietTenantCalls(80);
+  }
+
+  private void assertQuietTenantCalls(int service) {
     client.run("ip neighbour flush dev eth0");
     assertThat(client.pings(client.port().gateway(), 56)).isTrue();
     for (String protocol : List.of("tcp", "udp")) {
-      assertThat(client.connect(protocol, server, 80).backwards().carries(100)).isTrue();
+      assertThat(client.connect(protocol, server, service).backwards().carries(100)).isTrue();
     }
   }
 
@@ -160,23 +162,40 @@ class NoisyNeighbourTest {
   /** The kernel queues every port's cache misses together. */
   @Test
   @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  @KnownBug("flood-stops-other-tenants-new-flows")
   void onTheKernelAFloodStopsNoOtherTenantsNewFlows() {
     assertQuietTenantWorks();
     assertThat(bully.pings(bully.port().gateway(), 56)).isTrue();
-    assertThat(passesBehind(10)).isTrue();
-    boolean passed = passesBehind(20_000);
-    KnownBugs.demand(() -> assertThat(passed).isTrue());
+    assertThat(passesBehind(10, bully, bully.port().gateway())).isTrue();
+    assertThat(passesBehind(20_000, bully, bully.port().gateway())).isTrue();
+    site.restart("hv-0");
+    Pause.sleep(Duration.ofSeconds(4)); // The agent looks for new queues every 2 s.
+    assertQuietTenantWorks();
+    assertThat(bully.pings(bully.port().gateway(), 56)).isTrue();
+    assertThat(passesBehind(20_001, bully, bully.port().gateway())).as("after a restart").isTrue();
   }
 
-  /** The switch is paused meanwhile, so the bully outruns it on any machine. */
-  private boolean passesBehind(int misses) {
+  @Test
+  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  void onTheKernelAFloodThroughTheTunnelStopsNoOtherNetworksNewFlows() {
+    Vm target = site.vm("loud", "target", "10.0.1.3", "hv-0", ALL_IN);
+    bully = site.vm("loud", "far", "10.0.1.4", "hv-1", ALL_OUT);
+    client = site.vm("quiet", "far", "10.0.1.4", "hv-1", ALL_OUT);
+    server = site.vm("quiet", "near", "10.0.1.5", "hv-0", ALL_IN);
+    assertQuietTenantWorks();
+    assertThat(bully.pings(target)).isTrue();
+    assertThat(passesBehind(20_000, bully, target.port().ip())).isTrue();
+  }
+
+  /** The switch is paused meanwhile, so the flood outruns it on any machine. */
+  private boolean passesBehind(int misses, Vm from, String to) {
     String text = "behind-" + misses;
     site.forgetCachedVerdicts();
     server.overheard();
     site.rack().call("signal_switch", "hv-0", "SIGSTOP");
     try {
-      sendOnFirstCore(bully, bully.port().gateway(), text, misses);
+      // This has the client's own switch cache the flow, if that is another.
+      sendOnFirstCore(client, server.port().ip(), "early", 3);
+      sendOnFirstCore(from, to, text, misses);
       sendOnFirstCore(client, server.port().ip(), text, 1);
     } finally {
       site.rack().call("signal_switch", "hv-0", "SIGCONT");
@@ -273,7 +292,6 @@ class NoisyNeighbourTest {
     assertThat(rate.get(unit).asDouble()).isCloseTo(limit, withinPercentage(10));
   }
 
-  /** On the kernel datapath only cached flows are safe. */
   private void assertQuietTenantOutlasts(List<byte[]> frames) {
     Connection cached = client.connect("tcp", server, 22);
     assertThat(cached.ways()).allMatch(way -> way.carries(100));
@@ -283,17 +301,18 @@ class NoisyNeighbourTest {
           for (int i = 0; i < 20; i++) {
             assertThat(cached.ways()).allMatch(way -> way.carries(100));
           }
-          if (!Rack.KERNEL) {
-            assertQuietTenantWorksWithNothingCached();
-          }
+          assertQuietTenantWorksWithNothingCached();
         });
     assertQuietTenantWorks();
   }
 
+  /** Open vSwitch 3.1 can die if the kernel's cache is purged during a flood. */
   private void assertQuietTenantWorksWithNothingCached() {
     for (int i = 0; i < 5; i++) {
-      site.forgetCachedVerdicts();
-      assertQuietTenantWorks();
+      if (!Rack.KERNEL) {
+        site.forgetCachedVerdicts();
+      }
+      assertQuietTenantCalls(81 + i);
     }
   }
 }

@@ -1,0 +1,147 @@
+package dev.tern.agent.misses;
+
+import static dev.tern.agent.misses.Bpf.ADD;
+import static dev.tern.agent.misses.Bpf.AND;
+import static dev.tern.agent.misses.Bpf.EQUAL;
+import static dev.tern.agent.misses.Bpf.GREATER;
+import static dev.tern.agent.misses.Bpf.MOVE;
+import static dev.tern.agent.misses.Bpf.SUBTRACT;
+import static dev.tern.agent.misses.Bpf.U16;
+import static dev.tern.agent.misses.Bpf.U32;
+import static dev.tern.agent.misses.Bpf.U64;
+import static dev.tern.agent.misses.Bpf.UNEQUAL;
+
+/**
+ * The socket filter of one queue. It admits a miss while its sender has taken less than the room
+ * that is left. So one sender gets half, and however many flood, some room remains for the next. A
+ * sender is an interface, or a network behind the tunnel. All but misses pass untouched.
+ */
+final class FairFilter {
+  /** In the memory that it shares with the agent: the bytes that the queue still takes. */
+  static final int ROOM = 0;
+
+  /** The {@link System#nanoTime} after which it admits everything, since the agent is gone. */
+  static final int VALID_UNTIL = 8;
+
+  /** What each sender has taken since the room was measured. */
+  static final int ACCOUNTS = 16;
+
+  private static final int ACCOUNTS_OF_A_KIND = 2048;
+  static final int BYTES = ACCOUNTS + 2 * ACCOUNTS_OF_A_KIND * Long.BYTES;
+
+  /** The kernel charges a queue no more than twice a message's length and this. */
+  private static final int OVERHEAD = 1024;
+
+  /** In a netlink message. Both are 0 unless it answers a request. */
+  private static final int SEQUENCE_AND_PORT = 8;
+
+  private static final int FIRST_ATTRIBUTE = 24;
+  private static final int PACKET_ATTR_KEY = 2;
+  private static final int KEY_ATTR_IN_PORT = 3;
+  private static final int KEY_ATTR_TUNNEL = 16;
+  private static final int ATTRIBUTES_SEARCHED = 6;
+  private static final int HEADER = 4;
+
+  private static final int KTIME_GET_NS = 5;
+  private static final int SKB_LOAD_BYTES = 26;
+
+  private static final int MESSAGE = 6;
+  private static final int SHARED = 7;
+  private static final int AT = 8;
+  private static final int ACCOUNT = 9;
+  private static final int STACK = 10;
+
+  /** Where on the stack the message's bytes are read to. */
+  private static final int READ = -16;
+
+  private final Bpf code = new Bpf();
+
+  private FairFilter() {}
+
+  static long[] program(Linux.Descriptor shared) {
+    var filter = new FairFilter();
+    filter.passWhatIsNoMiss(shared);
+    filter.findSender();
+    filter.charge();
+    return filter.code.assemble();
+  }
+
+  private void passWhatIsNoMiss(Linux.Descriptor shared) {
+    code.registers(MOVE, MESSAGE, 1);
+    code.valueOf(SHARED, shared);
+    code.constant(MOVE, AT, SEQUENCE_AND_PORT);
+    read();
+    code.load(U64, 1, STACK, READ);
+    code.ifConstant(1, UNEQUAL, 0, "admit");
+    code.constant(MOVE, AT, FIRST_ATTRIBUTE);
+    readType();
+    code.ifConstant(1, UNEQUAL, PACKET_ATTR_KEY, "admit");
+  }
+
+  private void findSender() {
+    code.constant(ADD, AT, HEADER);
+    for (int i = 0; i < ATTRIBUTES_SEARCHED; i++) {
+      readType();
+      code.ifConstant(1, EQUAL, KEY_ATTR_TUNNEL, "network");
+      code.ifConstant(1, EQUAL, KEY_ATTR_IN_PORT, "interface");
+      code.load(U16, 1, STACK, READ);
+      code.constant(ADD, 1, HEADER - 1);
+      code.constant(AND, 1, -HEADER);
+      code.registers(ADD, AT, 1);
+    }
+    code.jump("admit");
+
+    // The tunnel's first attribute is its id, of 64 bits.
+    code.label("network");
+    code.load(U16, ACCOUNT, STACK, READ + 2 * HEADER + Long.BYTES - Short.BYTES);
+    code.fromBigEndian16(ACCOUNT);
+    code.constant(AND, ACCOUNT, ACCOUNTS_OF_A_KIND - 1);
+    code.constant(ADD, ACCOUNT, ACCOUNTS_OF_A_KIND);
+    code.jump("charge");
+
+    code.label("interface");
+    code.load(U32, ACCOUNT, STACK, READ + HEADER);
+    code.constant(AND, ACCOUNT, ACCOUNTS_OF_A_KIND - 1);
+  }
+
+  private void charge() {
+    code.label("charge");
+    code.constant(Bpf.MULTIPLY, ACCOUNT, Long.BYTES);
+    code.registers(ADD, ACCOUNT, SHARED);
+    code.call(KTIME_GET_NS);
+    code.load(U64, 1, SHARED, VALID_UNTIL);
+    code.ifRegisters(0, GREATER, 1, "admit");
+    code.load(U64, 1, ACCOUNT, ACCOUNTS);
+    code.load(U64, 2, SHARED, ROOM);
+    code.ifRegisters(2, GREATER, 1, "take");
+    code.exit(0);
+
+    code.label("take");
+    code.load(U32, 1, MESSAGE, 0);
+    code.registers(ADD, 1, 1);
+    code.constant(ADD, 1, OVERHEAD);
+    code.addAtomically(ACCOUNT, ACCOUNTS, 1);
+    code.constant(MOVE, 2, 0);
+    code.registers(SUBTRACT, 2, 1);
+    code.addAtomically(SHARED, ROOM, 2);
+    code.label("admit");
+    code.exit(-1);
+  }
+
+  /** Reads the start of an attribute, and loads its type into register 1. */
+  private void readType() {
+    read();
+    code.load(U16, 1, STACK, READ + Short.BYTES);
+    code.constant(AND, 1, 0x3fff);
+  }
+
+  private void read() {
+    code.registers(MOVE, 1, MESSAGE);
+    code.registers(MOVE, 2, AT);
+    code.registers(MOVE, 3, STACK);
+    code.constant(ADD, 3, READ);
+    code.constant(MOVE, 4, -READ);
+    code.call(SKB_LOAD_BYTES);
+    code.ifConstant(0, UNEQUAL, 0, "admit");
+  }
+}
