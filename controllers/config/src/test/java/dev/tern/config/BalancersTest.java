@@ -2,6 +2,7 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Command;
 import dev.tern.model.LoadBalancer;
 import dev.tern.model.LoadBalancer.Member;
 import dev.tern.model.Port;
@@ -133,6 +134,17 @@ class BalancersTest {
     assertThat(saved().members().getFirst().end().ip()).isEqualTo(port.ip());
     assertThat(saved().members().getFirst().seats()).isEqualTo(port.bindings()).hasSize(2);
     assertThat(saved().revision()).isEqualTo(revision);
+  }
+
+  @Test
+  void aMembersOwnChangeCannotBeSplitAndSoIsNeverTooLarge() {
+    driver.apply(new Command.LimitRules(1));
+
+    driver.accept("patch port acme/a {switch: 'hv-2'}");
+    patch("add_members: ['c']");
+    assertThat(
+            driver.refuse("patch port acme/a {switch: null}", "patch port acme/b {switch: null}"))
+        .startsWith("413");
   }
 
   @Test

@@ -219,9 +219,16 @@ public final class Transaction {
     }
   }
 
-  /** Whether it reaches one resource, or does nothing but delete one tenant. */
+  /**
+   * Whether it reaches one resource, or one port and its balancers, or does nothing but delete one
+   * tenant.
+   */
   private boolean isBoundedByItsTenant(List<Operation> ops, RewriteEstimate estimate) {
-    return (drafts.all().size() <= 1 && carried == null && !estimate.renames())
+    int followers =
+        drafts.of(Kind.PORT).size() == 1 && ops.size() == 1
+            ? drafts.of(Kind.LOAD_BALANCER).size()
+            : 0;
+    return (drafts.all().size() - followers <= 1 && carried == null && !estimate.renames())
         || (levels.current() >= FeatureLevel.REGION
             && ops.size() == 1
             && ops.getFirst().verb() == Verb.DELETE

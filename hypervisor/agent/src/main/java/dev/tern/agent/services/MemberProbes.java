@@ -27,18 +27,22 @@ final class MemberProbes implements Closeable {
 
   MemberProbes() throws IOException {}
 
-  /** If there are too many, the tenants with the most go short. Returns how many are left out. */
-  int replace(List<MemberCheck> checks) {
+  /** If there are too many, the tenants with the most go short. */
+  static List<MemberCheck> chosenAmong(List<MemberCheck> checks) {
     var counts = new HashMap<Integer, Integer>();
     var ranks = new HashMap<MemberCheck, Integer>();
     List<MemberCheck> sorted = new ArrayList<>(checks);
     sorted.sort(Comparator.comparingInt(MemberCheck::id));
     sorted.forEach(check -> ranks.put(check, counts.merge(check.tenant(), 1, Integer::sum)));
     sorted.sort(Comparator.comparing(ranks::get));
+    return sorted.subList(0, Math.min(sorted.size(), CheckResults.MOST));
+  }
 
+  /** Returns how many are left out. */
+  int replace(List<MemberCheck> checks) {
     Map<MemberCheck, MemberProbe> former = new HashMap<>(probes);
     probes = new HashMap<>();
-    for (MemberCheck check : sorted.subList(0, Math.min(sorted.size(), CheckResults.MOST))) {
+    for (MemberCheck check : chosenAmong(checks)) {
       MemberProbe known = former.remove(check);
       probes.put(
           check,

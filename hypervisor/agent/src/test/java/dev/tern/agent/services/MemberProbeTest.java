@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -100,6 +101,18 @@ class MemberProbeTest {
     }
     probe.end();
     assertThat(probe.result()).containsExactly(FAILS);
+  }
+
+  @Test
+  void aTenantWithTooManyChecksCrowdsOutNoOther() {
+    List<MemberCheck> checks =
+        IntStream.rangeClosed(0, CheckResults.MOST)
+            .mapToObj(id -> new MemberCheck(id, id / CheckResults.MOST, 0, 0, 80, ""))
+            .toList();
+
+    assertThat(MemberProbes.chosenAmong(checks))
+        .hasSize(CheckResults.MOST)
+        .contains(checks.getLast());
   }
 
   @Test
