@@ -31,6 +31,10 @@ They travel with the seats' reports, and the leader saves them by an ordinary pa
 **A wrong guess.** The leader first took a switch without `ovsdb` for a simulated one, and ignored its results. Its unit tests shared the guess. Real switches have not needed that field for several releases, and the first test with real guests found no member down.
 A switch now counts as real once it has reported seats.
 
+**A second one.** A live migration took a healthy member down for a moment: its destination had been failing it since before the guest came. A check now gets another id when the migration ends.
+
+With a real guest, from killing its server until the finding was installed took 1.5 to 2.2 s, and from stopping it 2.2 to 3.0 s, four times each.
+
 ## Flapping
 
 A limit on all findings would make one tenant's dead member wait behind another's flapping ones. So only returns are rationed: a member cannot fail more often than it has returned.

@@ -33,7 +33,7 @@ class RulesVersionTest {
 
     DHCP("6a330f345746151f", Table.LEASE, Table.DHCP, Table.MTU),
 
-    METADATA_AND_NAMES("eefbe871502ccbca", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
+    METADATA_AND_NAMES("76a01be79d52180b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
         "31f7173ce8150afc",

@@ -98,6 +98,10 @@ public record LoadBalancer(
    */
   public record Member(
       End end, int slot, List<Port.Binding> seats, boolean down, boolean draining) {
+    public boolean isArrivingAt(Port.Binding seat) {
+      return !seat.equals(seats.getFirst());
+    }
+
     private static void write(ByteBuf out, Member it) {
       it.end.writeTo(out);
       Wire.writeList(out.writeByte(it.slot), it.seats, (to, seat) -> seat.writeTo(to));

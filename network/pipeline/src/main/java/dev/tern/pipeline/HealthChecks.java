@@ -32,13 +32,14 @@ final class HealthChecks {
 
   static List<Rule> of(
       LoadBalancer balancer,
-      LoadBalancer.End member,
+      LoadBalancer.Member checked,
       Port.Binding here,
       SubnetRecipe.Segment subnet) {
     LoadBalancer.HealthCheck check = balancer.check();
     if (check == null) {
       return List.of();
     }
+    LoadBalancer.End member = checked.end();
     int priority = PRIORITY + member.place();
     long alias = ServedPort.alias(member.port(), here.seat());
     long device = unsigned(MemberCheck.DEVICE_IP);
@@ -51,7 +52,12 @@ final class HealthChecks {
             .with(IP_DST, gateway);
     var note =
         new MemberCheck(
-            MemberCheck.id(here.seat(), member.place(), member.port(), balancer.key()),
+            MemberCheck.id(
+                here.seat(),
+                member.place(),
+                member.port(),
+                balancer.key(),
+                checked.isArrivingAt(here)),
             balancer.tenant(),
             (int) alias,
             member.ip(),

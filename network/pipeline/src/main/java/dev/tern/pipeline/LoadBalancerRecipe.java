@@ -68,7 +68,7 @@ record LoadBalancerRecipe(LoadBalancer balancer) implements Recipe {
         if (balancer.enabled() && seat.switchKey() == site.switchKey()) {
           rules.addAll(Balancing.wayBack(balancer, member, seat));
           Fact subnet = facts.get(subnets.indexOf(new Source(Kind.SUBNET, member.end().subnet())));
-          rules.addAll(HealthChecks.of(balancer, member.end(), seat, (Segment) subnet));
+          rules.addAll(HealthChecks.of(balancer, member, seat, (Segment) subnet));
         }
       }
     }

@@ -22,9 +22,17 @@ public record MemberCheck(int id, int tenant, int alias, int ip, int port, Strin
   /** The device's address for checks, which no guest sees. */
   public static final int DEVICE_IP = ServedPort.DEVICE_IP - 1;
 
-  /** It has 31 bits. Takes the member's seat and place, and the keys of its port and balancer. */
-  public static int id(int seat, int place, int port, int balancer) {
-    return ((31 * port + balancer) & 0x1ff) << 22 | place << Short.SIZE | seat;
+  /**
+   * It has 31 bits. Takes the member's seat and place, and the keys of its port and balancer.
+   *
+   * @param arriving whether the port is migrating here. What failed before the guest came must not
+   *     count afterwards
+   */
+  public static int id(int seat, int place, int port, int balancer, boolean arriving) {
+    return ((31 * port + balancer) & 0xff) << 23
+        | (arriving ? 1 << 22 : 0)
+        | place << Short.SIZE
+        | seat;
   }
 
   public Action note() {

@@ -66,7 +66,12 @@ final class HostHealth {
       return false;
     }
     int check =
-        MemberCheck.id(seat.seat(), member.end().place(), member.end().port(), balancer.key());
+        MemberCheck.id(
+            seat.seat(),
+            member.end().place(),
+            member.end().port(),
+            balancer.key(),
+            member.isArrivingAt(seat));
     return member.down()
         ? !results.contains(CheckResults.of(check, true))
         : results.contains(CheckResults.of(check, false));

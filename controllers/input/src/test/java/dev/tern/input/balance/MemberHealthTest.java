@@ -46,7 +46,11 @@ class MemberHealthTest {
   }
 
   private static int result(int key, boolean passes) {
-    return CheckResults.of(MemberCheck.id(key, 0, key, key), passes);
+    return CheckResults.of(MemberCheck.id(key, 0, key, key, false), passes);
+  }
+
+  private static int arriving(int key, boolean passes) {
+    return CheckResults.of(MemberCheck.id(key, 0, key, key, true), passes);
   }
 
   private List<Finding> findings() {
@@ -114,11 +118,14 @@ class MemberHealthTest {
   void aMigratingMemberNeedsToPassOnOneSwitch() {
     put(1, 1, false, HOST, OTHER);
     results.put(HOST, IntSet.of(result(1, false)));
-    results.put(OTHER, IntSet.of(result(1, true)));
+    results.put(OTHER, IntSet.of(arriving(1, true)));
     assertThat(review(20)).isZero();
 
-    results.put(OTHER, IntSet.of(result(1, false)));
+    results.put(OTHER, IntSet.of(arriving(1, false)));
     assertThat(review(20)).isEqualTo(1);
+
+    put(1, 1, false, OTHER);
+    assertThat(review(20)).as("by what failed before it came").isZero();
   }
 
   @Test
