@@ -95,6 +95,28 @@ class AwaySwitchesTest {
   }
 
   @Test
+  void switchesThatFallSilentTogetherAreOutOfReachTogetherThoughFewWereBeingWritten() {
+    var wide = new Bed(1, 120, Map.of());
+    for (int key = 1; key <= 120; key++) {
+      wide.cloud.ports.put(new Cloud.Slot(key, 1), key <= 32 ? 1 : 2);
+    }
+    wide.commit();
+    wide.converge();
+    wide.world.run(ofSeconds(2));
+    wide.cloud.policies.put(2, 1);
+    wide.install(wide.commit(), 2);
+    wide.machines.subList(0, 60).forEach(machine -> machine.host().pause());
+    wide.cloud.policies.put(1, 1);
+    wide.commit();
+    wide.world.run(ofMillis(1500));
+    wide.cloud.policies.put(2, 2);
+    var answer = wide.await(new AwaitedChange(wide.commit(), 2).onReachable(), ofMillis(50));
+    wide.until(answer::isDone);
+    assertThat(answer.join().reached()).isTrue();
+    assertThat(answer.join().switches()).hasSize(28);
+  }
+
+  @Test
   void aReplicaWithoutItsTwinIsBelievedOnlyWhileAMajorityHearsNoOther() {
     var elsewhere = new AtomicReference<>(Optional.of(Set.of("chassis-0", "chassis-1")));
     bed.installs.absences.inquireBy(answer -> answer.accept(elsewhere.get()));

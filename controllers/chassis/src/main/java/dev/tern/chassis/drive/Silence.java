@@ -10,6 +10,8 @@ record Silence(SwitchControl control) {
   /** A chunk of a bundle or dump may take this long on a slow line, with no answer in between. */
   private static final int STREAMING_TICKS = 25;
 
+  static final int SUSPECT_TICKS = 15;
+
   private static final int MOST_SILENT_TICKS = 80;
 
   private static final int HUNG_TICKS = 120;

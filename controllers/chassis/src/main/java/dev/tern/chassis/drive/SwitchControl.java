@@ -382,6 +382,14 @@ final class SwitchControl implements Session.Listener {
     return (int) (now / 1000) | 1;
   }
 
+  /** Asks for an echo, unless the switch owes an answer. */
+  void probe() {
+    if (session != null && !session.awaiting()) {
+      session.echo(0);
+      needTicks();
+    }
+  }
+
   /** Twice a second. */
   void sweep() {
     dialer.sweep();
@@ -402,6 +410,9 @@ final class SwitchControl implements Session.Listener {
     if (session != null) {
       session.tick();
       awaiting = session.awaiting();
+      if (session.quietTicks() == Silence.SUSPECT_TICKS) {
+        driver.rounds.fellSilent();
+      }
     }
     ticksInLine = mode == Mode.STANDING_BY || awaiting || backlog.isEmpty() ? 0 : ticksInLine + 1;
     if (mode != Mode.WRITING && !backlog.allConfirmed()) {

@@ -209,6 +209,11 @@ public final class ReplicaView {
     return silentTicks < SILENT_TICKS;
   }
 
+  /** Whether it has missed no more than a few reports. */
+  public boolean prompt() {
+    return silentTicks < SILENT_TICKS / 3;
+  }
+
   public long head() {
     return progress.head();
   }

@@ -29,7 +29,7 @@ public final class Absences {
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(100);
   private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(250);
 
-  /** An answer counts for this long from its question. A silent member delays each one. */
+  /** An answer counts for this long from its question. */
   private static final long VALID_NANOS = SECONDS.toNanos(2);
 
   private final Tiers tiers;
@@ -108,8 +108,9 @@ public final class Absences {
         heardElsewhere.filter(heardHere::containsAll).isPresent() && now - askedAt < VALID_NANOS;
   }
 
+  /** The question is asked before the twin is given up, since a silent member delays the answer. */
   private static boolean hasLoneWitness(Replicas replicas) {
-    List<Voice> heard = Tiers.heard(replicas).toList();
+    List<Voice> heard = Tiers.heard(replicas).filter(voice -> voice.view().prompt()).toList();
     return heard.size() == 1
         && heard.getFirst().view().lagging().stream()
             .anyMatch(entry -> entry.contact() != Contact.REACHED);
