@@ -34,7 +34,10 @@ public interface SnapshotSource {
     return null;
   }
 
-  /** False while this replica replays old groups, which a cold receiver need not go through. */
+  /**
+   * False while a cold receiver had better ask another replica, or later: this one is busy, or
+   * replays old groups.
+   */
   default boolean offersSnapshots() {
     return true;
   }

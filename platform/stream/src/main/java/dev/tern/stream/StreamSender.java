@@ -263,6 +263,11 @@ public final class StreamSender {
     demandChanged();
   }
 
+  /** How many receivers are taking a snapshot. */
+  public long loading() {
+    return subscribers.stream().filter(Subscriber::loading).count();
+  }
+
   public boolean hasReceivers() {
     return subscribers.stream().anyMatch(Subscriber::welcome);
   }

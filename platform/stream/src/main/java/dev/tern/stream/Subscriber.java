@@ -24,6 +24,9 @@ final class Subscriber {
   /** A live group may stand behind one turn of every receiver of a snapshot or a large part. */
   private static final long TURN_NANOS = 200_000;
 
+  /** A receiver that has taken none of its snapshot for so long keeps no other waiting. */
+  private static final long STUCK_NANOS = 250_000_000;
+
   private final StreamSender sender;
   private final Loop loop;
   private final SnapshotSource snapshots;
@@ -42,6 +45,8 @@ final class Subscriber {
   /** Counts requests, so that a snapshot captured for an earlier one is dropped. */
   private int request;
 
+  private long wroteAt;
+  private boolean capturing;
   private boolean turnQueued;
   private boolean welcome;
   private boolean sparse;
@@ -141,6 +146,7 @@ final class Subscriber {
     if (past == null || !snapshots.offersSnapshots()) {
       answer(Verdict.COLD);
     } else if (asked.notAfter() == Message.ANY_GROUP) {
+      capturing = true;
       snapshots.capture(feed, done);
     } else if (asked.notAfter() >= past.oldest()) {
       past.capture(feed, asked.notAfter(), done);
@@ -151,6 +157,7 @@ final class Subscriber {
 
   private void captured(Snapshot snapshot, int wanted) {
     if (wanted == request) {
+      capturing = false;
       writer = new GroupWriter(true, snapshot.position(), 0, snapshot.records());
       pump();
     }
@@ -187,9 +194,16 @@ final class Subscriber {
 
   private void forget() {
     request++;
+    capturing = false;
     cursor = null;
     leftAt = null;
     writer = null;
+  }
+
+  /** Whether it is taking a snapshot. */
+  boolean loading() {
+    return capturing
+        || (cursor == null && writer != null && loop.nanoTime() - wroteAt < STUCK_NANOS);
   }
 
   Lane lane() {
@@ -224,13 +238,13 @@ final class Subscriber {
     }
     ByteBuf out = link.buffer(1024);
     writeActivity(out);
-    long start = loop.nanoTime();
+    wroteAt = loop.nanoTime();
     boolean more = true;
     while (more && writer != null && out.readableBytes() < TURN_BYTES) {
       if (writer.writeFrame(out)) {
         writer = null;
         more = nextGroup();
-      } else if (loop.nanoTime() - start > TURN_NANOS) {
+      } else if (loop.nanoTime() - wroteAt > TURN_NANOS) {
         break;
       }
     }

@@ -25,6 +25,7 @@ class ChoosingSendersTest {
   private final SimWorld world = new SimWorld(1);
   private @Nullable Position loaded;
   private int captures;
+  private int snapshotRecords;
   private List<Message.Sender> named = List.of();
 
   @Test
@@ -33,6 +34,27 @@ class ChoosingSendersTest {
     startReceiver();
     assertThat(world.runUntil(() -> OURS.equals(loaded), ofSeconds(30))).isTrue();
     assertThat(captures).isEqualTo(3);
+  }
+
+  @Test
+  void receiversThatABusySenderTurnsAwayLoadFromAnotherAndWaitForNoneThatIsStuck() {
+    snapshotRecords = 20_000;
+    Sender first = new Sender(0, OURS, Duration.ZERO);
+    first.host.cost(Duration.ofMillis(5));
+    SimHost stuck = world.host("stuck");
+    startReceiver(stuck);
+    assertThat(world.runUntil(() -> captures == 1, ofSeconds(1))).isTrue();
+    StreamReceiver next = startReceiver(world.host("next"));
+    world.run(Duration.ofMillis(300));
+    assertThat(captures).isOne();
+
+    Sender second = new Sender(1, OURS, Duration.ZERO);
+    assertThat(world.runUntil(() -> next.status().loaded(), ofSeconds(1))).isTrue();
+    assertThat(first.sender.loading()).isOne();
+    second.host.kill();
+    stuck.pause();
+    StreamReceiver last = startReceiver(world.host("last"));
+    assertThat(world.runUntil(() -> last.status().loaded(), ofSeconds(2))).isTrue();
   }
 
   @Test
@@ -148,6 +170,10 @@ class ChoosingSendersTest {
   }
 
   private StreamReceiver startReceiver() {
+    return startReceiver(world.host("receiver"));
+  }
+
+  private StreamReceiver startReceiver(SimHost host) {
     var consumer =
         new GroupConsumer() {
           @Override
@@ -174,7 +200,7 @@ class ChoosingSendersTest {
           }
         };
     var senders = List.of(List.of(endpoint(0), endpoint(1), endpoint(2)));
-    Loop loop = world.host("receiver").newLoop("in");
+    Loop loop = host.newLoop("in");
     var receiver = new StreamReceiver(loop, new Shard(0, 1), senders, consumer, Tuning.DEFAULTS);
     receiver.start();
     return receiver;
@@ -223,11 +249,19 @@ class ChoosingSendersTest {
     }
 
     @Override
+    public boolean offersSnapshots() {
+      return sender.loading() == 0;
+    }
+
+    @Override
     public void capture(Feed feed, Consumer<Snapshot> done) {
       captures++;
       loop.schedule(
           captureTime.toNanos(),
-          () -> done.accept(new Snapshot(position, Collections.emptyIterator())));
+          () ->
+              done.accept(
+                  new Snapshot(
+                      position, Collections.nCopies(snapshotRecords, new byte[1000]).iterator())));
     }
   }
 }
