@@ -10,10 +10,13 @@ record Settings(
     int maxPendingCommands,
     int maxBatchCommands,
     int batchesInFlight,
+    int slowBatchesInFlight,
     long snapshotAfterBytes,
     int segmentBytes) {
   /** How long a proposal or a read barrier may take. */
   static final long DEADLINE_NANOS = 8_000_000_000L;
+
+  private static final int SLOW_BATCHES = 5;
 
   static Settings of(Tuning tuning) {
     return new Settings(
@@ -21,6 +24,7 @@ record Settings(
         tuning.getInt(Tunable.MAX_PENDING_CHANGES),
         tuning.getInt(Tunable.MAX_GROUP_CHANGES),
         tuning.getInt(Tunable.GROUPS_IN_FLIGHT),
+        (int) tuning.getAtLeastByDefault(Tunable.GROUPS_IN_FLIGHT, SLOW_BATCHES),
         tuning.getInt(Tunable.SNAPSHOT_AFTER_BYTES),
         tuning.getInt(Tunable.LOG_SEGMENT_BYTES));
   }

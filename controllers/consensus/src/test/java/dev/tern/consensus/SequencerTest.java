@@ -22,6 +22,7 @@ class SequencerTest {
   private final Tuning tuning = new Tuning(Map.of());
   private final List<Batch> log = new ArrayList<>();
   private final List<Long> announced = new ArrayList<>();
+  private long commitNanos;
   private RaftError answer = RaftError.SUCCESS;
   private final Sequencer sequencer =
       new Sequencer(
@@ -36,7 +37,7 @@ class SequencerTest {
     if (answer == RaftError.SUCCESS) {
       log.add(Batch.decode(task.getData()));
       long index = log.size();
-      loop.execute(() -> sequencer.committed(index));
+      loop.schedule(commitNanos, () -> sequencer.committed(index));
     } else {
       task.getDone().run(new Status(answer, "refused"));
     }
@@ -79,6 +80,22 @@ class SequencerTest {
       world.run(ofNanos(200_000));
     }
     assertThat(sizes()).hasSize(4);
+  }
+
+  @Test
+  void whileCommitsTakeLongAFewMoreEntriesFollowAtIntervals() {
+    commitNanos = 15_000_000;
+    stream(1, 400);
+    assertThat(log).hasSize(14);
+    stream(1000, 2000);
+    log.clear();
+    stream(3000, 400);
+    assertThat(sizes()).hasSizeBetween(24, 28).allMatch(commands -> commands <= 17);
+    world.run(ofSeconds(1));
+    log.clear();
+    commitNanos = 1_000_000_000;
+    stream(4000, 400);
+    assertThat(log).hasSize(5);
   }
 
   @Test
