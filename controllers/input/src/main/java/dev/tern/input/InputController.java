@@ -243,7 +243,12 @@ public final class InputController implements AutoCloseable {
       new ResourceRoutes(configuration, installs, ports, workers).addTo(routes);
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);
       var followers =
-          new Followers(history, configuration::upPorts, log::ready, workers.housekeeping());
+          new Followers(
+              history,
+              configuration::upPorts,
+              log::ready,
+              waits.recorder()::hasten,
+              workers.housekeeping());
       new EventRoutes(configuration, state, history, followers, waits, ports, workers)
           .addTo(routes);
       new AuditRoutes(configuration, trail, workers).addTo(routes);

@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -60,7 +61,7 @@ public record EventRoutes(
   /** For less than this, a follower pauses and does not wait for the {@link Followers}. */
   private static final long SHORTEST_SLEEP_NANOS = 10_000_000;
 
-  private record Asked(int limit, Duration longest, boolean resources) {}
+  private record Asked(int limit, Duration longest, boolean resources, Executor worker) {}
 
   private record News(Page changes, PortFeed ports) {
     boolean any() {
@@ -94,12 +95,13 @@ public record EventRoutes(
         new Asked(
             (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE)),
             call.duration("wait", Duration.ZERO),
-            call.flag("resources"));
+            call.flag("resources"),
+            name.isEmpty() ? workers.following(call) : new Steps(workers.following(call)));
     return configuration
         .caughtUp(call)
         .thenComposeAsync(
             _ -> follow(call, asked, name.isEmpty() ? null : configuration.switchCalled(name)),
-            workers.following(call));
+            asked.worker);
   }
 
   /**
@@ -127,7 +129,7 @@ public record EventRoutes(
                 throw registeredSince(node);
               }
               return Workers.ifWanted(
-                  call, workers.following(call), () -> print(news, interest, asked.resources));
+                  call, asked.worker, () -> print(news, interest, asked.resources));
             });
   }
 
@@ -144,11 +146,11 @@ public record EventRoutes(
                 history,
                 group -> followers.index.nextGroup(interest, group),
                 wanted,
-                reach -> waits.installed(reach, workers.following(call)),
+                reach -> waits.installed(reach, asked.worker),
                 waits.recorder()::through,
-                workers.following(call)),
+                asked.worker),
             configuration.levels().current());
-    var poll = new LongPoll(call, configuration, asked.longest, workers.following(call));
+    var poll = new LongPoll(call, configuration, asked.longest, asked.worker);
     var watch = new AtomicReference<>(followers.watch(interest));
     Runnable wake = () -> followers.wake(requireNonNull(watch.get()));
     var _ = call.request().over().whenComplete((_, _) -> wake.run());

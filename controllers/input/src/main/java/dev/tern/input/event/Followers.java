@@ -15,15 +15,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * Lets readers of the event feed sleep until there is news for them. While any is there, one job
  * reads each new event once for all of them. So they add nothing to the path of a change, and an
- * idle one costs nothing. Thread-safe.
+ * idle one costs nothing. A change is news once it is installed, so nobody is woken only to wait,
+ * and a wide change's followers do not compete with its installing. Thread-safe.
  */
 public final class Followers {
   private static final long PAUSE_MILLIS = 20;
+
+  /** After so long a change's followers look by themselves, since the delay may be another's. */
+  private static final long UNTOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
   /** A place in the feed: the next group, and the next port event. */
   record Mark(long group, long portEvent) {}
@@ -40,6 +45,7 @@ public final class Followers {
   private final GroupHistory history;
   private final Supplier<UpPorts> ports;
   private final BooleanSupplier ready;
+  private final LongSupplier installed;
   private final Executor later;
 
   /** By topic. Only this and the two below need the lock. */
@@ -52,12 +58,18 @@ public final class Followers {
 
   /**
    * @param ready whether this node has all changes; if not, everyone is woken
+   * @param installed the group through which every change may be called installed
    */
   public Followers(
-      GroupHistory history, Supplier<UpPorts> ports, BooleanSupplier ready, Executor worker) {
+      GroupHistory history,
+      Supplier<UpPorts> ports,
+      BooleanSupplier ready,
+      LongSupplier installed,
+      Executor worker) {
     this.history = history;
     this.ports = ports;
     this.ready = ready;
+    this.installed = installed;
     index = new EventIndex(history, ports);
     later = CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS, worker);
   }
@@ -102,6 +114,16 @@ public final class Followers {
     return new Mark(history.newest() + 1, ports.get().next());
   }
 
+  private Mark endOfNews(Mark from) {
+    Mark end = end();
+    if (end.group <= from.group) {
+      return end;
+    }
+    long ripe =
+        Math.max(installed.getAsLong(), history.appliedBy(history.nanoTime() - UNTOLD_NANOS));
+    return new Mark(Math.clamp(ripe + 1, from.group, end.group), end.portEvent);
+  }
+
   private void scan() {
     Mark from;
     synchronized (this) {
@@ -111,7 +133,7 @@ public final class Followers {
         return;
       }
     }
-    Mark to = end();
+    Mark to = endOfNews(from);
     IntSet topics = new IntOpenHashSet();
     boolean all =
         !ready.getAsBoolean() || !gather(from, to, topics) || topics.contains(Interest.ANY_SWITCH);

@@ -19,16 +19,22 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Saves in the log that changes are installed, before anybody is told so. One command is under way
- * at a time, and all that are found meanwhile share the next. Any thread may call it.
+ * Saves in the log that changes are installed, before anybody is told so. All that are found while
+ * a command is under way share the next, which waits for it only briefly. Any thread may call it.
  */
 public final class InstallRecorder {
   /** Time for the log to get a new leader, and then for the client to try another member. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(5);
 
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(10);
+
+  /** Between distant members, a claim would else wait for up to two commits. */
+  private static final long GATHERING_NANOS = MILLISECONDS.toNanos(4);
+
+  private static final int MOST_UNDER_WAY = 8;
 
   /** Fewer are not worth joining: as a rule all switches pass them in a moment. */
   private static final int FEW_SPANS = 4;
@@ -40,7 +46,8 @@ public final class InstallRecorder {
   private final Loop loop;
   private final Function<Reach, CompletableFuture<Boolean>> confirmed;
   private List<Claim> claims = new ArrayList<>();
-  private boolean underWay;
+  private int underWay;
+  private Loop.@Nullable Handle gathering;
   private long lastFrontier;
 
   InstallRecorder(
@@ -59,13 +66,21 @@ public final class InstallRecorder {
     duties.every(
         MILLISECONDS.toNanos(250),
         () -> {
-          if (logTakesIt()
-              && configuration.ready()
-              && configuration.installed().through() < lastFrontier) {
-            saveUnlessUnderWay();
-          }
+          saveThrough(lastFrontier);
           lastFrontier = frontier();
         });
+  }
+
+  /** As {@link #through}, and has the log catch up with the switches for the next call. */
+  public long hasten() {
+    loop.execute(() -> saveThrough(frontier()));
+    return through();
+  }
+
+  private void saveThrough(long group) {
+    if (logTakesIt() && configuration.ready() && configuration.installed().through() < group) {
+      saveIfFewer(1);
+    }
   }
 
   private boolean logTakesIt() {
@@ -96,19 +111,37 @@ public final class InstallRecorder {
     loop.execute(
         () -> {
           claims.add(new Claim(spans, saved));
-          saveUnlessUnderWay();
+          saveSoon();
         });
     return saved.completeOnTimeout(false, PATIENCE_NANOS, NANOSECONDS);
   }
 
-  private void saveUnlessUnderWay() {
-    if (!underWay) {
-      underWay = true;
+  private void saveSoon() {
+    if (underWay == 0) {
+      saveIfFewer(1);
+    } else if (gathering == null) {
+      gathering =
+          loop.schedule(
+              GATHERING_NANOS,
+              () -> {
+                gathering = null;
+                saveIfFewer(MOST_UNDER_WAY);
+              });
+    }
+  }
+
+  private void saveIfFewer(int commands) {
+    if (underWay < commands) {
+      underWay++;
       loop.execute(this::save); // After the other claims of the same report.
     }
   }
 
   private void save() {
+    if (gathering != null) {
+      gathering.cancel();
+      gathering = null;
+    }
     List<Claim> batch = claims;
     claims = new ArrayList<>();
     long through = Math.max(frontier(), configuration.installed().through());
@@ -130,9 +163,9 @@ public final class InstallRecorder {
 
   private void goOn() {
     claims.removeIf(claim -> claim.saved.isDone());
-    underWay = !claims.isEmpty();
-    if (underWay) {
-      save();
+    underWay--;
+    if (!claims.isEmpty()) {
+      saveSoon();
     }
   }
 

@@ -8,13 +8,17 @@ import dev.tern.input.Groups;
 import dev.tern.input.event.Followers.Watch;
 import dev.tern.model.Resource;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class FollowersTest {
-  private final Groups groups = new Groups(1 << 20);
+  private final AtomicLong nanos = new AtomicLong();
+  private final AtomicLong installed = new AtomicLong(99);
+  private final Groups groups = new Groups(1 << 20, nanos::get);
   private final AtomicBoolean ready = new AtomicBoolean(true);
   private final Followers followers =
-      new Followers(groups.history, new ConfigMachine()::upPorts, ready::get, Runnable::run);
+      new Followers(
+          groups.history, new ConfigMachine()::upPorts, ready::get, installed::get, Runnable::run);
 
   private Watch watch(int tenant) {
     return followers.watch(
@@ -44,6 +48,21 @@ class FollowersTest {
     assertThat(ofAll.woken().join().group()).isEqualTo(1);
     followers.wake(ofOne);
     assertThat(ofOne.woken().join().group()).isEqualTo(2);
+  }
+
+  @Test
+  void aChangeWakesItsReadersOnceItIsInstalledOrLate() {
+    installed.set(0);
+    Watch first = watch(1);
+    Watch second = watch(2);
+    groups.add("1");
+    groups.add("2");
+    installed.set(1);
+    assertThat(first.woken().join().group()).isEqualTo(1);
+    assertThat(watch(9).from().group()).isEqualTo(2);
+    assertThat(second.woken()).isNotDone();
+    nanos.set(100_000_000);
+    assertThat(second.woken().join().group()).isEqualTo(2);
   }
 
   @Test
