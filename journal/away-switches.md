@@ -30,8 +30,12 @@ The third value lets a replica that has just started dial for seconds without un
 A replica now says whether its twin has lost the switch too. If not, the member reads the others' `hears_chassis` up to four times a second, and an answer counts for two. Without a majority it does not know, and waits.
 
 That inquiry first waited for every member, and a zone that is cut off takes one with it. A first probe of a member may take 2 s, by which time the answer no longer counted, and the next took 0.5 s.
-So [the region's](region.md) slowest change after a cut took 2.83 and 2.87 s, and one on 400 switches on one machine 2.92 s. We had blamed the switches' 1.2 s of silence, and the client's resending.
+That fits [the region's](region.md) slowest answers after a cut, which took 2.83 and 2.87 s, and one on 400 switches on four busy cores 3.3 s.
 A member now gets 0.5 s, and is not waited for while it stays silent. It is still asked. Answering as soon as a majority has would be quicker yet, but would always pass over a distant member.
+
+With that alone, the slowest answer on 200 switches went from 2.06 to 1.86 s, in one pair. On 400 switches and far busier cores it took 3.8 s, so the inquiry was not all.
+A switch's 1.2 s of silence count from when it is asked, and an idle one is asked once a second. So a driver that sees three switches fall silent now asks all its others, at most once in 5 s.
+The inquiry also begins after a third of a second without the twin, and not after a whole one. Letting one zone's silent switches count for the others was not built: it would call a switch out of reach that nobody has tried.
 
 ## Installed stays installed
 

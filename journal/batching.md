@@ -63,6 +63,18 @@ second the groups are 12 ms apart, longer than the rest, so pacing is no longer 
 A group holds up to 4,096 changes. At 1,024, a log whose commits took 45 ms could not catch up
 ([flood.md](flood.md)).
 
+## Distant members
+
+With zones 10 ms apart, the log's commit took 15 ms and a change's 39. Two groups in flight leave a change waiting for a place. The record that it is [installed](installed-in-the-log.md) then waited for the record before it, and for its own commit.
+Now, once 64 small groups in a row have taken over 8 ms, up to five may be in flight, 4 ms apart. A record waits 4 ms at most for the one before, with up to eight under way. A higher limit for all was not tried: under a heavy load it would make groups smaller and dearer.
+
+`tern bench --scenario delay --targets input:all --delay 5ms --scale 0.2 --rate 1500 --wait --duration 8s`, in turn on a quiet machine. The two changes were timed together, but only the first can move the second row.
+
+| p50 / p99, ms | Before | After |
+| --- | --- | --- |
+| the answer `installed` | 80 / 108; 77 / 105; 78 / 105 | 64 / 76; 64 / 77; 64 / 76 |
+| the install, at the switches | 29.1 / 39.7; 28.0 / 37.7; 28.1 / 37.7 | 26.7 / 34.1; 26.6 / 34.8; 26.7 / 33.7 |
+
 ## Surprises
 
 - One change a group keeps up at 2,000 a second, given 64 entries in flight, and its acknowledgements

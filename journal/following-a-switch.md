@@ -15,6 +15,24 @@ A filter alone would leave each follower to read each change's head. `Followers`
 
 With all of these, the same 4,000 agents were sent 5 MB/s, with events 0.03 s old at the median and 2.1 s at worst, on a machine whose load was 45 on 32 cores. The changes were not measured one by one, nor with 15,000 followers.
 
+## Beside 15,000 followers
+
+They raised the install p99 by 27 to 69%, where the goal is a fifth. The input controllers took 3.7 more cores, 2.4 of them in the workers, which woke 24,000 times a second.
+A request crossed threads about ten times. A follower was woken when its change was saved, and then looked every 10 ms until it was installed. A subnet's move woke 800 of them, while it was being installed.
+
+A change now wakes its followers once the log holds that it is installed, or after 80 ms. A switch's follower also takes its next steps on the thread that it has. The two were not timed apart.
+`experiments/moves/trials plain --duration 28s --followers 15000` ran in turn on both builds. In the runs marked *, the cores waited 30 to 52 s for their host, and in the others 1 to 3 s.
+
+| | Before | After |
+| --- | --- | --- |
+| install p99, ms | 96.5*; 15.7; 14.8 | 28.1*; 25.1*; 13.3 |
+| the same with no followers, for 15 s | | 11.8*; 10.4*; 11.7 |
+| the workers' cores | 2.66; 2.39; 2.37 | 1.80; 1.77; 1.65 |
+| events late: p50 / p99, ms | 34 / 258; 25 / 41; 24 / 40 | 48 / 82; 44 / 76; 40 / 63 |
+
+So it saves about one core in all, and events come 20 ms later. **The goal was met in only one run of three,** the one on a quiet host, by 14%. No gain in the p99 is shown.
+Letting the compiler threads run only on idle cores gave 15.9 ms against 21.1, in one pair on the old build, which is within that spread.
+
 ## Second events while a zone is away
 
 A cursor is the follower's whole state, so that any input controller can go on from it. With a third of the switches away, its list of 9,000 owed changes fills in seconds, and its 100 runs at once. Only the last of these ways was built.

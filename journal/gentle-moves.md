@@ -20,6 +20,9 @@ A watchdog on a busy machine listed the tasks that held a loop for over 3 ms of 
 With all five, `--scenario nodes` had a p99 of 63 ms, and calm 17.7: 3.6 times. **None was timed alone,** and the one comparison with the code before was lost to a host that was short of CPU.
 The two worst seconds were among the seven in which collectors took about two cores. The compilers took up to four cores, and the 18 controllers need 11 of their 19 in calm.
 
+Compiler threads that run only on idle cores are no cure either. With `experiments/moves/trials`, one run had a p99 of 73 ms without that, and one 66 ms with it.
+There the second logical replicas took more CPU than the first, where in the usual cluster in calm they take half as much. They may be kept prompt by the jitter, which would add to it. That was not followed up.
+
 ## A zone that goes and comes
 
 In [the region](region.md), a chassis node loaded up to three feeds in half a minute. `PlannerTest` shows why with 24 nodes, of which two go and come half a second before the rest of their zone, and three are slow to say that they have a map.
@@ -75,3 +78,5 @@ Half a minute after a load, the nine controllers took 0.74 cores with 5,600 wake
 | Raft | 0.09 | Its heartbeats set how soon a silent leader is replaced |
 | the chassis compute loops | 0.07 | They still tick 100 times a second |
 | the input controllers' loops for confirmations | 0.06 | Three timers that could sleep |
+
+A minute after a load it is 0.65, with the compilers done. The probes and Raft's heartbeats alone take 0.27, and each guards a promised time. So sleeping timers cannot reach the goal, and were not built.

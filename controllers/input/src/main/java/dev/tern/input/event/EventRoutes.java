@@ -96,7 +96,7 @@ public record EventRoutes(
             (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE)),
             call.duration("wait", Duration.ZERO),
             call.flag("resources"),
-            name.isEmpty() ? workers.following(call) : new Steps(workers.following(call)));
+            name.isEmpty() ? workers.following(call) : new RequestJobs(workers.following(call)));
     return configuration
         .caughtUp(call)
         .thenComposeAsync(

@@ -6,22 +6,22 @@ import java.util.concurrent.Executor;
  * Runs one request's jobs on a worker. A job that another of them hands in runs at once, since most
  * take less time than waking a thread. After a few in a row, other requests get their turn.
  */
-final class Steps implements Executor {
+final class RequestJobs implements Executor {
   private static final int MOST_IN_A_ROW = 4;
   private static final ScopedValue<Turn> TURN = ScopedValue.newInstance();
 
   private static final class Turn {
-    final Steps owner;
+    final RequestJobs owner;
     int steps;
 
-    Turn(Steps owner) {
+    Turn(RequestJobs owner) {
       this.owner = owner;
     }
   }
 
   private final Executor worker;
 
-  Steps(Executor worker) {
+  RequestJobs(Executor worker) {
     this.worker = worker;
   }
 
