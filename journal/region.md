@@ -21,6 +21,8 @@ The first set answered all but the last, whose code was not ready. A second set 
 8. Does the mended wait shorten the return from a total loss of power? The fault grows with the square of the size.
 9. Do the heap's new aim and its huge pages remove the calm stalls, or add to them, on machines whose fresh memory is slow?
 
+A third set asks the first seven again of the release's code. Its hosts of switches get four cores, since two were 81% busy at 20,000 changes a second, and 92% under the giant.
+
 ## Method
 
 On one machine, a quarter of the region passed: 3,750 switches and 8.0 million rules, at a mean fan-out of 43. The machine was busy with other work, so its times say nothing, and no larger part was tried.
