@@ -136,17 +136,19 @@ class Api:
         self.index, self.idle = index, []
 
     async def post(self, query, operations):
-        body = json.dumps({"ops": operations})
-        request = (f"POST /v1/changes{query} HTTP/1.1\r\nHost: tern\r\nAuthorization: Bearer {self.token}\r\n"
-                   f"Idempotency-Key: {next(self.keys)}\r\nContent-Length: {len(body)}\r\n\r\n{body}").encode()
+        body, key = json.dumps({"ops": operations}), next(self.keys)
         while True:
+            request = (f"POST /v1/changes{query} HTTP/1.1\r\nHost: tern\r\nAuthorization: Bearer {self.token}\r\n"
+                       f"Idempotency-Key: {key}\r\nContent-Length: {len(body)}\r\n\r\n{body}").encode()
             index = self.index
             try:
                 status, answer = await self.exchange(request)
                 if status == 200:
                     return answer
                 # In an overload, a subnet's new ports can overtake the deletions that make room for them.
-                if status not in (429, 503, 504) and b"problem:exhausted" not in answer:
+                if b"problem:exhausted" in answer:
+                    key = next(self.keys)  # The old one would only get this answer again.
+                elif status not in (429, 503, 504):
                     raise RuntimeError(f"{status} {answer} for {body}")
                 self.retries[f"{status} {operations[0]['kind']}"] += 1
                 await asyncio.sleep(RETRY_SECONDS)
