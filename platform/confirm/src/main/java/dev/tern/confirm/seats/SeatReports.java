@@ -101,6 +101,7 @@ public final class SeatReports {
   private long ticks;
   private int seatsLeft = SEATS_PER_TICK;
   private boolean recording;
+  private boolean leads;
 
   public SeatReports(Executor loop) {
     this.loop = loop;
@@ -142,6 +143,11 @@ public final class SeatReports {
       }
     }
     reconsiderRecords();
+    boolean led = leads;
+    leads = log.leads();
+    if (leads && !led) {
+      List.copyOf(differing.keySet()).forEach(this::wordChanged);
+    }
     while (!differing.isEmpty()
         && ticks - differing.get(differing.firstIntKey()) >= PATIENCE_TICKS) {
       due.putIfAbsent(differing.firstIntKey(), ++order);

@@ -104,6 +104,18 @@ class SeatReportsTest {
   }
 
   @Test
+  void aNewLeaderRecordsAtOnceWhatItHeardAsAFollower() {
+    var driver = new Link(follower);
+    settle();
+    driver.say(true, A);
+    run(2);
+    assertThat(recorded).isEmpty();
+    follower.leads = true;
+    run(2);
+    assertThat(recorded).containsExactly(A);
+  }
+
+  @Test
   void aDeafLeaderChangesNothingAndAFollowerStepsIn() {
     var toLeader = new Link(leader).say(true, A);
     var toFollower = new Link(follower).say(true, A);
@@ -311,7 +323,7 @@ class SeatReportsTest {
     final SeatReports reports = new SeatReports(Runnable::run);
     final Runnable tick = reports.recordIn(this);
     CompletableFuture<Boolean> saving = CompletableFuture.completedFuture(true);
-    private final boolean leads;
+    boolean leads;
     private int seen;
     int ignored;
 
