@@ -82,7 +82,8 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [checker](checker.md) | Comparing sums of rule hashes after every bundle |
 | [audit](audit.md) | Judging conditions, views and edits by hand from outside |
 | [simulation](simulation.md) | One seam under all controller code; what 100,000 seeds found |
-| [ovn](ovn.md) | Side by side with OVN, on real Open vSwitch |
+| [ovn](ovn.md) | A first comparison with OVN, on shared cores |
+| [race](race.md) | A fair race against OVN, and a shorter way to `up` |
 | [seats](seats.md) | Knowing an interface by its id, and moving it to its number through OVSDB |
 | [neutron](neutron.md) | Marks in Neutron's transactions, a fence on each tenant, and the pings that a migration lost |
 | [port-up](port-up.md) | Where a port's `up` lives |

@@ -1,5 +1,7 @@
 # Side by side with OVN
 
+[A fair race](race.md) has replaced this one.
+
 ## Question
 
 The simulated switch is ours, and cheap. Does the speed hold on real Open vSwitch, against the system that people use today?

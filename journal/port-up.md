@@ -30,7 +30,7 @@ Only the first design and the last were built. `SeatReports` has the rules:
   A replica that is heard and says nothing of a switch has lost sight of it, and the ports go down.
 - **Only the driver's word is upheld against the log.** Any other is recorded once, which ends every fight.
 - **A word is recorded only after an echo** from its replica, asked for after the member last saw the record change.
-- At most one command of about 4,000 seats goes out in 10 ms. It makes no group, so the lower layers never see it.
+- About 4,000 seats at most go out in 10 ms, in [up to eight commands](race.md#what-was-mended-in-tern). They make no group, so the lower layers never see them.
 
 The state machine also keeps the names of the ports that are up. An answer therefore needs one hash lookup for each port, where it
 needed a worker and the catalog. A port that comes up wakes the waits, and the answer to a wait shows the moment that ended it.

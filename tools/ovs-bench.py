@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times installs on real Open vSwitch, under a workload that OVN can be given too.
+"""Times installs on many real Open vSwitch that share this machine and carry packets.
 
 Starts a cluster and N instances of Open vSwitch, loads 15 ports a switch, and then sends changes
 at each rate in turn, in an open loop. A change is timed from when it was due until its
