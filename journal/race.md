@@ -124,3 +124,15 @@ Each cell has the three seeds' runs. Times are p50 / p99 in ms, and a dash is ov
 | 50, and the leader dies: the slowest | 135; 142; 155 | 1,844; 1,012; 2,104 | 160; 163; 561 | 1,687; 1,064; 2,087 |
 
 Only one step left a table wrong: OVN's first run of wide tenants at 500 a second, for two ports. It may still have been catching up.
+
+**One shared machine of 32 cores,** with a load average of 57 to 75 from other work: one run each on 20 hypervisors, before the mends, with OVN on any member and no `ovn-monitor-all`.
+
+| | Tern | OVN |
+| --- | --- | --- |
+| 200 a second: reachable | 16 / 86 | 50 / 233 |
+| The same: up | 25 / 100 | 33 / 253 |
+| The same: % of a hypervisor's core | 12.7 | 32.0 |
+| 50 a second, and the leader dies: the slowest | 131 | 661 |
+
+So with no network between the processes, Tern's lead in the median of `up` was only 1.3. No quiet machine was at hand to repeat that after the mends.
+With four hypervisors and everything else on three busy cores, a cold Tern was slower than OVN: 38 ms against 26 until reachable.
