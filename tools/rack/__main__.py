@@ -238,6 +238,8 @@ class Rack:
         return {"near": len(self._ends) - 2, "far": len(self._ends) - 1, "server": place, "seen_as": far.getpeername()[0]}
 
     def close_end(self, end):
+        """With no reset."""
+        self._ends[end].setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8))
         self._ends[end].close()
         self.settle()
 

@@ -236,7 +236,7 @@ final class Translations {
         Table.CONNECTION.rule(
             8, Tracking.NOT_VALID.and(Packets.TCP_RESET).and(OUT), Table.TRANSLATED.call()),
         Table.FORGET.rule(
-            1, IP.and(Register.TRANSLATING.is(1)), Connections.forget(Action.Ct.NO_TABLE)));
+            1, IP.and(Register.INBOUND.is(0)), Connections.forget(Action.Ct.NO_TABLE)));
   }
 
   /**

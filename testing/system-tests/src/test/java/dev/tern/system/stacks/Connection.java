@@ -39,10 +39,8 @@ record Connection(Rack rack, String name, int client, int server) {
     return new Way(rack, name + ", the server speaking", server, client);
   }
 
-  void close() {
-    rack.call("close_end", client);
-    rack.call("close_end", server);
-  }
+  /** Leaves the server in TIME_WAIT. */
+void close() { rack.call("close_end", server); rack.call("close_end", client); }
 
   List<Way> ways() {
     return List.of(forwards(), backwards());
