@@ -34,10 +34,30 @@ would leave a third of 64 members idle. The busiest member's share over the mean
 
 ## Wrong guesses
 
-All of these passed the tests with real stacks. The packet model found them before the rules were merged.
+All of these passed the tests with real stacks. The packet model found them.
 
 - A filtered TCP client got no pin. The rule that read the answer's slot matched its claim, which the filter withdraws before it looks the address up again.
   The test had let the client's switch forget first, and learning a connection takes another way.
 - Open vSwitch 3.1 makes no true copy for a clone that does not name the tracker, and leaves out a `ct_clear` after it. The two ways of a forgotten answer
   then shared the verdict "invalid", if the client was on the same switch.
 - A member's rules matched its key, which a migration's destination erases from the registers. They match its seat.
+- Naming the tracker at the start of that clone hid the `ct_clear` inside it. The kernel then lost a forgotten answer of a member to itself.
+
+Measuring found one more. A client that called its members directly and then through the balancer waited over 10 s for a connection: a member held
+that source port in `TIME_WAIT`, and its switch dropped the reset that would have ended that. A member's switch now passes such a reset.
+A gateway does not, so a client outside that also calls the member's own public address can still wait up to that minute.
+
+## The limits that stay
+
+**A lost pin.** In the prototype only the client's packets made a pin. Now each answer names its member's slot, so a member that sends first restores
+the pin, whatever has changed. A client that sends first is [drawn again](bugs/lost-pin-is-drawn-again.md). Three ways to close that were worked out, and none was built:
+
+| Way | Why not |
+| --- | --- |
+| Copy a segment with no pin to all members. Only one that knows the connection takes it | Each forged ACK from outside becomes 64 packets. The drawn member must take it too, in case both ends forgot, so its reset must be held back, and dead connections would then hang |
+| A member's switch that does not know the connection passes it to the next draw | Each step costs a visit to the tracker, and members may share a switch |
+| Drop the segment unless its member knows it | A connection whose ends share a switch would never survive that switch's restart |
+
+**One source port, directly and through the balancer at once.** The member's guest sees one connection, so only another client port could part them.
+Flipping that port's lowest bit needs no state, but only moves the collision to the neighbouring port. Clients that count their ports upwards never collide today, and then would.
+Two balancers never collide, since each target port of a member serves one listener.

@@ -48,7 +48,7 @@ class RulesVersionTest {
 
     ROUTING("d260c02b3d51d12d", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("3c8269d4f0f42e1f", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("57ebf2544640ee65", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
     SHARED_ADDRESSES("dd22fcb8f6a73a2a", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
@@ -76,10 +76,10 @@ class RulesVersionTest {
 
     IPV6("a266640d5ce2f50a", EnumSet.range(Table.ADMIT6, Table.TARGET)),
 
-    BALANCERS("837b5d9f9b9ccd13", EnumSet.range(Table.PINNED, Table.ONWARD)),
+    BALANCERS("98df2bf5a46cfae6", EnumSet.range(Table.PINNED, Table.ONWARD)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("534b96c03b9aef2"),
+    CONNECTIONS("f2487243894a6a40"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

@@ -52,7 +52,7 @@ class RegisterLifetimesTest {
           new Lifetime(Register.MEASURED_IN, "SIZED", "FILTER", "ADDRESSES GROUP FILTER"),
           new Lifetime(
               Register.SERVICE_PORT,
-              "GATEWAY CONNECTION VERDICT ROLE CHECK SERVICE READ_FLOW ARRIVE LISTENER TARGET_PORT",
+              "GATEWAY CONNECTION VERDICT ROLE CHECK SERVICE READ_FLOW ARRIVE LISTENER TARGET_PORT SERVED",
               "PING ALLOW DIGITS NOTE LISTENER TARGET_PORT WRITE_FLOW",
               "MTU SIZE TRANSLATED"),
           new Lifetime(
@@ -71,7 +71,7 @@ class RegisterLifetimesTest {
               Register.LABEL_MARK,
               "FROM_INTERFACE DELIVER LOCATE",
               "DHCP OUTSIDE PREFIXES ENTRANCE",
-              "DEPART ENTRANCE FILTER FORWARD INWARD REWRITE ROUTE SHARER SIZED SOURCE TRACKED CHOSEN ONWARD"),
+              "DEPART ENTRANCE FILTER FORWARD INWARD REWRITE ROUTE SHARER SIZED SOURCE TRACKED CHOSEN ONWARD SERVED GROUP"),
           new Lifetime(
               Register.LEFT,
               "ARP ASKER FORWARD SHARER TRACKED CONNECTION RECALL REMOTE ROLE COMPARE PEERS INWARD TRANSLATED REWRITE NARROWER NOTE SIZED CHOSEN OWN_ADDRESS ONWARD",
@@ -79,7 +79,7 @@ class RegisterLifetimesTest {
               ""),
           new Lifetime(
               Register.LEFT,
-              "FORWARD LOCATE ROUTE TARGET GROUP FILTER CONNECTION ORIENT QUOTED QUOTED_END ROLE DEPART ENTRANCE INWARD SOURCE",
+              "FORWARD LOCATE SERVED ROUTE TARGET GROUP FILTER CONNECTION ORIENT QUOTED QUOTED_END ROLE DEPART ENTRANCE INWARD SOURCE",
               "ALIAS SUBNET6",
               ""),
           // A quote passes through it, from the agent to the stack and on each reading.
@@ -91,7 +91,7 @@ class RegisterLifetimesTest {
               Register.LEFT,
               "GROUP CHECK",
               "ALLOW",
-              "ENTRANCE FILTER LOCATE PEERS ROLE SHARER SIZED TRACKED CHOSEN ONWARD"));
+              "ENTRANCE FILTER LOCATE PEERS ROLE SHARER SIZED TRACKED CHOSEN ONWARD SERVED INWARD SOURCE REWRITE DELIVER"));
 
   /** A MAC is the low part of an identity, and no value of its own. */
   private static final Set<Register> ONE_VALUE = Set.of(Register.IDENTITY, Register.MAC);

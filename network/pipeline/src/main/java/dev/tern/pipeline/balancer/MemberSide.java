@@ -1,7 +1,5 @@
 package dev.tern.pipeline.balancer;
 
-import dev.tern.pipeline.core.Twins;
-
 import static dev.tern.openflow.CtState.INVALID;
 import static dev.tern.openflow.CtState.RELATED;
 import static dev.tern.openflow.CtState.TRACKED;
@@ -27,6 +25,7 @@ import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.Twins;
 import dev.tern.pipeline.core.VouchedRole;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +46,9 @@ final class MemberSide {
   private MemberSide() {}
 
   static List<Rule> base() {
-    return Stream.of(arrivals(), remembering(), doubts(), reopening()).flatMap(List::stream).toList();
+    return Stream.of(arrivals(), remembering(), doubts(), reopening())
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static Match labelled(long balanced) {
@@ -131,7 +132,8 @@ final class MemberSide {
   /**
    * A client would reset a segment that came the wrong way, and so end the connection. The clone
    * names the tracker, or Open vSwitch would make no true copy, and both ways would share one
-   * verdict of the client's tracker.
+   * verdict of the client's tracker. It does so last, since no {@code ct_clear} after it would
+   * reach the datapath.
    */
   private static List<Rule> doubts() {
     Action unproven = VouchedRole.UNPROVEN_REPLY.make();
@@ -140,7 +142,7 @@ final class MemberSide {
     List<Action> copy =
         List.of(
             MAYBE_BALANCED.set(0),
-            new Action.Clone(List.of(track, BALANCED.set(1), unproven, locate)));
+            new Action.Clone(List.of(BALANCED.set(1), unproven, locate, track)));
     List<Rule> rules = new ArrayList<>();
     for (Carrier each : Carrier.ALL) {
       for (VouchedRole claim : List.of(VouchedRole.EITHER, VouchedRole.UNPROVEN_REPLY)) {
@@ -155,21 +157,41 @@ final class MemberSide {
     return rules;
   }
 
-  /** A guest may hold a direct connection in TIME_WAIT when a balanced one comes from the same port, or the reverse. It answers the SYN with the old ACK, whose numbers spoil the new entry. So the client's reset passes by its headers, and a SYN-ACK that does not fit ends the entry, for the next SYN to make another. */
-private static List<Rule> reopening() {
-Match invalid = Tracking.NOT_VALID.and(Register.TRANSLATING.is(0));
-Match in = invalid.and(INBOUND.is(1));
-Match out = invalid.and(INBOUND.is(0)).and(BALANCED.is(0));
-Action ifServing = Table.TARGET_PORT.call();
-var tcp = new Carrier(IpAddress.Family.IPV4, Packets.TCP);
-return Twins.AT_A_PORT.both(List.of(
-Table.CONNECTION.rule(3, in.and(Packets.TCP_RESET), tcp.loadService(tcp.destinationPort()), ifServing),
-Table.SERVED.rule(1, in.and(Packets.WHOLE_TCP), INGRESS.set(1), Register.ADDRESS.copyFrom(MatchField.IP_SRC), Register.SERVICE_PORT.copyFrom(tcp.destinationPort()), Table.DIGITS.call(), Table.GROUPS.call(), Table.VERDICT.call()),
-Table.CONNECTION.rule(5, out.and(Packets.TCP_SYN_ACK).and(Register.NOTED.is(0)), new Action.Clone(Steps.of(tcp.loadService(tcp.sourcePort()), ifServing)), Register.NOTED.set(1), Table.CONNECTION.call()),
-Table.SERVED.rule(1, out, Table.FORGET.call())));
-}
+  /**
+   * A guest may hold a direct connection in TIME_WAIT when a balanced one comes from the same port,
+   * or the reverse. It answers the SYN with the old ACK, whose numbers spoil the new entry. So the
+   * client's reset passes by its headers, and a SYN-ACK that does not fit ends the entry, for the
+   * next SYN to make another.
+   */
+  private static List<Rule> reopening() {
+    Match invalid = Tracking.NOT_VALID.and(Register.TRANSLATING.is(0));
+    Match in = invalid.and(INBOUND.is(1));
+    Match out = invalid.and(INBOUND.is(0)).and(BALANCED.is(0));
+    Action ifServing = Table.TARGET_PORT.call();
+    var tcp = new Carrier(IpAddress.Family.IPV4, Packets.TCP);
+    return Twins.AT_A_PORT.both(
+        List.of(
+            Table.CONNECTION.rule(
+                3, in.and(Packets.TCP_RESET), tcp.loadService(tcp.destinationPort()), ifServing),
+            Table.SERVED.rule(
+                1,
+                in.and(Packets.WHOLE_TCP),
+                INGRESS.set(1),
+                Register.ADDRESS.copyFrom(MatchField.IP_SRC),
+                Register.SERVICE_PORT.copyFrom(tcp.destinationPort()),
+                Table.DIGITS.call(),
+                Table.GROUPS.call(),
+                Table.VERDICT.call()),
+            Table.CONNECTION.rule(
+                5,
+                out.and(Packets.TCP_SYN_ACK).and(Register.NOTED.is(0)),
+                new Action.Clone(Steps.of(tcp.loadService(tcp.sourcePort()), ifServing)),
+                Register.NOTED.set(1),
+                Table.CONNECTION.call()),
+            Table.SERVED.rule(1, out, Table.FORGET.call())));
+  }
 
-/** Not by its key, which a migration's destination erases. */
+  /** Not by its key, which a migration's destination erases. */
   private static Match at(Port.Binding seat) {
     return Register.SEAT.is(seat.seat()).and(Register.ZONE.is(seat.zone()));
   }

@@ -8,6 +8,8 @@ import static dev.tern.system.stacks.Rules.in;
 import static dev.tern.system.stacks.Rules.out;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.stacks.Connection.Way;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,6 +120,19 @@ class BalancerTest extends AtAGateway {
   }
 
   @Test
+  void aMemberAnswersItselfIfOnlyItsClientsEndIsRemembered() {
+    Vm member = members.getFirst();
+    patch("'members':['m0']");
+    member.port().patch("'filtered':false,'security_groups':[]");
+    List<Connection> open =
+        from(member).stream().map(route -> call("tcp", route).connection).toList();
+    for (String entries : List.of("ct_nw_src=" + ADDRESS, "ct_ipv6_src=" + ADDRESS6)) {
+      site.rack().appctl("hv-2", "dpctl/flush-conntrack", entries);
+    }
+    assertThat(open).allMatch(each -> each.backwards().carries(100));
+  }
+
+  @Test
   void connectionsOutliveANewMemberAndEachSwitchsMemory() {
     patch("'members':['m0']");
     for (boolean open : List.of(false, true)) {
@@ -143,6 +158,17 @@ class BalancerTest extends AtAGateway {
         assertThat(ways(calls)).as(forgetful).allMatch(way -> way.carries(100));
       }
     }
+  }
+
+  @Test
+  @KnownBug("lost-pin-is-drawn-again")
+  void aConnectionStaysWithItsMemberIfTheClientSpeaksFirstAfterItsSwitchForgot() {
+    patch("'members':['m0']");
+    Connection open = call("tcp", from(client).getFirst()).connection;
+    patch("'members':['m0','m1'],'draining_members':['m0']");
+    assertThat(open.forwards().carries(100)).isTrue();
+    forget("hv-0");
+    KnownBugs.demand(() -> assertThat(Connection.leaking(List.of(open.forwards()))).isNotEmpty());
   }
 
   @Test

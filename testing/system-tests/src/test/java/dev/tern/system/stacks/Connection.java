@@ -40,7 +40,10 @@ record Connection(Rack rack, String name, int client, int server) {
   }
 
   /** Leaves the server in TIME_WAIT. */
-void close() { rack.call("close_end", server); rack.call("close_end", client); }
+  void close() {
+    rack.call("close_end", server);
+    rack.call("close_end", client);
+  }
 
   List<Way> ways() {
     return List.of(forwards(), backwards());
