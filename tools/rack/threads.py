@@ -10,12 +10,10 @@ _SWITCHES = re.compile(rb"ctxt_switches:\s(\d+)")
 # epoll_wait and epoll_pwait on x86-64, and the latter on ARM
 _AWAITING_EVENTS = b"232", b"281", b"22"
 
-# Under emulation, to search for them and open their files each time took longer than the packets did.
-_named = {}
 
-
-@functools.lru_cache(64)
+@functools.lru_cache(256)
 def _open(path):
+    """Under emulation, to open these each time took longer than the packets did."""
     return open(path, "rb", buffering=0)
 
 
@@ -29,15 +27,12 @@ def _read(path):
 
 def named(prefix, parent):
     """The folders of the threads, among those in a folder of /proc, whose names start so."""
-    found = _named.get((prefix, parent))
-    if found and all(map(os.path.exists, found)):
-        return list(found)
-    found = _named[prefix, parent] = []
+    found = []
     for number in filter(str.isdigit, os.listdir(parent)):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             if _read(f"{parent}/{number}/comm").startswith(prefix.encode()):
                 found.append(f"{parent}/{number}")
-    return list(found)
+    return found
 
 
 def _look(folders):

@@ -266,21 +266,24 @@ class ForwardingTest {
     plugging.plugRightly(live);
     fabric.forgetCachedVerdicts();
     List<Machine> machines = Stream.concat(old.machinesOn(held).stream(), live.stream()).toList();
+    List<Long> eras = machines.stream().map(Machine::era).distinct().toList();
     int across = 0;
     for (Machine sender : machines) {
+      // It names the tenant, also after a router, so that no late frame is blamed on the next.
+      int ttl = Datagram.TTL - 2 * eras.indexOf(sender.era());
       List<Frame> frames = new ArrayList<>();
       for (End to : machines.stream().map(ForwardingTest::end).distinct().toList()) {
         for (End via : List.of(to, to.withMac(World.GATEWAY_MAC))) {
-          var packet = new Datagram(Kind.UDP, end(sender), via, Datagram.TTL);
+          var packet = new Datagram(Kind.UDP, end(sender), via, ttl);
           frames.add(new Frame(plugging.of(sender).orElseThrow(), packet.bytes()));
         }
       }
       for (Frame frame : fabric.send(frames)) {
         Intent believed = frame.plug().switchName().equals(held) ? old : now;
         Machine receiver = plugging.owner(frame.plug(), believed).orElseThrow();
-        assertThat(List.of(receiver.tenant(), receiver.era()))
-            .as("%s from %s", frame, sender)
-            .isEqualTo(List.of(sender.tenant(), sender.era()));
+        assertThat(receiver.era())
+            .as("the tenant that got %s, after %s had sent", frame, sender)
+            .isEqualTo(eras.get((Datagram.TTL - Datagram.parse(frame.bytes()).ttl()) / 2));
         boolean fromHeld = sender.switchName().equals(held);
         across += fromHeld != frame.plug().switchName().equals(held) ? 1 : 0;
       }
