@@ -72,6 +72,7 @@ public final class Admission {
    * A change that is to be saved.
    *
    * @param tenant the one that it is {@link Cost#tenantOf laid to}
+   * @param key its idempotency key
    * @param revokes whether its request alone shows that it takes access away
    * @param sinceNanos when its client began to wait
    * @param over done once its client has left
@@ -79,6 +80,7 @@ public final class Admission {
   public record Ask(
       String tenant,
       boolean byOperator,
+      @Nullable String key,
       int operations,
       boolean revokes,
       long sinceNanos,
@@ -96,6 +98,7 @@ public final class Admission {
     private boolean kept;
 
     private long number;
+    private long place;
     private @Nullable Runnable uncount;
 
     private Waiter(Ask ask, LongFunction<CompletableFuture<Result>> save) {
@@ -140,6 +143,7 @@ public final class Admission {
   private final NavigableMap<Waiter, Payer> unjudged = new TreeMap<>(Admission::byAge);
 
   private final NavigableMap<Waiter, Payer> kept = new TreeMap<>(Admission::byAge);
+  private final Places places = new Places();
   private final Unwritten backlog;
   private final Debts debts;
   private final Turns turns;
@@ -308,11 +312,8 @@ public final class Admission {
     Payer payer = payer(waiter.ask.tenant, waiter.ask.byOperator);
     waiter.number = arrivals++;
     unjudged.put(waiter, payer);
-    if (waiter.ask.revokes) {
-      payer.line.addFirst(waiter);
-    } else {
-      payer.line.add(waiter);
-    }
+    waiter.place = places.of(waiter.ask, waiter.number);
+    payer.line.add(waiter);
     payer.hasLine = true;
     waiting.add(payer);
   }
@@ -320,6 +321,12 @@ public final class Admission {
   private static int byAge(Waiter one, Waiter other) {
     long later = one.ask.sinceNanos - other.ask.sinceNanos;
     return Long.signum(later != 0 ? later : one.number - other.number);
+  }
+
+  static int byPlace(Waiter one, Waiter other) {
+    return one.place != other.place
+        ? Long.compare(one.place, other.place)
+        : Long.compare(one.number, other.number);
   }
 
   private void unqueue(Waiter waiter, Payer payer) {
@@ -438,7 +445,8 @@ public final class Admission {
     wide.written(Math.min(written, whole), now);
     List<Payer> order = new ArrayList<>(waiting);
     order.forEach(this::fade);
-    order.sort(comparingDouble(this::rank));
+    order.forEach(payer -> payer.rank = rank(payer));
+    order.sort(comparingDouble(payer -> payer.rank));
     long left =
         release(
             order, backlog.room(underWay, 1, crowded), backlog.room(underWay, STRETCH, crowded));
@@ -586,6 +594,7 @@ public final class Admission {
       if (crowded) {
         shedding.shed(now);
       }
+      places.refused(waiter.ask, waiter.place);
       unqueue(waiter, payer);
       refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
     } else if (expire(waiter)) {

@@ -1,7 +1,7 @@
 package dev.tern.input.admission;
 
-import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -18,7 +18,7 @@ final class Payer {
   static final int MOST_UNSAVED = 16;
 
   final boolean operator;
-  final SequencedSet<Admission.Waiter> line = new LinkedHashSet<>();
+  final SequencedSet<Admission.Waiter> line = new TreeSet<>(Admission::byPlace);
   final AtomicInteger unsaved = new AtomicInteger();
   volatile boolean hasLine;
   volatile boolean overShare;
@@ -33,6 +33,9 @@ final class Payer {
 
   /** The same without rounding changes up to a unit. It orders the payers. */
   double work;
+
+  /** Its place among the waiting payers in this round of service. */
+  double rank;
 
   /** The part that came after a deferral, so that many small changes cost no turn for a large. */
   double usedInTurns;

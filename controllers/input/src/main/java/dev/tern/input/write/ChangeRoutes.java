@@ -280,7 +280,13 @@ public record ChangeRoutes(
     long since = System.nanoTime() - call.request().unreadNanos() - call.queuedNanos().get();
     var ask =
         new Admission.Ask(
-            tenant, call.access().isOperator(), operations, revokes, since, call.request().over());
+            tenant,
+            call.access().isOperator(),
+            call.idempotencyKey(),
+            operations,
+            revokes,
+            since,
+            call.request().over());
     return configuration.ready()
         ? save -> admission.admit(ask, save)
         : save -> admission.pass(ask, save);

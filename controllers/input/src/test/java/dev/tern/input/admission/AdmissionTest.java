@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -559,6 +560,24 @@ class AdmissionTest {
     }
     cluster.run(3000);
     assertThat(burst).allMatch(Sent::installed);
+  }
+
+  /** Half of the load is three tenants'. The first four seconds leave a backlog of three. */
+  @Test
+  void aRefusedChangeKeepsItsPlaceSoThatNoneIsRefusedAgainAndAgain() {
+    List<CompletableFuture<Long>> load = new ArrayList<>();
+    var random = new Random(1);
+    for (int ms = 0; ms < 25_000; ms++) {
+      cluster.changesSavedASecond = ms < 4000 ? 500 : 2300;
+      for (int i = 0; i < 2; i++) {
+        Job job = Job.small("/t" + random.nextInt(i == 0 ? 3 : 300), ms % 50);
+        load.add(cluster.insist(random.nextInt(3), job, "key-" + load.size()));
+      }
+      cluster.run(1);
+    }
+    cluster.run(5000);
+    assertThat(load.stream().mapToLong(took -> took.getNow(Long.MAX_VALUE)).max().orElseThrow())
+        .isLessThan(10_000);
   }
 
   @Test

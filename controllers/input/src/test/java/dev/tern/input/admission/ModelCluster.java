@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Several {@link Admission}s on one clock. Their log commits in 2 ms and applies one change at a
@@ -228,12 +229,35 @@ public final class ModelCluster {
   }
 
   Sent send(int node, Job job, boolean revokes) {
+    return send(node, job, revokes, null);
+  }
+
+  /** Tries one controller after another, as the load does. Gives the time until it is installed. */
+  CompletableFuture<Long> insist(int node, Job job, String key) {
+    long startMs = ms;
+    return insist(node, job, key, 1).thenApply(_ -> ms - startMs);
+  }
+
+  private CompletableFuture<Boolean> insist(int node, Job job, String key, int tries) {
+    Sent sent = send(node % nodes.size(), job, false, key);
+    return sent.ended.thenCompose(
+        installed -> {
+          if (installed) {
+            return sent.ended;
+          }
+          var rested = new CompletableFuture<Boolean>();
+          at(ms + Math.min(1000.0, 100.0 * tries), () -> rested.complete(true));
+          return rested.thenCompose(_ -> insist(node + 1, job, key, tries + 1));
+        });
+  }
+
+  private Sent send(int node, Job job, boolean revokes, @Nullable String key) {
     var sent = new Sent();
     sent.startMs = ms;
     sent.ended.thenRun(() -> sent.endMs = ms);
     var ask =
         new Admission.Ask(
-            job.tenant(), job.byOperator(), 1, revokes, MILLISECONDS.toNanos(ms), sent.over);
+            job.tenant(), job.byOperator(), key, 1, revokes, MILLISECONDS.toNanos(ms), sent.over);
     nodes
         .get(node)
         .admit(
