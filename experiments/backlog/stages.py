@@ -105,7 +105,7 @@ def main(step, options, folder):
     report = json.loads(read(f"{folder}/out.json"))
     seconds = [second for second in report["check"]["per_second"] if second["count"]]
     print("p50", *(f"{s['p50_ms']:.0f}" for s in seconds[::3]), "p99", *(f"{s['p99_ms']:.0f}" for s in seconds))
-    print(report["load"]["statuses"], "retried", report["load"]["retried"], "bundles", report["check"]["switches"]["bundles"],
+    print(report["load"]["statuses"], report["check"]["violations"] and str(report["check"]["violations"])[:60], "retried", report["load"]["retried"], "bundles", report["check"]["switches"]["bundles"],
           *(f"{role[0]} {use['cores']:.1f}/{use['memory_mb']}" for role, use in report["usage"].items()))
     print([line for _, line in lines if "simulated switches" in line][-1].partition("; ")[2])
 
