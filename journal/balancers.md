@@ -32,6 +32,22 @@ would leave a third of 64 members idle. The busiest member's share over the mean
 | 10 | 1.29, 1.72 | 1.09, 1.23 | 1.03, 1.06 |
 | 64 | 2.25, 3.75 | 1.38, 1.68 | 1.12, 1.18 |
 
+## What a new connection costs
+
+`experiments/balancers` has one client open 3,000 short TCP connections in turn, to ten members on another hypervisor: directly, and then through the balancer,
+five times over. It ran on Open vSwitch 3.1 in user space, on four cores of a busy machine. Medians, and ranges:
+
+| | Direct | Balanced |
+| --- | --- | --- |
+| Cache misses in all, at the client's switch | 100 (77 to 121) | 705 (636 to 876) |
+| The same at the members' | 96 (87 to 115) | 109 (94 to 112) |
+| µs of switch CPU for each connection, at the client's | 639 (529 to 701) | 751 (714 to 807) |
+| The same at the members' | 826 (693 to 923) | 942 (917 to 1,020) |
+| Connections of a member | 300 | 190 to 388 |
+
+So a balanced connection cost about 16% more CPU. The run says nothing of latency, and its CPU includes some idle time: in every pass but the first,
+some connections met the last pass's `TIME_WAIT`, as below, and had to send their SYN again. The kernel datapath was not measured.
+
 ## Wrong guesses
 
 All of these passed the tests with real stacks. The packet model found them.
