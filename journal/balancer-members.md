@@ -33,6 +33,8 @@ A switch now counts as real once it has reported seats.
 
 **A second one.** A live migration took a healthy member down for a moment: its destination had been failing it since before the guest came. A check now gets another id when the migration ends.
 
+**A third.** All of a member's TCP to its gateway's address went to the checker, since a router takes none. But in a subnet with no router an appliance may hold that address. The rule now names the checked port.
+
 With a real guest, from killing its server until the finding was installed took 1.5 to 2.2 s, and from stopping it 2.2 to 3.0 s, four times each.
 
 ## Flapping

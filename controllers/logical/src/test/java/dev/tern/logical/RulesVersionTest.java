@@ -33,10 +33,10 @@ class RulesVersionTest {
 
     DHCP("6a330f345746151f", Table.LEASE, Table.DHCP, Table.MTU),
 
-    METADATA_AND_NAMES("76a01be79d52180b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
+    METADATA_AND_NAMES("b1a67c6b072ee3c4", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "31f7173ce8150afc",
+        "9c169777f5f91cc",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,

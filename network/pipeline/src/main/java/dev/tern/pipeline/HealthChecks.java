@@ -44,12 +44,14 @@ final class HealthChecks {
     long alias = ServedPort.alias(member.port(), here.seat());
     long device = unsigned(MemberCheck.DEVICE_IP);
     long gateway = unsigned(subnet.gatewayIp());
+    int port = check.portAmong(balancer.listeners());
     Match own = Register.NETWORK.is(subnet.network()).and(Register.ZONE.is(here.zone()));
     Match answer =
         IP.and(own)
             .with(MatchField.IP_PROTO, Packets.TCP)
             .with(IP_SRC, unsigned(member.ip()))
-            .with(IP_DST, gateway);
+            .with(IP_DST, gateway)
+            .with(MatchField.TCP_SRC, port);
     var note =
         new MemberCheck(
             MemberCheck.id(
@@ -61,7 +63,7 @@ final class HealthChecks {
             balancer.tenant(),
             (int) alias,
             member.ip(),
-            check.portAmong(balancer.listeners()),
+            port,
             check.path());
     return List.of(
         Table.FROM_SERVICES

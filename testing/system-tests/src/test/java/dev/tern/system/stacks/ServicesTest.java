@@ -99,6 +99,25 @@ class ServicesTest {
     red.start(serve);
     blue.run("kill " + server);
     awaitUp("red/tcp");
+
+    Vm firewall = site.vm("blue", "firewall", "10.0.1.9", "hv-0", Rules.ALL_IN);
+    firewall.port().patch("'allowed_address_pairs':[{'ip':'10.0.1.1'}]");
+    firewall.run("ip address add 10.0.1.1/24 dev eth0");
+    blue.port().allow(Rules.ALL_OUT);
+    blue.run("ip neighbour flush all");
+    JsonNode ends =
+        site.rack()
+            .call(
+                "connect",
+                "tcp",
+                blue.device(),
+                "10.0.1.2",
+                0,
+                firewall.device(),
+                "10.0.1.1",
+                3128,
+                Site.PATIENCE_SECONDS);
+    assertThat(ends.isNull()).as("checks cut a member off from the gateway's address").isFalse();
   }
 
   /** Waits until just these balancers have no member that is down. */
