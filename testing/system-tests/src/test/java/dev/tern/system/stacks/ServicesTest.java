@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.Rack;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -118,6 +120,26 @@ class ServicesTest {
                 3128,
                 Site.PATIENCE_SECONDS);
     assertThat(ends.isNull()).as("checks cut a member off from the gateway's address").isFalse();
+  }
+
+  @Test
+  @KnownBug("health-check-cuts-off-the-gateways-address")
+  void aCheckedMemberStillTalksWithAGuestThatIsItsGateway() {
+    patchSubnet("blue", "a", "'router':null");
+    Vm member = site.vm("blue", "web", "10.0.1.2", "hv-0", Rules.ALL_IN, Rules.ALL_OUT);
+    Vm firewall = site.vm("blue", "firewall", "10.0.1.3", "hv-1", Rules.ALL_IN, Rules.ALL_OUT);
+    firewall.port().patch("'allowed_address_pairs':[{'ip':'10.0.1.1'}]");
+    firewall.run("ip address add 10.0.1.1/24 dev eth0");
+    firewall.run("ip route add 10.0.1.2 dev eth0 src 10.0.1.1");
+    Connection toTheCheckedPort = firewall.connect("tcp", member, 8080);
+    site.install(
+        """
+        {'op':'put','kind':'port','tenant':'blue','name':'vip','subnet':'a'},
+        {'op':'put','kind':'load_balancer','tenant':'blue','name':'tcp','port':'vip',
+         'members':['web'],'health_check':{'port':8080}}""");
+    assertThat(firewall.connect("tcp", member, 22).backwards().carries(100)).isTrue();
+    var arriving = Connection.leaking(List.of(toTheCheckedPort.backwards()));
+    KnownBugs.demand(() -> assertThat(arriving).isNotEmpty());
   }
 
   /** Waits until just these balancers have no member that is down. */
