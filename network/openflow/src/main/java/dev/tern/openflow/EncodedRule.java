@@ -1,7 +1,10 @@
 package dev.tern.openflow;
 
 import io.netty.buffer.ByteBuf;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -27,6 +30,8 @@ public final class EncodedRule {
   public static final int MATCH = 16;
 
   private static final int KEY = 12;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   /** The instruction to apply {@code group:0xffffff01}, which is past the last id of a group. */
   private static final byte[] TO_IMPOSSIBLE_GROUP =
@@ -57,7 +62,7 @@ public final class EncodedRule {
   }
 
   public long cookie() {
-    return ByteBuffer.wrap(bytes).getLong(0);
+    return longAt(0);
   }
 
   public int table() {
@@ -121,14 +126,13 @@ public final class EncodedRule {
 
   /** Appends the body of a flow-mod. Only additions carry the rule's instructions. */
   void writeFlowMod(ByteBuf out, FlowCommand command) {
-    ByteBuffer view = ByteBuffer.wrap(bytes);
     long cookie =
         switch (command) {
-          case ADD, ADD_CHECKING_OVERLAP, ASSERT_ABSENT, DELETE_BY_COOKIE -> view.getLong(0);
+          case ADD, ADD_CHECKING_OVERLAP, ASSERT_ABSENT, DELETE_BY_COOKIE -> cookie();
           case ADD_KEEPING_COOKIE -> FlowCommand.NO_COOKIE;
           case DELETE, DELETE_STRICT, DELETE_IF_COOKIE_EVEN -> 0;
         };
-    long timeouts = command.adds() ? Integer.toUnsignedLong(view.getInt(8)) : 0;
+    long timeouts = command.adds() ? longAt(8) >>> Integer.SIZE : 0;
     long cookieMask =
         switch (command) {
           case DELETE_IF_COOKIE_EVEN -> 1;
@@ -155,6 +159,10 @@ public final class EncodedRule {
     return MATCH + ((unsignedShort(MATCH + 2) + 7) & ~7);
   }
 
+  private long longAt(int at) {
+    return (long) LONGS.get(bytes, at);
+  }
+
   private int unsignedShort(int at) {
     return (bytes[at] & 0xff) << 8 | (bytes[at + 1] & 0xff);
   }
@@ -163,10 +171,9 @@ public final class EncodedRule {
    * Mixes eight bytes at a time: rules differ in few bytes, and a sum by 31s makes them collide.
    */
   private int hash(int from, int to) {
-    ByteBuffer view = ByteBuffer.wrap(bytes);
     long hash = 0;
     for (int at = from; at + Long.BYTES <= to; at += Long.BYTES) {
-      hash = (hash + view.getLong(at)) * 0x9e3779b97f4a7c15L;
+      hash = (hash + longAt(at)) * 0x9e3779b97f4a7c15L;
       hash ^= hash >>> 29;
     }
     return Long.hashCode(hash);
