@@ -47,14 +47,6 @@ final class Proposer<R> {
   private static final int LEAST_WINDOW = 1024;
   private static final long WINDOW_NANOS = 500_000_000L;
 
-  /**
-   * Above this rate of its own commands, a member rests after it has sent some. The leader then
-   * gathers for longer anyway, and each sending wakes two threads.
-   */
-  private static final long FREE_RATE = 2000;
-
-  private static final long REST_NANOS_PER_COMMAND_A_SECOND = 200;
-  private static final long LONGEST_REST_NANOS = 1_000_000;
   private static final Rejection FULL =
       new Rejection(Kind.OVERLOADED, "too many changes are waiting to be saved");
 
@@ -92,7 +84,6 @@ final class Proposer<R> {
   private final AtomicInteger inWindow = new AtomicInteger();
   private final AtomicInteger appliedLately = new AtomicInteger();
   private int window = LEAST_WINDOW;
-  private long restNanos;
   private long trailsNanos;
   private long windowSetNanos;
   private long followedNanos;
@@ -169,11 +160,7 @@ final class Proposer<R> {
   }
 
   private void wake() {
-    if (restNanos > 0 && inWindow.get() < window && !admitted.isEmpty()) {
-      loop.schedule(restNanos, this::wake);
-    } else {
-      wakeQueued.set(false);
-    }
+    wakeQueued.set(false);
     refuseStale(clockNanos.getAsLong());
     for (Proposal<R> next; inWindow.get() < window && (next = admitted.poll()) != null; ) {
       inWindow.incrementAndGet();
@@ -256,9 +243,6 @@ final class Proposer<R> {
     if (nowNanos - windowSetNanos >= WINDOW_NANOS) {
       long applied = appliedLately.getAndSet(0) * WINDOW_NANOS / (nowNanos - windowSetNanos);
       window = Math.max(LEAST_WINDOW, (int) (applied + applied * trailsNanos / WINDOW_NANOS));
-      long rate = applied * 1_000_000_000 / WINDOW_NANOS;
-      restNanos =
-          Math.clamp((rate - FREE_RATE) * REST_NANOS_PER_COMMAND_A_SECOND, 0, LONGEST_REST_NANOS);
       windowSetNanos = nowNanos;
     }
     Map.Entry<Long, Proposal<R>> oldest;

@@ -18,7 +18,6 @@ class ProposerTest {
 
   private final List<String> sent = new ArrayList<>();
   private final List<Outcome<String>> outcomes = new ArrayList<>();
-  private final List<Runnable> timers = new ArrayList<>();
   private boolean linked = true;
   private long nowNanos;
   private final Proposer<String> proposer =
@@ -37,9 +36,7 @@ class ProposerTest {
 
     @Override
     public Handle schedule(long delayNanos, Runnable task) {
-      assertThat(delayNanos).isLessThanOrEqualTo(1_000_000);
-      timers.add(task);
-      return () -> timers.remove(task);
+      throw new UnsupportedOperationException();
     }
 
     @Override
@@ -122,28 +119,6 @@ class ProposerTest {
       late.propose(new byte[1], false, outcomes::add);
     }
     assertThat(sent).hasSize(2500);
-  }
-
-  @Test
-  void aBusyMemberRestsAfterSendingUntilARestBringsNothing() {
-    for (int number = 2; number < 3000; number++) {
-      proposer.propose(new byte[1], false, outcomes::add);
-      proposer.applied(new ProposedCommand(PROCESS, number, new byte[1]), "saved");
-    }
-    assertThat(timers).isEmpty();
-    nowNanos = 500_000_000;
-    proposer.expire(nowNanos);
-    sent.clear();
-    for (int i = 0; i < 3; i++) {
-      proposer.propose(new byte[1], false, outcomes::add);
-    }
-    assertThat(sent).hasSize(1);
-    timers.removeFirst().run();
-    assertThat(sent).hasSize(3);
-    timers.removeFirst().run();
-    assertThat(timers).isEmpty();
-    proposer.propose(new byte[1], false, outcomes::add);
-    assertThat(sent).hasSize(4);
   }
 
   @Test
