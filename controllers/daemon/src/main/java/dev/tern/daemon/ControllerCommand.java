@@ -70,6 +70,7 @@ public abstract class ControllerCommand implements Callable<Integer> {
     LoggerFactory.getLogger("tern")
         .info("{} is listening on {}:{}", name, self.host(), self.port());
     describeProcess();
+    ApplyPriority.raise();
     for (long second = 0; ; second++) {
       if (second % Duration.ofDays(1).toSeconds() == 0) {
         Expiries.remind();
