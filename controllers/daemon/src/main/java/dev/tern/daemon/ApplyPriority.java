@@ -27,7 +27,9 @@ final class ApplyPriority {
 
   private ApplyPriority() {}
 
-  /** Lowers its niceness by {@code tern.apply.priority}. Threads that it starts do not inherit it. */
+  /**
+   * Lowers its niceness by {@code tern.apply.priority}. Threads that it starts do not inherit it.
+   */
   static void raise() throws IOException {
     int steps = Integer.getInteger("tern.apply.priority", 0);
     if (steps == 0 || Runtime.getRuntime().availableProcessors() < FEWEST_CORES) {

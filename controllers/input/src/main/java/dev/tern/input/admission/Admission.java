@@ -60,6 +60,8 @@ public final class Admission {
   /** The units that any change costs outside the state machine and the switches. */
   private static final double LEAST_WORK = 0.1;
 
+  private static final int MOST_CREDIT = 4096;
+
   private static final Response BACKLOGGED =
       Response.problem(429, "too many changes have yet to reach the switches");
   private static final Response NO_TURN =
@@ -148,6 +150,7 @@ public final class Admission {
   private final Debts debts;
   private final Turns turns;
   private final Shedding shedding;
+  private final Tuning tuning;
   private final long burst;
   private final double fadeNanos;
   private final long mostWaiting;
@@ -175,6 +178,7 @@ public final class Admission {
       Debts.Installing installs,
       Executor loop,
       LongSupplier nanoTime) {
+    this.tuning = tuning;
     this.log = log;
     this.loop = loop;
     this.nanoTime = nanoTime;
@@ -405,6 +409,12 @@ public final class Admission {
   /** Takes how long after the leader this controller applies a change. */
   public void trailsTheLeader(long nanos) {
     backlog.trailsNanos = nanos;
+  }
+
+  /** A cluster is built for its switches, so their number tells what it can take from rest. */
+  public void switches(int count) {
+    long credit = Math.min(count, MOST_CREDIT);
+    backlog.credit = Math.min(credit, tuning.getAtLeastByDefault(Tunable.BACKLOG_FLOOR, credit));
   }
 
   /** Takes {@link ChassisProgress#unserved}. */

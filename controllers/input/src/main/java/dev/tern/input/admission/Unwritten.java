@@ -38,10 +38,14 @@ final class Unwritten {
   private long window = LEAST_UNSAVED;
   private long movedNanos;
   private long calmNanos;
+  private long slowNanos;
   private long headStart;
 
   /** For so long a change still seems on its way to the log after the leader has applied it. */
   long trailsNanos;
+
+  /** The units that a burst may begin with, unless the layers below have lately been slow. */
+  long credit;
 
   /**
    * @param floor the units that are allowed however slowly they drain
@@ -53,6 +57,7 @@ final class Unwritten {
     unitsDrainedOnAverage = new Growth(Deadlines.AVERAGE, nowNanos);
     ownDrained = new Growth(Deadlines.SPEED, nowNanos);
     movedNanos = calmNanos = nowNanos;
+    slowNanos = nowNanos - Deadlines.AVERAGE;
   }
 
   static long unitsOf(long rules) {
@@ -96,11 +101,18 @@ final class Unwritten {
       calmNanos = nowNanos;
       headStart = 0;
     }
-    long earned =
-        floor + (overloaded ? drainedInAFlood(nowNanos) : unitsDrained.growthIn(Deadlines.BACKLOG));
+    if (ageNanos(nowNanos) > Deadlines.BACKLOG || nowNanos - calmNanos > Deadlines.BACKLOG) {
+      slowNanos = nowNanos;
+    }
+    long lent = nowNanos - slowNanos < Deadlines.AVERAGE ? 0 : credit;
+    long drained =
+        overloaded ? drainedInAFlood(nowNanos) : unitsDrained.growthIn(Deadlines.BACKLOG);
+    long earned = Math.max(lent, floor + drained);
     limit = excused && units > 0 && movedNanos != nowNanos ? Math.max(limit, earned) : earned;
     window =
-        LEAST_UNSAVED + unitsDrained.growthIn(Deadlines.UNSAVED) + ownDrained.growthIn(trailsNanos);
+        Math.max(LEAST_UNSAVED, lent / PARTS)
+            + unitsDrained.growthIn(Deadlines.UNSAVED)
+            + ownDrained.growthIn(trailsNanos);
   }
 
   /**

@@ -127,6 +127,7 @@ public final class Monitor {
         () -> {
           cluster.tick(log.ready(), deaf);
           extendSpell();
+          admission.switches(state.switches());
           admission.trailsTheLeader(log.trailsNanos());
           if (++ticks % 5 == 0 || admission.waitsForProgress()) {
             installs.progress(this::measure);

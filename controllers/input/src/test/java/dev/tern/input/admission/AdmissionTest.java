@@ -581,6 +581,31 @@ class AdmissionTest {
   }
 
   @Test
+  void aLargeClusterTakesABurstFromRestThoughItsLayersAnswerLate() {
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).switches(4000));
+    var past = new ArrayDeque<>(Collections.nCopies(600, 0L));
+    cluster.reported =
+        written -> {
+          past.add(written);
+          return past.remove();
+        };
+    List<Sent> burst = new ArrayList<>();
+    for (int i = 1; i <= 3 * 10_000; i++) {
+      burst.add(cluster.send(i % 3, Job.small("/t" + i % 300, i % 50)));
+      cluster.run(i % 10 == 0 ? 1 : 0);
+    }
+    cluster.run(1000);
+    assertThat(burst.stream().filter(Sent::installed).count()).isEqualTo(burst.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 1000})
+  void itKeepsTheBoundThoughItIsFarSlowerThanItsSize(int speed) {
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).switches(15_000));
+    assertThat(worstOfAFlood(_ -> speed)).isLessThan(8000);
+  }
+
+  @Test
   void aControllerThatAppliesLateTakesThatForNoOverload() {
     List<Sent> load = new ArrayList<>();
     for (int ms = 0; ms < 9000; ms++) {
