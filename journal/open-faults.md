@@ -55,16 +55,43 @@ These misses are of 0.4.0, and have not been measured since:
 - On real Open vSwitch, the first packet takes 28 ms and a hypervisor 3.4% of a core, where 25 and 3 are wanted: see [binding](binding.md).
 - Changes that are sent to an input controller on a slow path still pay its delay.
 
+## The packet model's runs
+
+All of these draw both families and balancers. The rules changed twice after `96c44d15`, and the kernel's filter for floods came later too. **No fresh seed has passed with balancers.**
+
+| Datapath | Rules | Seed | Result |
+| --- | --- | --- | --- |
+| user space | `96c44d15` | 0 | passed: 102 rounds, all 795 pairs |
+| kernel | `96c44d15` | 0 | passed: the same, in 39 minutes |
+| kernel | just before those | 7311 | stopped after 135 rounds. A member lost its answer to itself, which `32cabed2` mends |
+| kernel | the same | 7313 | stopped after about 55 rounds. One wrong verdict of the model, since corrected |
+| user space | the same | 101, and part of 102 | five wrong verdicts, since corrected. Not played again |
+| user space | `32cabed2` | 201 | **failed:** 15 packets in 174 rounds, of the three kinds below |
+| user space | `32cabed2` | 202 | stopped after 64 rounds, with no finding |
+
+By their stories, the model forbids in each of the three what the manual allows. None was replayed, and the model is not mended.
+
+- Conversations 3083 and 5077. After a failover that the old gateway has not heard of, the server speaks first to the new one, and the client then migrates. Its packets pass as replies under its ingress rules, though its egress rule is gone. The model remembers only the old gateway.
+- 30039, 34026 and 35069. A port that has replaced a TCP client guesses by the ports that it is the opener. The connection then outlives its ingress rule, since [revocations go by that guess](bugs/revocation-goes-by-a-guess.md).
+- Ten in rounds 147 to 150, of which two were read. A sender is told of the MTU, though no switch delivers to the port at that moment. `Way.deliver` forgets that the packet was measured.
+
+## The suite on the kernel datapath
+
+At `28de0b6c`, `tools/kernel-test` ran every class but the packet model in one piece: in three guests on six busy cores, in 39 minutes. Of 354 tests, 313 passed, 38 were skipped or expected to fail, and **3 failed**.
+`Ipv6Test`, `NoisyNeighbourTest` and `BalancerTest` passed, and the last did again on the rules and agent of `32cabed2`.
+
+| Failed | Why |
+| --- | --- |
+| `ForwardingTest.nothingCrossesTenantsWhileASwitchIsHeldBack` | It blamed a frame on a sender that never had the frame's address, so the frame was late. Frames now name their tenant, and it passed alone |
+| `AgentMemoryTest.aGatewayThatLosesAnAddressHasThePresentOneSpeakForIt` | Its first ping to a new floating IP was lost, on starved cores, for no known cause. It passed alone, which explains nothing |
+| `ServicesTest.theServicesOutliveTheirOwnDeathAndTheAgents` | It looks for the guest's process ids on the host. So it cannot pass there, and could end a Java process of the host. **It is not mended** |
+
 ## Never tried
 
 - Guests were namespaces, taps, and Debian under emulated QEMU. Neither libvirt nor a real Nova was tried, nor vhost-user, nor Open vSwitch before 3.0.
 - The controllers' units have never run under systemd.
-- `tools/kernel-test` has never run in one piece. Class by class, all but three passed on 0.5.0's last rules (`c182e154`), at commits from that one to `d50d84be`, while the controllers and the agent still changed.
-  That includes SCTP and keepalived. The tests that run only on request in `ForwardingTest` and `LiveMigrationTest` were left out.
-- Of those three, `AgentMemoryTest` failed 2 of its 27 tests there. The agent was mended, and only those two ran again, and passed. `SavedRulesTest` passed, but has since got one more check. `LabellingTest` passed, from a copy of its class.
-- Of 0.6.0's rules and agent, a sample has passed on the kernel datapath: 19 cases of `OpenersTest`, `LiveMigrationTest`, `PluggingTest` and `SavedRulesTest` at `2c4b9ea3`, and 5 of the last two and `CutOffGatewayTest` at `d68cd653`.
-  They include the holds on devices, the wait after a restart that no agent saw, and a gateway that yields. `AssociationsTest` does not run there, and the upgrade from 0.5.0 has run only in user space.
-- The packet model has never finished a run on the kernel datapath, and [missed three of 16 old bugs](packet-model.md#bugs-that-it-finds-again).
+- `AssociationsTest` does not run on the kernel datapath, and the upgrade from 0.5.0 has run only in user space.
+- The packet model runs no health checks, and [missed three of 16 old bugs](packet-model.md#bugs-that-it-finds-again).
 - No procedure of `testing/manual` goes on from an absent member that has the changes [and is not elected](../docs/recovery.md#the-log-has-gone-back).
 - On separate machines the switches were always simulated, so no packet has crossed a physical network.
 - The audit does not try `up`. JRaft itself is never simulated, and neither the gate's simulation nor its model has unsynced names in a folder.
