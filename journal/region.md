@@ -104,6 +104,28 @@ A member that is cut off takes requests for 9 s before it refuses.
 
 **7. Healing takes many steps.** A zone's return made 66 maps in 40 s. A chassis node loaded up to three whole feeds in half a minute, and grew to 3.3 GB. The p99 was up to 1 s meanwhile.
 
+## The third set
+
+It ran `84de6830` on 372 cores, for 34 minutes. Time ran out, so 20,000 a second, the destroyed machine and the floor at 10 ms were not run, and zones stayed away for less long.
+
+```sh
+tools/fleet floor -- --warm-up 14 --turn 15 --rounds 2 --base rate=5000,drivers=2 --try rest=4000 --try rate=20000,rest=10000
+tools/fleet load -- --wait-reachable --outages --seed 8101 --warm-up 40s --duration 1h --retry-for 5m                # F
+tools/fleet load -- --wait --seed 8102 --warm-up 20s --duration 75s --retry-for 3m --giant-ports 100000 --giant-switches 5000   # G
+```
+
+The checker passed F's 3,917,785 changes and 124 million bundles with `--max-delay 3m`, and G's 527,004 and 33 million with the usual bound. The floor at 20,000 a second was 75 / 184 ms.
+[The manual](../docs/scaling.md) has the figures. Since the second set, these were changed:
+
+| Bottleneck | Change | In the third set |
+| --- | --- | --- |
+| the subnet's 413 | [A larger cluster takes more copies](large-tenant-above.md#the-limits) | It moved in 5.1 s |
+| 2 | A logical replica serves four snapshots at once, and sends others to its twin. All had asked the one that was up first, so 7 threads of 12 did the work | Chassis controllers were ready 9 to 12 s after the logical ones, against 11 to 12. No clear gain |
+| 5 | [An overflowed monitor no longer costs a reading](large-tenant-mesh.md#limits-that-broke). We had also overlooked that the hosts of switches were 92% busy | p99 389 ms against 1,318, on twice their cores, so the shares are not known |
+| 6 | [Silent switches and members are found sooner](away-switches.md) | Worse: 7.3 s against 2.8 |
+| 7 | [A zone's nodes are planned together](gentle-moves.md#a-zone-that-goes-and-comes) | p99 180 to 270 ms while the shards went back |
+| zones 10 ms apart | [More groups in flight](batching.md#distant-members) | 109 / 239 ms against 146 / 407 |
+
 ## The check on many machines
 
 The checker compiles each touched tenant after each group, at over a millisecond a change. Every host of switches meets every wide tenant, so each would have needed hours.
