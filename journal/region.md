@@ -126,6 +126,31 @@ The checker passed F's 3,917,785 changes and 124 million bundles with `--max-del
 | 7 | [A zone's nodes are planned together](gentle-moves.md#a-zone-that-goes-and-comes) | p99 180 to 270 ms while the shards went back |
 | zones 10 ms apart | [More groups in flight](batching.md#distant-members) | 109 / 239 ms against 146 / 407 |
 
+### Where the missed rows' time went
+
+**Calm, 1.79 times the floor.** These are means, beside a median of 53 ms and the floor's 43. The p99 of a round trip from an input to a logical machine was 34 ms, where the second set's was 8.5, and one logical machine lost 47% of its time to its host.
+
+| Stage | ms |
+| --- | --- |
+| to the commit, of which the log's own is 3.7 | 11 |
+| until the input controller hears that all switches have it, of which the chassis layer takes 6 | 31 |
+| the commit that records this, taken to be like the first | 11 |
+
+**The cut, 7.3 s.** The election ended within 0.9 s. For the next ten seconds a change's mean time to its commit was 200 to 400 ms, where calm's is 11, and only 4,300 to 6,100 were saved a second. So what had piled up hardly drained, and 29,452 answers were 429.
+No thread of the two surviving members was over 70% busy. The new leader had started 41 s before, and the last shard had moved 3 s before. So the case is harder than the earlier sets', but a fault in the changes above is not ruled out.
+
+**The total loss, 69 s.**
+
+| From the start, s | |
+| --- | --- |
+| 0 to 8 | The input and logical controllers load |
+| to 18 | The chassis controllers load. The first is ready at 15 |
+| to about 45 | **Next to nothing is saved.** On both members that we looked at, the `installs` thread is full, and the count of lagging switches does not move |
+| to 69 | The backlog drains, at up to 32,000 a second. One member is far behind, and answers 503 |
+
+That thread was not profiled, and the stall has not been reproduced. It resembles the first bottleneck. In the second set all chassis controllers came up within 1.3 s, and now within 3.5.
+So the limit on snapshots may have caused it, by leaving some shards away while thousands of waits are open. That is a guess.
+
 ## The check on many machines
 
 The checker compiles each touched tenant after each group, at over a millisecond a change. Every host of switches meets every wide tenant, so each would have needed hours.
