@@ -24,8 +24,11 @@ public final class FeatureLevel {
   /** Release 0.6.0. The changelog lists what it adds, and what it judges differently. */
   public static final int REGION = 7;
 
+  /** Release 0.7.0. The changelog lists what it judges or stores differently. */
+  public static final int SOUND = 8;
+
   /** The highest level of this release, at which it founds a cluster. */
-  public static final int TOP = REGION;
+  public static final int TOP = SOUND;
 
   private FeatureLevel() {}
 }

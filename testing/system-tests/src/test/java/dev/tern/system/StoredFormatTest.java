@@ -172,7 +172,7 @@ class StoredFormatTest {
 
   /** A member that has not raised its level must write what the older members read. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 5, 6})
+  @ValueSource(ints = {2, 3, 4, 5, 6, 7})
   void anImageIsWrittenBackAsItWasStored(int format) throws IOException {
     var written = new ByteArrayOutputStream();
     loaded(format).writeTo(written);

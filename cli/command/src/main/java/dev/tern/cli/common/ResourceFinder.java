@@ -120,7 +120,7 @@ public record ResourceFinder(TernClient client, String filter) {
 
   /** During an upgrade, a controller may not know a kind. There are none of it then. */
   private boolean isTooNew(Kind kind) {
-    return kind.level() == FeatureLevel.TOP
+    return kind.level() >= FeatureLevel.REGION
         && !client
             .get("/v1/openapi.json")
             .path("paths")
