@@ -77,26 +77,29 @@ record Diff(@Nullable JsonNode before, @Nullable JsonNode after) {
     fields.removeAll(NOT_COMPARED);
     List<String> lines = new ArrayList<>();
     for (String field : fields) {
-      JsonNode was = old.path(field);
-      JsonNode is = now.path(field);
-      if (was.equals(is)) {
-        continue;
+      if (!old.path(field).equals(now.path(field))) {
+        changes(field, old.path(field), now.path(field))
+            .forEach(change -> lines.add(field + ": " + change));
       }
-      List<String> entries = new ArrayList<>();
-      lacking(was, is)
-          .forEach(item -> entries.add(field + ": - " + ResourceTables.cell(field, item)));
-      lacking(is, was)
-          .forEach(item -> entries.add(field + ": + " + ResourceTables.cell(field, item)));
-      if (entries.isEmpty()) {
-        entries.add(
-            field
-                + ": "
-                + (before == null ? "" : ResourceTables.cell(field, was) + " -> ")
-                + ResourceTables.cell(field, is));
-      }
-      lines.addAll(entries);
     }
     return lines;
+  }
+
+  private List<String> changes(String field, JsonNode was, JsonNode is) {
+    List<String> entries = new ArrayList<>();
+    lacking(was, is).forEach(item -> entries.add("- " + ResourceTables.cell(field, item)));
+    lacking(is, was).forEach(item -> entries.add("+ " + ResourceTables.cell(field, item)));
+    String from = ResourceTables.cell(field, was);
+    String to = ResourceTables.cell(field, is);
+    if (before == null) {
+      return entries.isEmpty() ? List.of(to) : entries;
+    }
+    if (entries.isEmpty()
+        || ResourceTables.meansAll(field, was)
+        || ResourceTables.meansAll(field, is)) {
+      return List.of(from + " -> " + to);
+    }
+    return entries;
   }
 
   /** The entries of a list that another lacks. */

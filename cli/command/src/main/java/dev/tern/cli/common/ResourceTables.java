@@ -1,5 +1,6 @@
 package dev.tern.cli.common;
 
+import dev.tern.config.schema.ExternalNetworkSchema;
 import dev.tern.config.schema.Schema;
 import dev.tern.model.Kind;
 import java.io.PrintWriter;
@@ -8,6 +9,7 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Resources as text for people. */
 public final class ResourceTables {
@@ -55,47 +57,63 @@ public final class ResourceTables {
     return table;
   }
 
+  /** Whether the field's lack of a value stands for everyone, and so is no empty list. */
+  public static boolean meansAll(String field, JsonNode value) {
+    return field.equals(ExternalNetworkSchema.TENANTS.name())
+        && (value.isMissingNode() || value.isNull());
+  }
+
   public static String cell(String field, JsonNode value) {
-    boolean labels = field.equals("labels");
     String text;
     if (value.isArray()) {
       text = value.valueStream().map(item -> cell(field, item)).collect(Collectors.joining(", "));
-    } else if (!labels && value.has("direction")) {
-      text = rule(value);
-    } else if (!labels && value.has("nexthop")) {
-      text = value.path("destination").asString() + " via " + value.get("nexthop").asString();
-    } else if (!labels && value.has("target_port")) {
+    } else if (value instanceof ObjectNode object) {
+      ObjectNode rest = object.deepCopy();
+      String brief = field.equals("labels") ? "" : takeShortForm(rest);
       text =
-          "%s/%s to %s"
-              .formatted(
-                  value.path("protocol").asString(), value.get("port"), value.get("target_port"));
-    } else if (value.isObject()) {
-      text =
-          value
-              .propertyStream()
-              .map(member -> member.getKey() + "=" + cell("", member.getValue()))
+          Stream.concat(
+                  Stream.of(brief).filter(words -> !words.isEmpty()),
+                  rest.propertyStream()
+                      .map(member -> member.getKey() + "=" + cell("", member.getValue())))
               .collect(Collectors.joining(" "));
     } else {
-      text = value.asString("");
+      text = meansAll(field, value) ? "(all)" : value.asString("");
     }
     return text.isEmpty() ? "-" : text;
   }
 
-  private static String rule(JsonNode rule) {
-    String direction = rule.get("direction").asString();
-    String ports =
-        !rule.has("port_min")
-            ? ""
-            : rule.get("port_min").equals(rule.path("port_max"))
-                ? "/" + rule.get("port_min")
-                : "/" + rule.get("port_min") + "-" + rule.path("port_max");
-    String remote = rule.path("remote_cidr").asString(rule.path("remote_group").asString(""));
-    return direction
-        + " "
-        + rule.path("protocol").asString("all")
-        + ports
-        + (rule.has("icmp_type") ? " type " + rule.get("icmp_type") : "")
-        + (rule.has("icmp_code") ? " code " + rule.get("icmp_code") : "")
-        + (remote.isEmpty() ? "" : (direction.equals("ingress") ? " from " : " to ") + remote);
+  /** Removes the members that it puts into words, so that no other can go unprinted. */
+  private static String takeShortForm(ObjectNode object) {
+    if (object.has("direction")) {
+      return takeRule(object);
+    }
+    if (object.has("nexthop")) {
+      return take(object, "", "destination") + take(object, " via ", "nexthop");
+    }
+    return object.has("target_port")
+        ? take(object, "", "protocol")
+            + take(object, "/", "port")
+            + take(object, " to ", "target_port")
+        : "";
+  }
+
+  private static String takeRule(ObjectNode rule) {
+    String towards = rule.get("direction").asString().equals("ingress") ? " from " : " to ";
+    if (rule.path("port_min").equals(rule.path("port_max"))) {
+      rule.remove("port_max");
+    }
+    return take(rule, "", "direction")
+        + take(rule, " ", "family")
+        + (rule.has("protocol") ? take(rule, " ", "protocol") : " all")
+        + take(rule, "/", "port_min")
+        + take(rule, "-", "port_max")
+        + take(rule, " type ", "icmp_type")
+        + take(rule, " code ", "icmp_code")
+        + take(rule, towards, "remote_cidr")
+        + take(rule, towards, "remote_group");
+  }
+
+  private static String take(ObjectNode object, String before, String member) {
+    return object.has(member) ? before + object.remove(member).asString() : "";
   }
 }

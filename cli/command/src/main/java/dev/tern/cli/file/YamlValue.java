@@ -251,7 +251,7 @@ public record YamlValue(String file, int line, Node node, int depth) {
     }
     if (isNull()) {
       checkMeant(schema, path);
-      return JSON.nullNode();
+      return text().isEmpty() && schema.has("items") ? JSON.arrayNode() : JSON.nullNode();
     }
     String word = text().strip().toLowerCase(Locale.ROOT);
     String type = schema.path("type").asString("");
@@ -265,7 +265,8 @@ public record YamlValue(String file, int line, Node node, int depth) {
 
   /**
    * A template whose variable is unset leaves a blank, or in JSON a null. Read as "left out", that
-   * would mean any address, any port or no limit. Only an empty list or note is harmless.
+   * would mean any address, any port or no limit. Only an empty list or note is harmless, and a
+   * blank list is sent as an empty one, since a null one may stand for everyone.
    */
   private void checkMeant(JsonNode schema, String path) {
     if (OperationParser.GUARDS.contains(path)) {

@@ -62,6 +62,21 @@ class OperationFilesTest {
   }
 
   @Test
+  void aBlankListAdmitsNobodyAndOnlyAWrittenNullResetsIt() throws IOException {
+    String file =
+        """
+        - kind: external_network
+          name: closed
+          tenants:
+          #  - bank
+        - {kind: external_network, name: open, tenants: null}
+        """;
+    assertThat(read(file.getBytes(UTF_8)).ops())
+        .extracting(op -> op.get("tenants").toString())
+        .containsExactly("[]", "null");
+  }
+
+  @Test
   void whatAnOperationAvoidsHasTheTypeOfItsKind() throws IOException {
     String file =
         """

@@ -87,7 +87,6 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
               (old, now) -> now != null && (old == null || !Set.copyOf(now).containsAll(old)))
           .since(FeatureLevel.REGION)
           .kept()
-          .noColumn()
           .about("Those that may name it. By default all may. Kept if left out.");
 
   private static final FieldSet<Range> RANGE = new FieldSet<>();
