@@ -161,7 +161,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
               folder,
               applier,
               peers,
-              machine::lowerNodes);
+              machine);
       if (!RaftNodes.start(
           node,
           settings.electionTimeoutMillis(),

@@ -17,7 +17,6 @@ import dev.tern.node.ClusterFile;
 import dev.tern.node.Digests;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
-import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.receipt.Receipt;
 import dev.tern.node.receipt.WitnessLinks;
@@ -25,11 +24,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,7 +62,8 @@ final class Scrutiny {
   private final Peers peers;
   private final WitnessLinks witnesses;
   private final ClusterFile file;
-  private final Supplier<List<Member>> lowerNodes;
+  private final StateMachine<?> machine;
+  private final List<Runnable> awaitingCallers = new ArrayList<>();
   private List<Endpoint> dialed;
   private final Alibi alibi = new Alibi(this::has);
   private final Set<PeerLink> cleared = new HashSet<>();
@@ -96,9 +96,9 @@ final class Scrutiny {
       DataFolder folder,
       Applier<?> applier,
       Peers peers,
-      Supplier<List<Member>> lowerNodes) {
+      StateMachine<?> machine) {
     this.file = cluster;
-    this.lowerNodes = lowerNodes;
+    this.machine = machine;
     this.self = self;
     this.loop = loop;
     this.node = node;
@@ -118,9 +118,9 @@ final class Scrutiny {
     justBegun = folder.promises().log().index() <= 1;
   }
 
-  /** Those of the cluster file count too, since an old disk has an old map. */
+  /** Those of the cluster file and any that call count too, since an old disk has an old map. */
   private List<Endpoint> addresses() {
-    return Stream.of(lowerNodes.get(), file.logical(), file.chassis())
+    return Stream.of(machine.lowerNodes(), file.logical(), file.chassis(), machine.callers())
         .flatMap(List::stream)
         .map(member -> file.endpoint(member, Service.RECEIPTS))
         .distinct()
@@ -148,6 +148,10 @@ final class Scrutiny {
   }
 
   private void afterHearing(Runnable task) {
+    if (!justBegun && machine.awaitsCallers()) {
+      awaitingCallers.add(task);
+      return;
+    }
     witnesses.hear(
         () ->
             loop.execute(
@@ -204,11 +208,15 @@ final class Scrutiny {
 
   /** Call at each tick. A follower may lack what it likes. */
   void review() {
+    if (!awaitingCallers.isEmpty() && !machine.awaitsCallers()) {
+      awaitingCallers.forEach(this::afterHearing);
+      awaitingCallers.clear();
+    }
     if (!addresses().equals(dialed)) {
       dialed = addresses();
       witnesses.hear(() -> {});
     }
-    int mapped = lowerNodes.get().size();
+    int mapped = machine.lowerNodes().size();
     long answering = witnesses.answering();
     UNHEARD.set((double) Math.max(0, (mapped == 0 ? dialed.size() : mapped) - answering));
     answeredNanos = answering > 0 ? System.nanoTime() : answeredNanos;

@@ -110,6 +110,19 @@ public interface StateMachine<R> {
     return List.of();
   }
 
+  /**
+   * The logical and chassis controllers that call this member, whether or not the log names them.
+   * Any thread may call this.
+   */
+  default List<Member> callers() {
+    return List.of();
+  }
+
+  /** Whether a controller that runs may not have had the time to call. Any thread may ask. */
+  default boolean awaitsCallers() {
+    return false;
+  }
+
   /** Captures the state quickly: commits wait meanwhile. */
   Image capture();
 

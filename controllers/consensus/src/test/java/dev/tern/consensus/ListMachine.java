@@ -2,6 +2,7 @@ package dev.tern.consensus;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tern.node.Member;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -9,8 +10,10 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /** Keeps every command, and answers with its position. */
 final class ListMachine implements StateMachine<Integer> {
@@ -25,6 +28,9 @@ final class ListMachine implements StateMachine<Integer> {
 
   /** While set, a command takes long enough to apply to make a snapshot due. */
   volatile boolean slow;
+
+  /** Gives null until every lower controller has had the time to call. */
+  Supplier<List<Member>> callers = List::of;
 
   final AtomicInteger terms = new AtomicInteger();
 
@@ -42,6 +48,16 @@ final class ListMachine implements StateMachine<Integer> {
 
   synchronized int restores() {
     return restores;
+  }
+
+  @Override
+  public List<Member> callers() {
+    return Objects.requireNonNullElse(callers.get(), List.of());
+  }
+
+  @Override
+  public boolean awaitsCallers() {
+    return callers.get() == null;
   }
 
   @Override

@@ -57,6 +57,7 @@ final class Members implements AutoCloseable {
   private final List<SlowLine> leads = new ArrayList<>();
   private int witnessPort = 1050;
   ClusterFile cluster;
+  volatile List<Member> callers = List.of();
 
   Members(Path root, Map<String, Long> tuning, String... names) {
     this.root = root;
@@ -161,6 +162,7 @@ final class Members implements AutoCloseable {
   void start(String name, boolean found) {
     var process = new NettyHost(cluster, name);
     var machine = new ListMachine();
+    machine.callers = () -> callers;
     try {
       var log = ReplicatedLog.start(process, seenBy(name), name, data(name), found, machine);
       running.put(name, new Running(process, log, machine));

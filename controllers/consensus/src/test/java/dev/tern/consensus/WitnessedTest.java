@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.NoteFile;
+import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Pause;
 import dev.tern.node.receipt.WitnessLinks;
@@ -90,6 +91,18 @@ class WitnessedTest {
     members.start("a");
     members.save("c", "after");
     assertThat(members.read("b")).containsExactly("before", "saved", "after");
+  }
+
+  @Test
+  void aWitnessThatNeitherLogNorFileNamesCountsOnceItCalls() throws IOException {
+    rollBackWithMemory();
+    Member added = members.cluster.member("logical");
+    members.hideWitness();
+    members.callers = null;
+    members.start("b", "c");
+    members.callers = List.of(added);
+    assertStopped("b", "c");
+    assertThat(members.machine("c").terms).as("terms that it has applied").hasValue(0);
   }
 
   @Test

@@ -183,7 +183,8 @@ public final class InputController implements AutoCloseable {
               },
               meter,
               installs::highestHeard,
-              maps);
+              maps,
+              desk);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);

@@ -128,6 +128,22 @@ public final class Authority {
     return true;
   }
 
+  /** Deletes a controller's certificate and key, so that the next of its name gets its own. */
+  public static void discard(Path folder, String name) {
+    var authority = new Authority(folder);
+    if (name.equals(NAME)
+        || !Files.exists(authority.fileOf(name))
+        || isSwitch(authority.read(name))) {
+      return;
+    }
+    try {
+      Files.delete(authority.fileOf(name));
+      Files.deleteIfExists(folder.resolve(name + ".key"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Writes a switch's {@code NAME.pem} and {@code NAME.key}, and says whether it had to. */
   public boolean issueToSwitchIfMissing(String name) {
     // With no DNS name here, a client would match a host against the common name.

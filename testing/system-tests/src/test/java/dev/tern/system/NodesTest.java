@@ -11,6 +11,7 @@ import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ class NodesTest {
       TestCluster cluster = run.cluster;
       Path file = dir.resolve("operators.json");
       Files.writeString(file, "// Ours.\n" + Files.readString(dir.resolve(Deployment.FILE)));
+      Path lostKey = dir.resolve("tls/logical-0.key");
       run.check.maxDelay = LoadedCluster.EVENTUALLY;
       run.survive(
           () -> {
@@ -47,6 +49,7 @@ class NodesTest {
 
             add(cluster, file, Role.LOGICAL, "logical-2");
             add(cluster, file, Role.CHASSIS, "chassis-1");
+            Path machines = copy(dir.resolve("tls"), dir.resolve("on-machines"));
             cluster.cli("node", "remove", "logical-0,logical-1", "--cluster=" + file).ok();
             await(
                 cluster,
@@ -63,6 +66,8 @@ class NodesTest {
             assertThat(cluster.cli("node", "drain", "logcal-3").err()).contains("logical-3");
             assertThat(cluster.client().send("DELETE", "/v1/nodes/logical-3", null, "k").status())
                 .isEqualTo(409);
+            assertThat(lostKey).doesNotExist();
+            copy(machines, dir.resolve("tls"));
             cluster.local().start(cluster.local().controllers());
             for (Node removed : cluster.select("logical-0", "logical-1")) {
               assertThat(
@@ -85,6 +90,23 @@ class NodesTest {
       assertThat(cluster.cli("node", "list").ok().out())
           .contains("drained")
           .doesNotContain("logical-0");
+
+      String lost = Files.readString(lostKey);
+      cluster.cli("node", "add", "logical-0", "--host=127.0.0.9:2000", "--cluster=" + file).ok();
+      assertThat(lostKey).content().isNotEqualTo(lost);
+    }
+  }
+
+  /** Here the nodes share the operator's folder, where a deployment's have their own copies. */
+  private static Path copy(Path from, Path to) {
+    try {
+      for (String file :
+          List.of("logical-0.pem", "logical-0.key", "logical-1.pem", "logical-1.key")) {
+        Files.copy(from.resolve(file), Files.createDirectories(to).resolve(file));
+      }
+      return to;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -63,6 +63,10 @@ final class FiledNodes {
     calls.add(node, role);
     String tls = file.tls();
     if (tls != null) {
+      if (!files(name)) {
+        // A former node of that name may have been lost with its disk.
+        Authority.discard(Path.of(tls), name);
+      }
       Authority.open(Path.of(tls)).issue(node, role);
     }
     if (!files(name)) {
@@ -123,6 +127,10 @@ final class FiledNodes {
       calls.remove(name);
       for (Role role : List.of(Role.LOGICAL, Role.CHASSIS)) {
         Deployment.edit(path, text -> new NodeEntries(text, role).without(name));
+      }
+      String tls = file.tls();
+      if (tls != null && lower.contains(name)) {
+        Authority.discard(Path.of(tls), name);
       }
     }
     return "Now stop and disable " + String.join(", ", names) + ".";

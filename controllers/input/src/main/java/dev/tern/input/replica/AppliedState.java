@@ -16,6 +16,7 @@ import dev.tern.input.trail.AuditTrail;
 import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Member;
+import dev.tern.node.map.MapDesk;
 import dev.tern.node.map.ShardMap;
 import dev.tern.stream.Position;
 import java.io.IOException;
@@ -49,6 +50,7 @@ public final class AppliedState implements StateMachine<Result> {
   private final Meter meter;
   private final LongSupplier witnessed;
   private final Supplier<ShardMap> maps;
+  private final MapDesk desk;
   private volatile long cluster;
   private volatile int switches;
   private volatile long switchesChanged;
@@ -64,7 +66,9 @@ public final class AppliedState implements StateMachine<Result> {
       Runnable onSkip,
       Meter meter,
       LongSupplier witnessed,
-      Supplier<ShardMap> maps) {
+      Supplier<ShardMap> maps,
+      MapDesk desk) {
+    this.desk = desk;
     this.maps = maps;
     this.machine = machine;
     this.publisher = publisher;
@@ -171,6 +175,16 @@ public final class AppliedState implements StateMachine<Result> {
   @Override
   public List<Member> lowerNodes() {
     return maps.get().members();
+  }
+
+  @Override
+  public List<Member> callers() {
+    return desk.callers();
+  }
+
+  @Override
+  public boolean awaitsCallers() {
+    return desk.justOpened();
   }
 
   @Override

@@ -243,4 +243,36 @@ class PlacerTest {
     assertThat(links.misfit()).isNull();
     assertThat(logged.held(Layer.LOGICAL, "logical-3")).isNotEmpty();
   }
+
+  @Test
+  void anHeirThatHasJustLostItsLeaderTakesTheFollowersMap() {
+    world.cut("input-0", "chassis-2");
+    edit(logged);
+    world.run(ofSeconds(5));
+    assertThat(posts.get("chassis-2").map()).isEqualTo(logged);
+  }
+
+  @Test
+  void aPausedLeadersMapTakesNoNodeBack() {
+    hosts.get("input-0").pause();
+    leader = "input-1";
+    edit(logged);
+    world.run(ofMillis(500));
+    leader = null;
+    world.run(ofMillis(500));
+    assertThat(posts.values()).allMatch(post -> post.map().equals(logged));
+  }
+
+  @Test
+  void aNodeThatNeitherMapNorFileNamesSaysWhereItIsWhileTheDeskAwaitsCallers() {
+    ClusterFile larger = file("", "abca");
+    startNode(larger, "logical-3");
+    kill("input-0", "input-1", "input-2");
+    world.run(ofSeconds(5));
+    startInputs(FILE);
+    while (desks.get("input-1").justOpened()) {
+      world.run(ofMillis(10));
+    }
+    assertThat(desks.get("input-1").callers()).contains(larger.member("logical-3"));
+  }
 }

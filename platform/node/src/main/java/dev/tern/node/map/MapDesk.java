@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class MapDesk {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
   private static final long HEARD_NANOS = MILLISECONDS.toNanos(600);
+
+  /** A node's attempt to dial a machine that is down takes a second. */
+  private static final long REDIALING_NANOS = MILLISECONDS.toNanos(1500);
+
   private static final long FORGIVEN_NANOS = HOURS.toNanos(1);
 
   /** What is known of one node, by the time of the door at which it calls. */
@@ -116,6 +121,16 @@ public final class MapDesk {
     return millis;
   }
 
+  /** The nodes that have a link here, where their own cluster files put them. */
+  public synchronized List<Member> callers() {
+    return lines.stream().flatMap(line -> Stream.ofNullable(line.address)).toList();
+  }
+
+  /** Whether a node that runs and is in reach may have yet to call. */
+  public synchronized boolean justOpened() {
+    return openNanos < REDIALING_NANOS;
+  }
+
   /** Whether the node has ever called. */
   public synchronized boolean knows(String name) {
     return callers.containsKey(name);
@@ -175,6 +190,9 @@ public final class MapDesk {
     private final LinkHandler others;
     private @Nullable String name;
 
+    /** A node of release 0.6.0 gives none. */
+    private @Nullable Member address;
+
     @SuppressWarnings("NullAway.Init") // Set by opened, before any frame.
     private Link link;
 
@@ -195,7 +213,9 @@ public final class MapDesk {
           || frame.getByte(frame.readerIndex() + Integer.BYTES) != MapLinks.TYPE) {
         others.frame(frame);
       } else if (name == null) {
-        greeted(Wire.readString(frame.skipBytes(Integer.BYTES + 1)));
+        String caller = Wire.readString(frame.skipBytes(Integer.BYTES + 1));
+        address = frame.isReadable() ? Member.read(frame) : null;
+        greeted(caller);
       } else {
         heard(name, Beat.read(frame.skipBytes(Integer.BYTES + 1)));
       }

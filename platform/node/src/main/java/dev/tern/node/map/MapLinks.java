@@ -78,18 +78,20 @@ public final class MapLinks {
 
   /** Keeps links to the file's input controllers, and to any other that one of them names. */
   private void dial() {
-    Service service = self.layer() == Layer.LOGICAL ? Service.GROUPS : Service.CONFIRMATIONS;
     List<Member> named = offers().flatMap(offer -> offer.inputs().stream()).toList();
     List<Endpoint> wanted =
-        Stream.concat(file.inputs().stream(), named.stream())
-            .map(input -> file.endpoint(input, service))
-            .toList();
+        Stream.concat(file.inputs().stream(), named.stream()).map(this::deskOf).toList();
     for (Endpoint dialed : List.copyOf(lines.keySet())) {
       if (!wanted.contains(dialed) && !named.isEmpty()) {
         Objects.requireNonNull(lines.remove(dialed)).dialing.cancel();
       }
     }
     wanted.forEach(endpoint -> lines.computeIfAbsent(endpoint, Line::new));
+  }
+
+  private Endpoint deskOf(Member input) {
+    return file.endpoint(
+        input, self.layer() == Layer.LOGICAL ? Service.GROUPS : Service.CONFIRMATIONS);
   }
 
   private void tick() {
@@ -106,17 +108,28 @@ public final class MapLinks {
   private void choose() {
     Offer best =
         offers()
-            .max(Comparator.comparing(Offer::leading).thenComparingLong(Offer::number))
+            .max(Comparator.comparing(this::leads).thenComparingLong(Offer::number))
             .orElse(null);
     ShardMap map = best == null ? null : best.map();
     if (best != null
         && map != null
         && map.isTierOf(filed)
-        && (post == null || best.leading() || map.number() > post.map().number())) {
+        && (post == null || leads(best) || map.number() > post.map().number())) {
       follow(map.seenFrom(file));
     } else if (post == null) {
       follow(filed);
     }
+  }
+
+  /** A former leader may not know that it is one, but the later maps of its peers show it. */
+  private boolean leads(Offer offer) {
+    List<Offer> ofVoters =
+        offer.inputs().stream()
+            .flatMap(input -> Stream.ofNullable(lines.get(deskOf(input))))
+            .flatMap(line -> Stream.ofNullable(line.offer))
+            .toList();
+    long ahead = ofVoters.stream().filter(it -> it.number() > offer.number()).count();
+    return offer.leading() && (ahead == 0 || 2 * ahead < ofVoters.size());
   }
 
   private void follow(ShardMap map) {
@@ -159,7 +172,13 @@ public final class MapLinks {
     public void opened(Link opened) {
       link = opened;
       told = null;
-      Wire.send(opened, TYPE, out -> Wire.writeString(out, self.name()));
+      Wire.send(
+          opened,
+          TYPE,
+          out -> {
+            Wire.writeString(out, self.name());
+            self.member().write(out);
+          });
     }
 
     void tell(Beat beat) {
@@ -187,7 +206,7 @@ public final class MapLinks {
       link = null;
       offer = null;
       failed = true;
-      if (post == null && lines.values().stream().allMatch(line -> line.failed)) {
+      if (post != null || lines.values().stream().allMatch(line -> line.failed)) {
         loop.execute(MapLinks.this::choose);
       }
     }
