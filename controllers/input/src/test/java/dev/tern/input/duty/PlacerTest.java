@@ -273,6 +273,6 @@ class PlacerTest {
     while (desks.get("input-1").justOpened()) {
       world.run(ofMillis(10));
     }
-    assertThat(desks.get("input-1").callers()).contains(larger.member("logical-3"));
+    assertThat(desks.get("input-1").callers()).contains(new Member("logical-3", "logical-3", 1000));
   }
 }
