@@ -210,6 +210,24 @@ class SnapshotTransferTest {
     assertThat(members.read(behind)).isEqualTo(members.read(leader));
   }
 
+  /** The bytes are a length, and the start of the snapshot's index. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 36})
+  void aLeaderSendsNoDamagedListOfItsSnapshot(int position) throws IOException {
+    found("a", "b", "c");
+    String leader = members.leader();
+    String behind = members.followers().getFirst();
+    members.stop(behind);
+    saveUntil(leader, () -> logStart(leader) > 100);
+    LockSupport.parkNanos(500_000_000);
+    Path list = requireNonNull(firstPart(leader)).resolveSibling("__raft_snapshot_meta");
+    byte[] bytes = Files.readAllBytes(list);
+    bytes[position] ^= 1;
+    Files.write(list, bytes);
+    members.start(behind);
+    assertThat(members.read(behind)).isEqualTo(members.read(leader));
+  }
+
   @Test
   void aMemberIsSentAPartThatWentBadOnItsOwnDisk() throws IOException {
     members = new Members(root, SMALL_FILES, "a", "b", "c");

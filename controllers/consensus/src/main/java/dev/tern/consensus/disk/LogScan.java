@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,7 @@ final class LogScan {
   final List<Segment> segments = new ArrayList<>();
   final List<LogEntry> configurations = new ArrayList<>();
 
-  /** Files that hold bytes which are not part of the good run, other than a torn last record. */
+  /** Files that hold bytes which are not part of the good run, other than a torn last append. */
   final List<Path> damaged = new ArrayList<>();
 
   /** The last entry of the good run. */
@@ -27,24 +29,38 @@ final class LogScan {
   /** What is wrong with the first of those. */
   @Nullable String damage;
 
-  private final List<Segment> superseded = new ArrayList<>();
+  private final Set<Path> superseded = new LinkedHashSet<>();
   private boolean torn;
 
   LogScan(Path folder, LogEnd snapshot) throws IOException {
     List<Path> files = files(folder);
-    for (Path file : files) {
+    EndMark.Found mark = EndMark.read(folder);
+    for (int i = 0; i < files.size(); i++) {
+      Path file = files.get(i);
+      boolean last = i == files.size() - 1;
       try {
         if (damage == null) {
-          add(file, snapshot.index(), file.equals(files.getLast()));
+          Segment.Tail tail = add(file, snapshot.index());
+          // The pages of an append reach the disk in any order, so it can leave any tail.
+          boolean unacknowledged = mark.binding() && end.max(snapshot).reaches(mark.end());
+          if (torn && !(last && (unacknowledged || tail == Segment.Tail.TORN))) {
+            throw new DamagedException(
+                file, "entry " + segments.getLast().nextIndex() + " cannot be read");
+          }
         }
       } catch (DamagedException e) {
-        damage = e.getMessage();
+        if (!last && files.get(i + 1).compareTo(Segment.pathOf(file, snapshot.index() + 1)) <= 0) {
+          supersedeAll();
+          superseded.add(file);
+        } else {
+          damage = e.getMessage();
+        }
       }
       if (damage != null) {
         damaged.add(file);
       }
     }
-    LogEnd reached = EndMark.read(folder);
+    LogEnd reached = mark.end();
     if (damage == null && !end.max(snapshot).reaches(reached)) {
       damage =
           "%s is damaged: it ends at entry %d, and once had entry %d"
@@ -62,17 +78,14 @@ final class LogScan {
     }
   }
 
-  private void add(Path file, long snapshotIndex, boolean last) throws IOException {
+  private Segment.Tail add(Path file, long snapshotIndex) throws IOException {
     Segment segment = Segment.open(file);
     if (segments.isEmpty() || segments.getLast().nextIndex() != segment.firstIndex) {
       if (segment.firstIndex > snapshotIndex + 1) {
         segment.close();
         throw new DamagedException(file, "the entries before it are missing");
       }
-      superseded.addAll(segments);
-      segments.clear();
-      configurations.clear();
-      end = LogEnd.EMPTY;
+      supersedeAll();
     }
     segments.add(segment);
     Segment.Tail tail =
@@ -84,9 +97,19 @@ final class LogScan {
               }
             });
     torn = tail != Segment.Tail.CLEAN;
-    if (tail == Segment.Tail.CORRUPT || (torn && !last)) {
-      throw new DamagedException(file, "entry " + segment.nextIndex() + " cannot be read");
+    return tail;
+  }
+
+  /** The snapshot has every entry so far. */
+  private void supersedeAll() throws IOException {
+    for (Segment segment : segments) {
+      segment.close();
+      superseded.add(segment.path);
     }
+    segments.clear();
+    configurations.clear();
+    end = LogEnd.EMPTY;
+    torn = false;
   }
 
   boolean endsBefore(long index) {
@@ -105,11 +128,12 @@ final class LogScan {
       segments.getLast().cutAt(segments.getLast().nextIndex());
     }
     if (!segments.isEmpty() && segments.getLast().nextIndex() == segments.getLast().firstIndex) {
-      superseded.add(segments.removeLast());
+      segments.getLast().close();
+      superseded.add(segments.removeLast().path);
     }
-    for (Segment segment : superseded) {
-      segment.delete();
-      Durable.syncParent(segment.path);
+    for (Path file : superseded) {
+      Files.delete(file);
+      Durable.syncParent(file);
     }
   }
 }

@@ -11,12 +11,9 @@ import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
-import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import dev.tern.consensus.net.PeerNames;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.io.IOException;
@@ -77,12 +74,7 @@ final class RaftStorage implements JRaftServiceFactory {
 
   @Override
   public SnapshotStorage createSnapshotStorage(NodeOptions options) {
-    return new LocalSnapshotStorage(folder.snapshots().toString(), "", options.getRaftOptions()) {
-      @Override
-      public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions copying) {
-        return SnapshotFetch.begin(this, uri, copying);
-      }
-    };
+    return new SnapshotFolders(folder, options.getRaftOptions());
   }
 
   @Override

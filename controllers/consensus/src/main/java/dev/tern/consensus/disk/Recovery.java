@@ -3,7 +3,6 @@ package dev.tern.consensus.disk;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import dev.tern.consensus.net.Doubt;
@@ -23,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A data folder, read and checked at start. Damage makes it an old disk, which the restart gate
  * knows how to handle: a damaged log is cut before the damage, and any other damaged file empties
- * the folder. Either makes it {@link Forgetful}. Nothing is destroyed but a torn last record; the
+ * the folder. Either makes it {@link Forgetful}. Nothing is destroyed but a torn last append; the
  * rest goes to a subfolder.
  *
  * @param snapshot the default instance if there is none
@@ -133,8 +132,14 @@ record Recovery(
     Durable.createFolder(folder.resolve(LOG_FOLDER));
     Durable.createFolder(folder.resolve(SNAPSHOT_FOLDER));
     Path newest = newestSnapshot(folder.resolve(SNAPSHOT_FOLDER));
-    SnapshotMeta snapshot = newest == null ? SnapshotMeta.getDefaultInstance() : readMeta(newest);
-    SnapshotFile state = newest == null ? null : SnapshotFile.check(newest, snapshot);
+    SnapshotMeta snapshot = SnapshotMeta.getDefaultInstance();
+    SnapshotFile state = null;
+    if (newest != null) {
+      LocalSnapshotMetaTable list = SnapshotFolders.readList(newest);
+      snapshot = list.getMeta();
+      state = SnapshotFile.check(newest, snapshot);
+      SnapshotFolders.mendNames(list, state);
+    }
     var log = new LogScan(folder.resolve(LOG_FOLDER), DataFolder.endOf(snapshot));
     if (vote.term() == 0 && (snapshot.getLastIncludedIndex() > 0 || !log.segments.isEmpty())) {
       throw new DamagedException(folder, "its vote file is missing");
@@ -156,20 +161,6 @@ record Recovery(
           .max(Comparator.comparingLong(Recovery::snapshotIndex))
           .orElse(null);
     }
-  }
-
-  private static SnapshotMeta readMeta(Path snapshot) throws IOException {
-    Path metaFile = snapshot.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE);
-    var table = new LocalSnapshotMetaTable(new RaftOptions());
-    try {
-      table.loadFromFile(metaFile.toString());
-    } catch (IOException | RuntimeException e) {
-      throw new DamagedException(metaFile, e.toString());
-    }
-    if (!table.hasMeta() || !table.listFiles().contains(SnapshotFile.NAME)) {
-      throw new DamagedException(metaFile, "it cannot be read");
-    }
-    return table.getMeta();
   }
 
   private static long snapshotIndex(Path folder) {

@@ -65,9 +65,13 @@ final class Segment implements Closeable {
       file.write(Seal.SEGMENT.wrap(out -> out.writeLong(firstIndex)));
       file.getFD().sync();
     }
-    Path path = blank.resolveSibling("%020d%s".formatted(firstIndex, SUFFIX));
+    Path path = pathOf(blank, firstIndex);
     Durable.rename(blank, path);
     return new Segment(path, firstIndex);
+  }
+
+  static Path pathOf(Path sibling, long firstIndex) {
+    return sibling.resolveSibling("%020d%s".formatted(firstIndex, SUFFIX));
   }
 
   /** Opens a file whose header is good; {@link #scan} comes next. */

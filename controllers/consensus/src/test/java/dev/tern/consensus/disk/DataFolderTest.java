@@ -362,4 +362,15 @@ class DataFolderTest {
       assertThat(image).hasContent("state");
     }
   }
+
+  @Test
+  void damageInASegmentThatTheSnapshotCoversLosesNothing() throws IOException {
+    flip(segments().getFirst(), 40);
+    assertThat(new LogScan(data.resolve("log"), new LogEnd(1, 3)).damage).isNotNull();
+    var scan = new LogScan(data.resolve("log"), new LogEnd(1, 4));
+    assertThat(scan.damage).isNull();
+    assertThat(scan.end).isEqualTo(new LogEnd(1, ENTRIES));
+    scan.repair();
+    assertThat(segments()).hasSize(2);
+  }
 }

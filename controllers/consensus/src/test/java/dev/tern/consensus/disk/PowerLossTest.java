@@ -85,7 +85,7 @@ class PowerLossTest {
   void theMarkOfTheEndIsKept() throws Exception {
     for (long index = 2; index <= 5; index++) {
       append(index);
-      LogEnd mark = afterPowerLoss(data -> EndMark.read(data.resolve(Recovery.LOG_FOLDER)));
+      LogEnd mark = afterPowerLoss(data -> EndMark.read(data.resolve(Recovery.LOG_FOLDER)).end());
       assertThat(mark).isEqualTo(new LogEnd(1, index));
     }
   }
