@@ -62,7 +62,7 @@ public record AuditRoutes(Configuration configuration, AuditTrail trail, Workers
                     workers.compiler(call),
                     () -> {
                       try {
-                        return print(query, new AuditSearch(query, trail.files()));
+                        return print(query, trail.search(query));
                       } catch (IOException e) {
                         throw new ApiException(
                             503, "this controller cannot use its audit trail: " + e.getMessage());

@@ -43,8 +43,8 @@ record AuditBlock(
     int bodyBytes) {
   static final long NO_GAP = -1;
   static final int HEAD_BYTES = 57;
+  static final int FORMAT = 1;
 
-  private static final int FORMAT = 1;
   private static final int PROBES = 6;
 
   /**

@@ -44,7 +44,7 @@ public record AuditFile(Path path, long firstGroup, long firstMillis) {
     return found;
   }
 
-  /** Goes through the blocks, up to the end or to a damaged head. */
+  /** Goes through the blocks whose heads are whole. */
   static final class Reader implements AutoCloseable {
     private final FileChannel channel;
     private long start;
@@ -57,8 +57,26 @@ public record AuditFile(Path path, long firstGroup, long firstMillis) {
     @Nullable AuditBlock next() throws IOException {
       start = end;
       AuditBlock block = AuditBlock.of(read(0, AuditBlock.HEAD_BYTES));
-      end += block == null ? 0 : block.bytes();
+      if (block == null) {
+        block = behindDamage();
+      }
+      end = block == null ? end : start + block.bytes();
       return block;
+    }
+
+    private @Nullable AuditBlock behindDamage() throws IOException {
+      byte[] rest = read(0, Integer.MAX_VALUE);
+      for (int at = 0; at + AuditBlock.HEAD_BYTES <= rest.length; at++) {
+        if (rest[at] == AuditBlock.FORMAT) {
+          AuditBlock block =
+              AuditBlock.of(Arrays.copyOfRange(rest, at, at + AuditBlock.HEAD_BYTES));
+          if (block != null) {
+            start += at;
+            return block;
+          }
+        }
+      }
+      return null;
     }
 
     /** Where the last block ends. */

@@ -74,6 +74,13 @@ public final class AuditSearch {
   /** Changes between these times may be missing. */
   public record Gap(long from, long until) {}
 
+  /** The end of a group, and its time. */
+  record Point(long group, long millis) {
+    static Point before(AuditFile file) {
+      return new Point(file.firstGroup() - 1, file.firstMillis());
+    }
+  }
+
   public final List<SavedChange> found = new ArrayList<>();
   public final List<Gap> gaps = new ArrayList<>();
 
@@ -84,37 +91,54 @@ public final class AuditSearch {
   private long read;
   private long foundBytes;
 
-  public AuditSearch(Query query, List<AuditFile> files) throws IOException {
+  /** The end of the last block that was met. Any groups that the next one skips are a gap. */
+  private Point reached = new Point(0, 0);
+
+  /**
+   * Fills the page.
+   *
+   * @param end how far the trail has written
+   */
+  AuditSearch(Query query, List<AuditFile> files, Point end) throws IOException {
     this.query = query;
-    if (!files.isEmpty() && files.getFirst().firstGroup() > 1) {
-      gap(0, files.getFirst().firstMillis());
+    if (!files.isEmpty()) {
+      reached = Point.before(files.getFirst());
+      if (reached.group > 0) {
+        gap(0, reached.millis);
+      }
     }
     for (int i = 0; i < files.size() && next == null; i++) {
       AuditFile following = i + 1 < files.size() ? files.get(i + 1) : null;
       if (following == null
           || (following.firstGroup() > query.after.group()
               && following.firstMillis() >= query.since)) {
-        search(files.get(i), following);
+        search(files.get(i), end);
+      } else {
+        reached = Point.before(following);
       }
+    }
+    if (next == null && reached.group < end.group) {
+      gap(reached.millis, end.millis);
     }
   }
 
-  private void search(AuditFile file, @Nullable AuditFile following) throws IOException {
-    long reached = file.firstMillis();
+  private void search(AuditFile file, Point end) throws IOException {
     try (var reader = new AuditFile.Reader(file)) {
       long size = Files.size(file.path());
       for (AuditBlock block = reader.next(); block != null && next == null; block = reader.next()) {
-        // The last block of the last file may be half written.
-        if (block.last() >= query.after.group() && (following != null || reader.end() <= size)) {
+        if (block.last() > end.group && reader.end() > size) {
+          return; // It is being written.
+        }
+        if (block.last() >= query.after.group()) {
+          if (block.first() > reached.group + 1) {
+            gap(reached.millis, block.earliest());
+          }
           search(block, reader);
         }
-        reached = block.latest();
-      }
-      if (next == null && following != null && reader.end() != size) {
-        gap(reached, following.firstMillis());
+        reached = new Point(block.last(), block.latest());
       }
     } catch (NoSuchFileException _) {
-      gap(0, following == null ? reached : following.firstMillis());
+      // It has just expired, and the next block shows the gap.
     }
   }
 

@@ -80,6 +80,17 @@ public final class AuditTrail implements AutoCloseable {
     return AuditFile.in(folder);
   }
 
+  /** Reads on the caller's thread, and holds up no writing meanwhile. */
+  public AuditSearch search(AuditSearch.Query query) throws IOException {
+    List<AuditFile> files;
+    AuditSearch.Point end;
+    synchronized (this) {
+      files = files();
+      end = new AuditSearch.Point(lastGroup, lastMillis);
+    }
+    return new AuditSearch(query, files, end);
+  }
+
   private synchronized void attempt(boolean sync) {
     try {
       append();
@@ -105,6 +116,9 @@ public final class AuditTrail implements AutoCloseable {
 
   private void append() throws IOException {
     if (!loaded) {
+      if (history.newest() == 0) {
+        return; // It is not known yet which groups the log will bring back.
+      }
       load();
     }
     for (long newest = history.newest(); lastGroup < Math.min(newest, history.newest()); ) {
@@ -148,7 +162,9 @@ public final class AuditTrail implements AutoCloseable {
     lastMillis = block.latest();
   }
 
-  /** Finds the last whole block, and cuts off what a crash left after it. */
+  /**
+   * Cuts off what follows the last whole block, and all from any damage that the log makes good.
+   */
   private void load() throws IOException {
     open = null;
     lastGroup = 0;
@@ -159,9 +175,15 @@ public final class AuditTrail implements AutoCloseable {
       openBytes = 0;
       openLatest = 0;
       try (var reader = new AuditFile.Reader(file)) {
+        long due = file.firstGroup();
         for (AuditBlock block = reader.next(); block != null; block = reader.next()) {
+          boolean followsDamage = reader.end() - block.bytes() > openBytes;
+          if (followsDamage && history.oldest() <= due) {
+            break;
+          }
           openLatest = Math.max(openLatest, block.latest());
           if (reader.changes(block) != null) {
+            due = block.last() + 1;
             open = file;
             openBytes = reader.end();
             lastGroup = block.last();

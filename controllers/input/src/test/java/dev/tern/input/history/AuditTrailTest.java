@@ -3,6 +3,7 @@ package dev.tern.input.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.input.Groups;
+import dev.tern.input.trail.AuditFile;
 import dev.tern.input.trail.AuditSearch;
 import dev.tern.input.trail.AuditSearch.Gap;
 import dev.tern.input.trail.AuditTrail;
@@ -11,6 +12,7 @@ import dev.tern.node.Tuning;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,10 +43,9 @@ class AuditTrailTest {
 
   private static AuditSearch search(
       AuditTrail trail, String name, long since, Place after, int limit) throws IOException {
-    return new AuditSearch(
+    return trail.search(
         new AuditSearch.Query(
-            "", Kind.TENANT, name, "operator", since, Long.MAX_VALUE, after, limit),
-        trail.files());
+            "", Kind.TENANT, name, "operator", since, Long.MAX_VALUE, after, limit));
   }
 
   private static AuditSearch all(AuditTrail trail) throws IOException {
@@ -181,5 +182,65 @@ class AuditTrailTest {
     change(30);
     assertThat(names(all(trail))).containsExactly("t10", "t30");
     assertThat(all(trail).gaps).containsExactly(new Gap(15, 28), new Gap(15, 30));
+  }
+
+  private static void assertAccountsFor(AuditSearch page, long... times) {
+    for (long time : times) {
+      assertThat(
+              names(page).contains("t" + time)
+                  || page.gaps.stream().anyMatch(gap -> gap.from() <= time && gap.until() >= time))
+          .as("time %d", time)
+          .isTrue();
+    }
+    assertThat(page.found).hasSizeGreaterThanOrEqualTo(times.length - 1);
+  }
+
+  @Test
+  void aFlippedBitInTheNewestFileCostsOneBlockWhichIsAGap() throws IOException {
+    AuditTrail trail = start();
+    for (int time = 10; time <= 30; time += 10) {
+      change(time);
+      trail.sync();
+    }
+    groups.history.restart(3);
+    change(40);
+    Path file = trail.files().getFirst().path();
+    byte[] whole = Files.readAllBytes(file);
+    for (int place = 0; place < whole.length; place++) {
+      byte[] damaged = whole.clone();
+      damaged[place] ^= 0x10;
+      Files.write(file, damaged);
+      assertAccountsFor(all(trail), 10, 20, 30, 40);
+      assertAccountsFor(all(start()), 10, 20, 30, 40);
+    }
+  }
+
+  @Test
+  void aHoleThatTheLogCanFillIsFilledAtTheNextStart() throws IOException {
+    AuditTrail trail = start();
+    change(10);
+    Path file = trail.files().getFirst().path();
+    change(20);
+    trail.sync();
+    Files.write(file, new byte[30], StandardOpenOption.WRITE);
+    assertThat(names(all(start()))).containsExactly("t10", "t20");
+  }
+
+  @Test
+  void aFileThatIsEmptiedOrDeletedIsAGap() throws IOException {
+    AuditTrail trail = start();
+    long[] times = {2 * DAY, 4 * DAY, 6 * DAY};
+    for (long time : times) {
+      change(time);
+      trail.sync();
+    }
+    for (AuditFile file : trail.files()) {
+      byte[] whole = Files.readAllBytes(file.path());
+      Files.write(file.path(), new byte[0]);
+      assertAccountsFor(all(trail), times);
+      Files.delete(file.path());
+      assertAccountsFor(all(trail), times);
+      Files.write(file.path(), whole);
+    }
   }
 }
