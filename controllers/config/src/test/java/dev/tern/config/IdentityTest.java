@@ -92,6 +92,21 @@ class IdentityTest {
   }
 
   @Test
+  void aPortsNextInstanceGetsAFreshSeatAndZone() {
+    driver.accept("put port acme/a" + ON_1);
+    Binding first = port("a").binding();
+    driver.accept("patch port acme/a {instance_id: 'first', migrating_to: 'hv-2'}");
+    Binding second = port("a").migratingTo();
+    driver.accept("patch port acme/a {hostname: 'vm', project_id: 'p'}");
+    assertThat(port("a").bindings()).containsExactly(first, second);
+
+    driver.accept("patch port acme/a {instance_id: 'next'}");
+    assertThat(port("a").binding().seat()).isNotEqualTo(first.seat());
+    assertThat(port("a").binding().zone()).isNotEqualTo(first.zone());
+    assertThat(port("a").migratingTo().seat()).isNotEqualTo(second.seat());
+  }
+
+  @Test
   void anOfportNeverPassesForASeat() {
     driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1', ofport: 32769}");
     assertThat(port("a").binding().byNumber()).isFalse();

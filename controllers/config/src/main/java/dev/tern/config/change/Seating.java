@@ -108,7 +108,7 @@ public final class Seating {
     }
     Switch node = switchOf(wanted);
     Binding binding;
-    Port old = draft.continued() instanceof Port was ? was : null;
+    Port old = withSameGuest(draft, port);
     Binding had =
         old == null
             ? null
@@ -129,10 +129,23 @@ public final class Seating {
     return port.with(binding, ifaceId);
   }
 
+  /**
+   * The port as it was, unless it is new or its instance has left. The next instance gets other
+   * numbers, so that neither a metadata answer in flight nor a tracked connection passes to it.
+   */
+  private @Nullable Port withSameGuest(Draft draft, Port port) {
+    if (!(draft.continued() instanceof Port old)) {
+      return null;
+    }
+    String instance = old.instance().id();
+    boolean left = !instance.isEmpty() && !instance.equals(port.instance().id());
+    return left && level >= FeatureLevel.SOUND ? null : old;
+  }
+
   /** Gives a seated port its bindings for a migration, if it has any. */
   Port migrate(Draft draft, Port port, Resolver resolver) {
     int to = resolver.key(draft, PortSchema.MIGRATING_TO);
-    Port old = draft.continued() instanceof Port was ? was : null;
+    Port old = withSameGuest(draft, port);
     Binding at = port.binding();
     Binding second = null;
     if (to != Resource.NO_KEY) {
