@@ -84,7 +84,7 @@ At `28de0b6c`, `tools/kernel-test` ran every class but the packet model in one p
 | --- | --- |
 | `ForwardingTest.nothingCrossesTenantsWhileASwitchIsHeldBack` | It blamed a frame on a sender that never had the frame's address, so the frame was late. Frames now name their tenant, and it passed alone |
 | `AgentMemoryTest.aGatewayThatLosesAnAddressHasThePresentOneSpeakForIt` | Its first ping to a new floating IP was lost, on starved cores, for no known cause. It passed alone, which explains nothing |
-| `ServicesTest.theServicesOutliveTheirOwnDeathAndTheAgents` | It looks for the guest's process ids on the host. So it cannot pass there, and could end a Java process of the host. **It is not mended** |
+| `ServicesTest.theServicesOutliveTheirOwnDeathAndTheAgents` | It looked for the guest's process ids on the host. That is [mended](bugs/kernel-test-kills-a-process-of-the-host.md) |
 
 ## Never tried
 

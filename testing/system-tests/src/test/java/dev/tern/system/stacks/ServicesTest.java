@@ -254,17 +254,16 @@ class ServicesTest {
   void theServicesOutliveTheirOwnDeathAndTheAgents() {
     Vm vm = guest("red", "web", "10.0.1.2", "hv-1");
     assertThat(instanceOf(vm)).isEqualTo("red-web");
-    ProcessHandle agent = agentOf("hv-1");
-    ProcessHandle first = servicesOf(agent);
-    first.destroyForcibly();
-    Site.await("it has ended", () -> !first.isAlive());
+    long first = servicesOn("hv-1");
+    site.shell("hv-1", "kill -KILL " + first);
+    Site.await("it has ended", () -> !runs("hv-1", first));
     assertThat(curl(vm, "-f --retry 100 --retry-delay 1 --retry-all-errors")).contains("red-web");
-    assertThat(servicesOf(agent)).isNotEqualTo(first);
-    ProcessHandle second = servicesOf(agent);
+    long second = servicesOn("hv-1");
+    assertThat(second).isNotEqualTo(first);
     site.withoutAgent(
         "hv-1",
         () -> {
-          Site.await("they end with the agent", () -> second.info().command().isEmpty());
+          Site.await("they end with the agent", () -> !runs("hv-1", second));
           assertThat(site.shell("hv-1", "ip link"))
               .as("nothing is left to refuse a guest")
               .doesNotContain("tern-services");
@@ -338,17 +337,15 @@ class ServicesTest {
     return site.boot(site.port(tenant, name, ip).patch(fields));
   }
 
-  private static ProcessHandle agentOf(String host) {
-    String pid = site.shell(host, "cat $OVS_RUNDIR/tern-agent-br-int.pid");
-    return ProcessHandle.of(Long.parseLong(pid.strip())).orElseThrow();
+  /** The id of their process. It holds only in the hypervisor's shell, which may be in a guest. */
+  private static long servicesOn(String host) {
+    String agent = "$(cat $OVS_RUNDIR/tern-agent-br-int.pid)";
+    return Long.parseLong(site.shell(host, "pgrep -x -P " + agent + " java").strip());
   }
 
-  private static ProcessHandle servicesOf(ProcessHandle agent) {
-    return agent
-        .children()
-        .filter(child -> child.info().command().orElse("").endsWith("/java"))
-        .findAny()
-        .orElseThrow();
+  /** A process that has ended has no program, even before its parent has noticed. */
+  private static boolean runs(String host, long process) {
+    return !site.shell(host, "readlink /proc/" + process + "/exe || true").isBlank();
   }
 
   private static String instanceOf(Vm vm) {
