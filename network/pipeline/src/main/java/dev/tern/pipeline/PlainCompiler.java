@@ -15,11 +15,26 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
- * Compiles one tenant from scratch, and keeps no state. It is the reference that the incremental
+ * Compiles one tenant from scratch, and keeps no rules. It is the reference that the incremental
  * compiler is checked against, and what dry runs and traces use.
  */
 public final class PlainCompiler {
-  private PlainCompiler() {}
+  private final SortedSet<Integer> span = new TreeSet<>();
+  private final Map<Integer, SortedSet<Integer>> hostsOfGroup = new HashMap<>();
+  private final Facts facts;
+
+  /** Takes all the resources of one tenant, and builds no rule yet. */
+  public PlainCompiler(Collection<? extends Resource> resources) {
+    for (Resource resource : resources) {
+      for (Site site : Pipeline.recipe(resource).sites()) {
+        span.add(site.switchKey());
+        for (int group : site.enforced()) {
+          hostsOfGroup.computeIfAbsent(group, _ -> new TreeSet<>()).add(site.switchKey());
+        }
+      }
+    }
+    facts = Facts.among(resources);
+  }
 
   /**
    * Compiles all the resources of one tenant, given in any order. A switch holds {@link
@@ -42,39 +57,29 @@ public final class PlainCompiler {
       Collection<? extends Resource> resources,
       Predicate<Resource> wanted,
       BiConsumer<UniversalRule, Cause> out) {
-    SortedSet<Integer> span = new TreeSet<>();
-    Map<Integer, SortedSet<Integer>> hostsOfGroup = new HashMap<>();
-    for (Resource resource : resources) {
-      for (Site site : Pipeline.recipe(resource).sites()) {
-        span.add(site.switchKey());
-        for (int group : site.enforced()) {
-          hostsOfGroup.computeIfAbsent(group, _ -> new TreeSet<>()).add(site.switchKey());
-        }
+    var compiler = new PlainCompiler(resources);
+    resources.stream().filter(wanted).forEach(resource -> compiler.rulesOf(resource, out));
+    return compiler.span;
+  }
+
+  /** Hands over each rule of one of the resources. */
+  public void rulesOf(Resource resource, BiConsumer<UniversalRule, Cause> out) {
+    Recipe recipe = Pipeline.recipe(resource);
+    List<Recipe.Fact> read = facts.readBy(recipe);
+    var whole = new Cause(resource, 0);
+    int place = 0;
+    for (UniversalRule rule : recipe.spanRules(read)) {
+      int entry = recipe.entryOf(place++);
+      out.accept(rule, entry == 0 ? whole : new Cause(resource, entry));
+    }
+    for (Site site : recipe.sites()) {
+      recipe.localRules(site, read).forEach(rule -> out.accept(rule, whole));
+    }
+    for (var rule : recipe.enforcedRules().entrySet()) {
+      Cause cause = new Cause(resource, rule.getValue());
+      for (int host : hostsOfGroup.getOrDefault(resource.key(), Collections.emptySortedSet())) {
+        out.accept(new UniversalRule.Local(resource.tenant(), host, rule.getKey()), cause);
       }
     }
-    Facts facts = Facts.among(resources);
-    for (Resource resource : resources) {
-      if (!wanted.test(resource)) {
-        continue;
-      }
-      Recipe recipe = Pipeline.recipe(resource);
-      List<Recipe.Fact> read = facts.readBy(recipe);
-      var whole = new Cause(resource, 0);
-      int place = 0;
-      for (UniversalRule rule : recipe.spanRules(read)) {
-        int entry = recipe.entryOf(place++);
-        out.accept(rule, entry == 0 ? whole : new Cause(resource, entry));
-      }
-      for (Site site : recipe.sites()) {
-        recipe.localRules(site, read).forEach(rule -> out.accept(rule, whole));
-      }
-      for (var rule : recipe.enforcedRules().entrySet()) {
-        Cause cause = new Cause(resource, rule.getValue());
-        for (int host : hostsOfGroup.getOrDefault(resource.key(), Collections.emptySortedSet())) {
-          out.accept(new UniversalRule.Local(resource.tenant(), host, rule.getKey()), cause);
-        }
-      }
-    }
-    return span;
   }
 }

@@ -17,6 +17,7 @@ import dev.tern.input.waits.InstallWaits.Standing;
 import dev.tern.model.IpAddress;
 import dev.tern.model.IpAddress.Family;
 import dev.tern.model.Kind;
+import dev.tern.model.LoadBalancer;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
@@ -88,8 +89,10 @@ public record TraceRoutes(
             ? Tracer.traceFromOutside(resources, switchName, inward(call, port))
             : unlessNamesake(
                 call, catalog, Tracer.trace(resources, switchName, outward(call, catalog, port)));
+    // From outside, the address may lead to other ports than the one that holds it.
+    boolean takesPart = !inward || (trace.port() == null && !isBalanced(port, resources));
     List<String> down =
-        Stream.of(port.name(), trace.port())
+        Stream.of(takesPart ? port.name() : null, trace.port())
             .filter(Objects::nonNull)
             .distinct()
             .filter(
@@ -122,6 +125,13 @@ public record TraceRoutes(
                 down,
                 "trace",
                 call.access().isOperator() ? trace : trace.withoutPlacement())));
+  }
+
+  private static boolean isBalanced(Port port, List<Resource> resources) {
+    return resources.stream()
+        .anyMatch(
+            each ->
+                each instanceof LoadBalancer balancer && balancer.address().port() == port.key());
   }
 
   /** Two networks may use one address, and a packet for it reaches the port in the sender's. */

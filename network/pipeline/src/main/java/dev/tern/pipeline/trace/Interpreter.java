@@ -4,35 +4,26 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Bits;
-import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
-import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
-import dev.tern.pipeline.Cause;
-import dev.tern.pipeline.Pipeline;
-import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.trace.RuleIndex.Entry;
 import dev.tern.universal.Association;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
 import dev.tern.universal.ServedPort;
-import dev.tern.universal.UniversalRule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * commits are there for the next.
  */
 final class Interpreter {
-  /** A rule on a switch. Base rules have no cause. */
-  record Entry(Rule rule, UniversalRule universal, @Nullable Cause cause) {}
 
   /** One look-up, with the packet as it then was. A miss has no entry. */
   record Visit(int switchKey, Table table, @Nullable Entry entry, Packet packet) {}
@@ -59,10 +48,9 @@ final class Interpreter {
   /** All that happened to one packet. It was dropped if there is no exit. */
   record Walk(List<Visit> visits, @Nullable Exit exit) {}
 
-  private final Map<UniversalRule, @Nullable Cause> rules = new LinkedHashMap<>();
-  private final Map<Integer, Map<Integer, List<Entry>>> tablesOfSwitch = new HashMap<>();
+  private final RuleIndex rules;
   private final DormantPorts dormant = new DormantPorts();
-  private final List<? extends Resource> besidesPorts;
+
   private final TrackedFlows tracker = new TrackedFlows();
   private final Map<Long, Integer> switchOfTunnelIp = new HashMap<>();
   private final Deque<Bits> stack = new ArrayDeque<>();
@@ -70,10 +58,11 @@ final class Interpreter {
   private @Nullable Exit exit;
 
   Interpreter(Collection<? extends Resource> resources) {
-    Pipeline.BASE.forEach(rule -> rules.put(rule, null));
-    PlainCompiler.compile(
-        resources, each -> !(each instanceof Port port && dormant.add(port)), rules::put);
-    besidesPorts = resources.stream().filter(each -> !(each instanceof Port)).toList();
+    rules = new RuleIndex(resources);
+    rules.add(
+        resources.stream()
+            .filter(each -> !(each instanceof Port port && dormant.add(port)))
+            .toList());
     for (Resource resource : resources) {
       resource
           .bindings()
@@ -83,37 +72,20 @@ final class Interpreter {
   }
 
   Walk send(int switchKey, int seat, Packet packet) {
-    compile(dormant.takeAt(switchKey, seat));
+    rules.add(dormant.takeAt(switchKey, seat));
     visits = new ArrayList<>();
     exit = null;
     lookUp(switchKey, Table.ENTER.id(), packet.copy().set(MatchField.IN_PORT, seat));
     return new Walk(visits, exit);
   }
 
-  private void compile(List<Port> ports) {
-    if (!ports.isEmpty()) {
-      PlainCompiler.compile(
-          Stream.concat(besidesPorts.stream(), ports.stream()).toList(),
-          Port.class::isInstance,
-          rules::put);
-      tablesOfSwitch.replaceAll((switchKey, _) -> tables(switchKey));
-    }
-  }
-
   private void lookUp(int switchKey, int table, Packet packet) {
-    compile(dormant.takeFor(packet));
+    rules.add(dormant.takeFor(packet));
     if (InterfaceMap.hasTable(table)) {
       playAgent(switchKey, table, packet);
       return;
     }
-    Entry entry =
-        tablesOfSwitch
-            .computeIfAbsent(switchKey, this::tables)
-            .getOrDefault(table, List.of())
-            .stream()
-            .filter(each -> packet.meets(each.rule().match()))
-            .max(Comparator.comparingInt(each -> each.rule().priority()))
-            .orElse(null);
+    Entry entry = rules.find(switchKey, table, packet);
     visits.add(new Visit(switchKey, Table.withId(table), entry, packet.copy()));
     if (entry != null) {
       entry.rule().actions().forEach(action -> run(switchKey, action, packet));
@@ -134,9 +106,7 @@ final class Interpreter {
     } else if (table == InterfaceMap.TO && packet.get(Register.LEAVING) == 1) {
       exit = new Exit(switchKey, UPLINK, packet.copy());
     }
-    for (Entry delivery :
-        Objects.requireNonNull(tablesOfSwitch.get(switchKey)).getOrDefault(Seat.TABLE, List.of())) {
-      Seat seat = Objects.requireNonNull(Seat.givenBy(delivery.rule().encode()));
+    for (Seat seat : rules.seatsOn(switchKey)) {
       if (table == InterfaceMap.FROM
           && seat.mark() != Seat.UNMARKED
           && seat.number() == packet.get(MatchField.IN_PORT)) {
@@ -145,18 +115,6 @@ final class Interpreter {
         output(switchKey, seat.number(), packet);
       }
     }
-  }
-
-  private Map<Integer, List<Entry>> tables(int switchKey) {
-    List<Entry> entries = new ArrayList<>();
-    rules.forEach(
-        (universal, cause) -> {
-          EncodedRule encoded = universal.on(switchKey);
-          if (encoded != null) {
-            entries.add(new Entry(encoded.decode().orElseThrow(), universal, cause));
-          }
-        });
-    return entries.stream().collect(Collectors.groupingBy(entry -> entry.rule().table()));
   }
 
   private void run(int switchKey, Action action, Packet packet) {

@@ -76,7 +76,7 @@ final class Packet {
   static Packet ip(Probe probe, long destinationMac) {
     Packet packet =
         ip(probe.sourceMac(), probe.sourceIp(), destinationMac, probe.destinationIp(), probe.ttl());
-    if (probe.protocol() == Probe.Protocol.ICMP) {
+    if (probe.protocol() == Probe.Protocol.ICMP || probe.protocol().number == packet.icmp()) {
       return packet
           .set(MatchField.IP_PROTO, packet.icmp())
           .set(MatchField.ICMP_TYPE, packet.echoRequest());

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -109,20 +110,10 @@ public final class Tracer {
     if (MULTICAST.contains(target) || Cidr.MULTICAST6.contains(target)) {
       return story.end(from, Packet.ip(probe, Packet.multicastMac(target)));
     }
-    Subnet subnet = names.subnetOf(from);
-    IpAddress nextHop =
-        target.isV6() ? nextHop6(subnet, target) : IpAddress.v4(nextHop(subnet, target.toInt()));
-    IpAddress own = Objects.requireNonNull(from.address(target.family()));
-    Exit answer = story.follow(from, Packet.asking(from.mac(), own, nextHop));
-    if (answer != null) {
-      return story.end(from, Packet.ip(probe, answer.packet().get(Question.MAC)));
-    }
-    if (from.enabled()
-        && from.binding() != null
-        && nextHop.equals(IpAddress.v4(subnet.gatewayIp()))) {
-      story.fail(Names.of(subnet) + " has no router");
-    }
-    return story.dropped();
+    OptionalLong nextHop = story.askForNextHop(from, target);
+    return nextHop.isEmpty()
+        ? story.dropped()
+        : story.end(from, Packet.ip(probe, nextHop.getAsLong()));
   }
 
   private static IpAddress nextHop6(Subnet subnet, IpAddress target) {
@@ -218,9 +209,35 @@ public final class Tracer {
       return new Trace(Trace.ANSWERED, null, "the hypervisor's agent " + answer, steps, null);
     }
 
+    /** The MAC to which a guest addresses its frames for the target, if anybody answers it. */
+    OptionalLong askForNextHop(Port from, IpAddress target) {
+      Subnet subnet = names.subnetOf(from);
+      IpAddress nextHop =
+          target.isV6() ? nextHop6(subnet, target) : IpAddress.v4(nextHop(subnet, target.toInt()));
+      IpAddress own = Objects.requireNonNull(from.address(target.family()));
+      Exit answer = follow(from, Packet.asking(from.mac(), own, nextHop));
+      if (answer != null) {
+        return OptionalLong.of(answer.packet().get(Question.MAC));
+      }
+      if (from.enabled()
+          && from.binding() != null
+          && nextHop.equals(IpAddress.v4(subnet.gatewayIp()))) {
+        fail(Names.of(subnet) + " has no router");
+      }
+      return OptionalLong.empty();
+    }
+
+    /** A guest answers by its own routes, whichever MAC the request came from. */
     private Trace reply(Port from, Packet packet) {
-      Exit exit = follow(from, packet);
-      return arrival(exit);
+      if (from.address(packet.destination().family()) != null) {
+        var asking = new Story();
+        OptionalLong nextHop = asking.askForNextHop(from, packet.destination());
+        if (nextHop.isEmpty()) {
+          return asking.dropped();
+        }
+        packet.set(MatchField.ETH_DST, nextHop.getAsLong());
+      }
+      return arrival(follow(from, packet));
     }
 
     private Trace replyFromOutside(Port asker, Exit left) {

@@ -71,6 +71,14 @@ class BalancerTraceTest {
   }
 
   @Test
+  void aMemberAnswersANeighbourWithNoRouter() {
+    patch("load_balancer", "lb", "'members':['a']");
+    patch("subnet", "dual", "'router':null");
+    assertThat(trace("client", "tcp", "10.0.1.100", 9).reply().port()).isEqualTo("client");
+    assertThat(trace("client", "tcp", "fd00::100", 9).reply().port()).isEqualTo("client");
+  }
+
+  @Test
   void ipv6GoesToAMemberThatHasIt() {
     patch("load_balancer", "lb", "'draining_members':['a']");
     Trace trace = trace("client", "tcp", "fd00::100", 9);

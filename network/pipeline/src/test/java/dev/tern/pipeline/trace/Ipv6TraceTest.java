@@ -80,6 +80,7 @@ class Ipv6TraceTest {
           a | arp  | 2001:db8:1::9  | no enabled, plugged-in port has 2001:db8:1::9 on network n
           a | arp  | fd00::b        | no enabled, plugged-in port has fd00::b on network n
           a | icmp | fd00::1        | the router answers the ping
+          a | 58   | fd00::1        | the router answers the ping
           a | tcp  | fd00::1        | router r answers only pings
           a | tcp  | fd00::9        | no enabled, plugged-in port has fd00::9 on network m
           a | tcp  | fd01::1        | it reaches port b

@@ -98,6 +98,17 @@ class BalancerTest extends AtAGateway {
   }
 
   @Test
+  void aTraceFromOutsideDoesNotNeedTheAddresssPortToBeUp() {
+    for (int port : List.of(80, 81)) {
+      String query = "?dst_port=%d&from=%s".formatted(port, Outside.UPSTREAM);
+      JsonNode answer = site.client().get("/v1/tenants/red/ports/vip/trace" + query);
+      assertThat(answer.at("/trace/verdict").asString())
+          .isEqualTo(port == 80 ? "delivered" : "dropped");
+      assertThat(answer.get("not_up")).isEmpty();
+    }
+  }
+
+  @Test
   void theOnlyMemberCallsItselfOnTheGatewayAndOffIt() {
     Vm member = members.getFirst();
     patch("'members':['m0']");
