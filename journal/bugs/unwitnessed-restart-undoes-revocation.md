@@ -19,6 +19,6 @@ The version is now read on the map's own connection. That removed a thread, and 
 | Waiting until a controller writes | One that finds the table right writes nothing |
 
 **Cost.** With no agent at the restart and no controller after it, guests stay dark, as after a crash of the switch. A test demanded the opposite, and now starts the controllers first.
-The controller logs the rule as an edit by hand. A replica that itself lacks the revocation can remove the rule, just as it could fill an empty switch with its older rules.
+The controller logs the rule as an edit by hand. A replica that lacked the revocation [could remove the rule at first](stale-replica-reopens-saved-rules.md).
 
 **Test.** `SavedRulesTest.aRevocationThatNoAgentSawIsNotUndone` and `aRevocationThatAPausedAgentHadNotReadIsNotUndone`, which fail without the fix.

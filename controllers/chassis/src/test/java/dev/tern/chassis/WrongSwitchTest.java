@@ -13,6 +13,7 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
+import dev.tern.universal.InterfaceMap;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -443,5 +444,37 @@ class WrongSwitchTest {
     } finally {
       System.setErr(original);
     }
+  }
+
+  private void restartWithSealedRules() {
+    machine.restart();
+    machine.replaceByHand(saved);
+    machine.addByHand(InterfaceMap.SEAL);
+  }
+
+  @Test
+  void aReplicaThatIsBehindLeavesSavedRulesSealed() {
+    saved = machine.saveByHand();
+    List.of("logical-0", "logical-1").forEach(it -> bed.world.cut("chassis-1", it));
+    long revocation = bed.unplug(2, 2);
+    bed.install(revocation, 1);
+    bed.hosts.get("chassis-0").kill();
+    restartWithSealedRules();
+    bed.world.run(ofSeconds(10));
+    assertThat(machine.holds(InterfaceMap.SEAL)).isTrue();
+    assertThat(bed.waitFor(revocation, 1, Duration.ZERO).installed()).isFalse();
+    bed.world.heal();
+    bed.converge();
+  }
+
+  @Test
+  void aDriverThatHearsNoLeaderLeavesTheSealToItsTwin() {
+    bed.world.cut("chassis-0", "input-0");
+    restartWithSealedRules();
+    bed.world.run(ofSeconds(2));
+    assertThat(right()).isTrue();
+    bed.install(bed.plug(1, 2, 3), 1);
+    bed.world.heal();
+    bed.converge();
   }
 }

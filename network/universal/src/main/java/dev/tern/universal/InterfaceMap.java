@@ -40,6 +40,12 @@ public final class InterfaceMap {
   /** The controllers'. Its one rule says what the others stand for, and the agent only reads it. */
   public static final int VERSION = 250;
 
+  /**
+   * The agent adds it to saved rules that may be older than the switch's last. A controller removes
+   * it in the bundle that brings the table up to the leader's commit point.
+   */
+  public static final EncodedRule SEAL = Rule.of(0, 0xffff, Match.ANY).encode();
+
   public static final MatchField MARK = MatchField.XREG6;
 
   /** Set in {@link #TO} if the port is migrating to this switch. */

@@ -69,6 +69,8 @@ final class Diagnosis {
   private Trouble tableTrouble() {
     if (control.descent.overdue(control.driver.now)) {
       return Trouble.UNKNOWN_HISTORY;
+    } else if (control.floor.sealed()) {
+      return Trouble.SEALED;
     } else if (control.trust.wrong() && control.author == Author.US) {
       return Trouble.EDITED;
     } else if (!control.trust.vouches() || control.jobs.checkOverdue()) {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The least group from which a switch without our version may be filled. The switch may have held
  * any committed group before it lost its table, so the floor is the leader's commit point. That is
  * asked for once the switch holds what the fill will swap: a {@link Reservation}, or the version of
- * an adopted cluster.
+ * an adopted cluster. The same holds for saved rules that the agent has sealed, since their version
+ * may not be the last that the switch held.
  */
 final class FillFloor {
   private static final long UNKNOWN = Long.MAX_VALUE;
@@ -17,10 +18,31 @@ final class FillFloor {
   private @Nullable Reservation reservation;
   private int question;
   private boolean asked;
+  private boolean sealed;
   private long floor = UNKNOWN;
 
   boolean known() {
     return floor != UNKNOWN;
+  }
+
+  boolean allows(long group) {
+    return group >= floor;
+  }
+
+  boolean sealed() {
+    return sealed;
+  }
+
+  void foundSealed() {
+    forget();
+    sealed = true;
+  }
+
+  /** The table is right, or is another replica's to mend. */
+  void forgetSeal() {
+    if (sealed) {
+      forget();
+    }
   }
 
   /** Whether the switch waits for an answer. */
@@ -58,7 +80,7 @@ final class FillFloor {
             }
           });
     }
-    return control.head() >= floor;
+    return allows(control.head());
   }
 
   /** The switch has a version again, or may have lost its table once more. */
@@ -66,6 +88,7 @@ final class FillFloor {
     reservation = null;
     question++;
     asked = false;
+    sealed = false;
     floor = UNKNOWN;
   }
 }

@@ -334,7 +334,11 @@ final class SwitchControl implements Session.Listener {
     holds(held);
     if (previewed) {
       return;
+    } else if (outcome.sealed()) {
+      floor.foundSealed();
+      trust.foundWrong();
     } else if (outcome.checked()) {
+      floor.forgetSeal();
       trust.endCheck();
       if (outcome.difference() != null) {
         LOG.warn("an audit repaired switch {}: {}", record.name(), outcome.difference().summary());
@@ -352,7 +356,7 @@ final class SwitchControl implements Session.Listener {
       sector.foundAhead(held.group());
       trust.foundStranger();
     }
-    if (author != Author.NOBODY) {
+    if (author != Author.NOBODY && !floor.sealed()) {
       floor.forget();
     }
     if (author != Author.US) {
@@ -557,6 +561,9 @@ final class SwitchControl implements Session.Listener {
       }
     } else if (twins.serves()) {
       trust.leftToOthers(vouched);
+      if (vouched) {
+        floor.forgetSeal();
+      }
     }
   }
 

@@ -15,6 +15,7 @@ enum Trouble {
   NEWER_RULES(LaggingSwitch.NEWER_RULES),
   UNKNOWN_HISTORY(
       "holds changes that the log may have lost; waiting for an input controller's word"),
+  SEALED("holds saved rules that may be outdated; waiting for the leader's commit point"),
   EDITED("its table was edited; being repaired"),
   UNCHECKED("its table is being checked"),
   BRIDGE("%s"),
@@ -39,7 +40,7 @@ enum Trouble {
   Condition condition() {
     return switch (this) {
       case NONE, BRIDGE -> Condition.SOUND;
-      case UNCHECKED, EDITED, EMPTY, OLDER_RULES -> Condition.MENDING;
+      case UNCHECKED, SEALED, EDITED, EMPTY, OLDER_RULES -> Condition.MENDING;
       case GONE -> Condition.GONE;
       default -> Condition.DOUBTFUL;
     };

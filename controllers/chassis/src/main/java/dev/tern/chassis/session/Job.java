@@ -5,6 +5,7 @@ import dev.tern.chassis.table.Deltas;
 import dev.tern.chassis.table.RuleEdit;
 import dev.tern.chassis.table.Update;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Portion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ public sealed interface Job {
    * @param from null for a switch with no version, which must hold the reservation
    * @param audit whether a table with no difference keeps its version too
    * @param edited whether something else was heard writing to the table
+   * @param unseals whether it may remove the {@link InterfaceMap#SEAL}. If not, that ends the job
    */
   record Resync(
       @Nullable Version from,
@@ -69,7 +71,8 @@ public sealed interface Job {
       Version to,
       List<RuleEdit> fill,
       boolean audit,
-      boolean edited)
+      boolean edited,
+      boolean unseals)
       implements Job {
     /** Whether a difference is something else's doing, as far as is known. */
     boolean repairs() {
@@ -90,12 +93,21 @@ public sealed interface Job {
    * @param refusal why the switch refused a bundle, unless just because another writer came first
    * @param difference what a repair found to differ, whether or not it could write that
    * @param checked whether the whole table has been read, and is right now
+   * @param sealed whether it ended at the agent's seal
    */
   record Outcome(
       List<EncodedRule> versionTable,
       @Nullable String refusal,
       @Nullable Delta difference,
-      boolean checked) {
+      boolean checked,
+      boolean sealed) {
+    Outcome(
+        List<EncodedRule> versionTable,
+        @Nullable String refusal,
+        @Nullable Delta difference,
+        boolean checked) {
+      this(versionTable, refusal, difference, checked, false);
+    }
 
     static Outcome holding(List<EncodedRule> versionTable) {
       return new Outcome(versionTable, null, null, false);

@@ -18,6 +18,7 @@ final class Listing {
   private final @Nullable TableComparison comparison;
   private int rules;
   private long heldBytes;
+  private boolean sealedByAgent;
 
   /** With no comparison, it keeps only the version's table. */
   Listing(@Nullable TableComparison comparison) {
@@ -37,6 +38,7 @@ final class Listing {
       kept = versionTable.add(asListed.respelled());
     } else if (comparison != null) {
       kept = !comparison.listed(asListed);
+      sealedByAgent |= kept && table == 0 && asListed.respelled().equals(InterfaceMap.SEAL);
     }
     heldBytes += kept ? Job.LISTED_BYTES + asListed.bytes().length : 0;
   }
@@ -44,6 +46,10 @@ final class Listing {
   /** The version too. */
   int rules() {
     return rules;
+  }
+
+  boolean sealedByAgent() {
+    return sealedByAgent;
   }
 
   long heldBytes() {

@@ -54,12 +54,6 @@ final class Latch {
   static final EncodedRule BOLT =
       Rule.of(InterfaceMap.FROM, 0xffff, Match.ANY, Action.move(ZERO, IN_PORT.all())).encode();
 
-  /**
-   * For rules that may be older. It stands among the controllers' rules, so one of them takes it
-   * for a stray, and removes it in the bundle that brings the table up to date.
-   */
-  static final EncodedRule SEAL = Rule.of(0, 0xffff, Match.ANY).encode();
-
   private static final Logger LOG = LoggerFactory.getLogger(Latch.class);
 
   /** OpenFlow 1.2 is the last that has the setting. */

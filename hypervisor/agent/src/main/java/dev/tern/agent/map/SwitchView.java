@@ -196,7 +196,7 @@ final class SwitchView {
     } else if (rule.table() == InterfaceMap.ADMIT) {
       admitting.add(rule);
     } else if (rule.table() == 0) {
-      sealed |= rule.equals(Latch.SEAL);
+      sealed |= rule.equals(InterfaceMap.SEAL);
       called |= rule.decode().filter(InterfaceMap::calledBy).isPresent();
     }
   }
@@ -211,13 +211,13 @@ final class SwitchView {
     return called;
   }
 
-  /** Whether the switch holds the {@link Latch#SEAL}. */
+  /** Whether the switch holds the {@link InterfaceMap#SEAL}. */
   boolean sealed() {
     return sealed;
   }
 
   void seal() {
-    Messages.flowMod(link.out(), WRITE, FlowCommand.ADD, Latch.SEAL);
+    Messages.flowMod(link.out(), WRITE, FlowCommand.ADD, InterfaceMap.SEAL);
     sealed = true;
   }
 
