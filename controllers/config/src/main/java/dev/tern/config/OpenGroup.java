@@ -33,6 +33,7 @@ import dev.tern.node.Wire;
 import dev.tern.stream.Position;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -56,6 +57,7 @@ final class OpenGroup implements Transaction.Effects {
   private final List<Result.Accepted> answers = new ArrayList<>();
   private final List<Access> callers = new ArrayList<>();
   private final List<Altered> altered = new ArrayList<>();
+  private final BitSet takingAway = new BitSet();
   private final List<Integer> revoking = new ArrayList<>(0);
   private final List<TokenAct> tokenActs = new ArrayList<>();
   private final NetEffect effect = new NetEffect();
@@ -122,8 +124,10 @@ final class OpenGroup implements Transaction.Effects {
       if (state.historyBegan != 0 && transaction.mayCutOff(state.historyBegan)) {
         revoking.add(altered.size());
       }
+      boolean takesAway = transaction.cutsOff();
+      takingAway.set(altered.size(), takesAway);
       altered.add(transaction.altered(change.ops()));
-      answers.add(answer.after(altered.getLast(), change.ops().size(), state.levels));
+      answers.add(answer.after(altered.getLast(), change.ops().size(), takesAway, state.levels));
     } catch (Refusal refusal) {
       throw new IllegalStateException("a change was refused after it took effect", refusal);
     }
@@ -356,6 +360,7 @@ final class OpenGroup implements Transaction.Effects {
         answers,
         callers,
         altered,
+        takingAway,
         revoking,
         records,
         encoded,

@@ -76,7 +76,7 @@ public record DryRun(
     }
     var catalog = new Catalog(copy.position, before);
     return new DryRun(
-        transaction.answer().after(altered, ops.size(), copy.levels),
+        transaction.answer().after(altered, ops.size(), transaction.cutsOff(), copy.levels),
         catalog,
         effect.records(),
         changed,

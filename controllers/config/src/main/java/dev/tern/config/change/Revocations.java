@@ -28,6 +28,14 @@ final class Revocations {
         || (draft.after != null && schema.takesAway(null, draft.after));
   }
 
+  /** Whether the rules from before the change may pass something that those after it do not. */
+  static boolean cutsOff(Draft draft, Store store) {
+    if (draft.continued() instanceof Port old && draft.after instanceof Port now) {
+      return givesUpAnything(old, now);
+    }
+    return !(draft.after instanceof Switch) && takesAway(draft, store);
+  }
+
   /**
    * Whether the rules of a lost history may pass something that those after the change do not. That
    * history may have made anything of a resource that has not been written since.

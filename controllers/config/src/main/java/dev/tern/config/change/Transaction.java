@@ -443,6 +443,15 @@ public final class Transaction {
     return draft != null && draft.after != null && draft.after.revision() != revision;
   }
 
+  public boolean cutsOff() {
+    for (Draft draft : drafts.all()) {
+      if (!isIdle(draft) && Revocations.cutsOff(draft, store)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean mayCutOff(long historyBegan) {
     return drafts.all().stream()
         .anyMatch(

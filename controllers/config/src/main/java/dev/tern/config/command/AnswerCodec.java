@@ -29,18 +29,23 @@ final class AnswerCodec {
   private static final int ABRIDGED = 4;
 
   private static final int EFFECTIVE = 5;
+  private static final int REVOKING = 6;
 
   private AnswerCodec() {}
 
   static void write(ByteBuf out, List<Operation> ops, Result result) {
     switch (result) {
       case Result.Accepted accepted ->
-          writeAccepted(out.writeByte(accepted.effective() ? EFFECTIVE : ACCEPTED), ops, accepted);
+          writeAccepted(out.writeByte(typeOf(accepted)), ops, accepted);
       case Result.Refused(Problem problem) -> writeProblem(out.writeByte(REFUSED), problem);
       case Result.Done _ -> out.writeByte(DONE);
       case Result.Granted(Grant grant) -> Grant.write(out.writeByte(GRANTED), grant);
       case Result.Deferred _ -> throw new IllegalArgumentException("not a lasting answer");
     }
+  }
+
+  private static int typeOf(Result.Accepted answer) {
+    return answer.revokes() ? REVOKING : answer.effective() ? EFFECTIVE : ACCEPTED;
   }
 
   /**
@@ -50,7 +55,12 @@ final class AnswerCodec {
   static Result writeAbridged(ByteBuf out, Result.Accepted whole, int length) {
     var rest =
         new Result.Accepted(
-            whole.group(), List.of(), whole.tenants(), whole.switches(), whole.effective());
+            whole.group(),
+            List.of(),
+            whole.tenants(),
+            whole.switches(),
+            whole.effective(),
+            whole.revokes());
     Wire.writeVarLong(out.writeByte(ABRIDGED), length);
     write(out, List.of(), rest);
     return rest;
@@ -67,7 +77,8 @@ final class AnswerCodec {
       case REFUSED -> new Result.Refused(readProblem(in));
       case DONE -> new Result.Done();
       case GRANTED -> new Result.Granted(Grant.read(in));
-      case EFFECTIVE -> readAccepted(in, ops).asEffective();
+      case EFFECTIVE -> readAccepted(in, ops).asEffective(false);
+      case REVOKING -> readAccepted(in, ops).asEffective(true);
       default -> readAccepted(in, ops);
     };
   }
@@ -76,7 +87,7 @@ final class AnswerCodec {
   static long groupOf(ByteBuf in) {
     var _ = readLeftOut(in);
     int type = in.readByte();
-    return type == ACCEPTED || type == EFFECTIVE ? Wire.readVarLong(in) : 0;
+    return type == ACCEPTED || type == EFFECTIVE || type == REVOKING ? Wire.readVarLong(in) : 0;
   }
 
   private static Result.Accepted readAccepted(ByteBuf in, List<Operation> ops) {

@@ -3,6 +3,7 @@ package dev.tern.config.command;
 import dev.tern.config.schema.Access;
 import dev.tern.model.ConfigRecord;
 import dev.tern.stream.Position;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -13,7 +14,8 @@ import java.util.List;
  * @param answers one for each change
  * @param callers who sent each change
  * @param altered one for each change
- * @param revoking the places of the changes that cut traffic off, once there is a new history
+ * @param takingAway the places of the changes that take access away
+ * @param revoking those of the changes that may cut off what the rules of a lost history pass
  * @param records their net effect
  * @param encoded each of {@code records} as bytes
  * @param tokenActs the tokens that were issued or revoked in the same entry
@@ -25,6 +27,7 @@ public record Group(
     List<Result.Accepted> answers,
     List<Access> callers,
     List<Altered> altered,
+    BitSet takingAway,
     List<Integer> revoking,
     List<ConfigRecord> records,
     List<byte[]> encoded,

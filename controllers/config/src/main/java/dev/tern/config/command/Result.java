@@ -15,28 +15,30 @@ public sealed interface Result {
    * @param switches the keys of the switches that were themselves written or deleted, and of the
    *     datapaths that a move which it repeats has left
    * @param effective it is known to have changed something, and so is no repeat of an earlier one
+   * @param revokes it is known to take access away, which answers say from level 8 on
    */
   record Accepted(
       long group,
       List<View> resources,
       List<Integer> tenants,
       List<Integer> switches,
-      boolean effective)
+      boolean effective,
+      boolean revokes)
       implements Result {
     public Accepted(
         long group, List<View> resources, List<Integer> tenants, List<Integer> switches) {
-      this(group, resources, tenants, switches, false);
+      this(group, resources, tenants, switches, false, false);
     }
 
     /** As the log keeps it at this level. */
-    public Accepted after(Altered altered, int operations, Levels levels) {
+    public Accepted after(Altered altered, int operations, boolean takesAway, Levels levels) {
       return levels.current() >= FeatureLevel.REGION && !altered.isNothing(operations)
-          ? asEffective()
+          ? asEffective(takesAway && levels.current() >= FeatureLevel.SOUND)
           : this;
     }
 
-    Accepted asEffective() {
-      return new Accepted(group, resources, tenants, switches, true);
+    Accepted asEffective(boolean takesAway) {
+      return new Accepted(group, resources, tenants, switches, true, takesAway);
     }
   }
 

@@ -15,12 +15,14 @@ import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.waits.InstallWaits;
+import dev.tern.input.waits.InstallWaits.Standing;
 import dev.tern.input.waits.Until;
 import dev.tern.node.http.Response;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 
 /** The committed order, for operators: one group and how it stands, or a run of groups. */
@@ -44,11 +46,20 @@ public record GroupRoutes(
         .thenComposeAsync(
             _ -> {
               List<SavedChange> changes = find(group).changes();
-              Reach reach = Reach.union(group, changes.stream().map(SavedChange::reach).toList());
-              return (until != Until.SAVED
-                      ? waits.until(
-                          call, until, reach, deadline, workers.bulk(), () -> unheard(group))
-                      : waits.until(reach, deadline, call.request().over()::isDone, workers.bulk()))
+              return together(
+                      group,
+                      changes.stream().map(SavedChange::reach).toList(),
+                      reach ->
+                          until != Until.SAVED
+                              ? waits.until(
+                                  call,
+                                  until,
+                                  reach,
+                                  deadline,
+                                  workers.bulk(),
+                                  () -> unheard(group))
+                              : waits.until(
+                                  reach, deadline, call.request().over()::isDone, workers.bulk()))
                   .thenApplyAsync(
                       standing ->
                           Responses.object(
@@ -59,6 +70,16 @@ public record GroupRoutes(
                       workers.bulk());
             },
             workers.bulk());
+  }
+
+  /** Only the changes that take access away wait for the switches that their tenants have left. */
+  private static CompletableFuture<Standing> together(
+      long group, List<Reach> parts, Function<Reach, CompletableFuture<Standing>> wait) {
+    CompletableFuture<Standing> all = wait.apply(Reach.union(group, parts));
+    List<Reach> revoking = parts.stream().filter(Reach::takesAway).toList();
+    return revoking.isEmpty()
+        ? all
+        : all.thenCombine(wait.apply(Reach.union(group, revoking).takingAway()), Standing::and);
   }
 
   private static ApiException unheard(long group) {

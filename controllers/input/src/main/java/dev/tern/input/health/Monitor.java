@@ -13,6 +13,7 @@ import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.admission.Admission;
 import dev.tern.input.admission.ChassisProgress;
 import dev.tern.input.clock.Duties;
+import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.InstalledMark;
 import dev.tern.input.http.Deadlines;
 import dev.tern.input.http.InputMetrics;
@@ -155,6 +156,10 @@ public final class Monitor {
     health = new SwitchHealth(status.lagging(), configuration::switches);
     InputMetrics.LAGGING.set((double) health.lagging());
     InputMetrics.TROUBLED_AGENTS.set((double) health.troubled());
+  }
+
+  public GroupHistory history() {
+    return state.history();
   }
 
   public LagDates lagDates() {

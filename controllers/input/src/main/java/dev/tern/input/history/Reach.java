@@ -1,7 +1,9 @@
 package dev.tern.input.history;
 
+import dev.tern.config.command.Levels;
 import dev.tern.config.command.Result;
 import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.node.FeatureLevel;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,27 @@ public record Reach(
   public static Reach of(Result.Accepted answer) {
     return new Reach(
         answer.group(), answer.tenants(), answer.switches(), answer.group(), answer.effective());
+  }
+
+  /** What a client's change waits for. Below level 8, only the history says if it revokes. */
+  public static Reach awaitedFor(Result.Accepted answer, Levels levels, GroupHistory history) {
+    GroupHistory.Entry saved =
+        levels.at(answer.group() - 1) < FeatureLevel.SOUND ? history.find(answer.group()) : null;
+    boolean marked =
+        saved != null
+            && saved.changes().stream()
+                .map(SavedChange::reach)
+                .anyMatch(it -> it.takesAway() && it.tenants.equals(answer.tenants()));
+    return answer.revokes() || marked ? of(answer).takingAway() : of(answer);
+  }
+
+  /** For a change that takes away what a switch that its tenant has left may still allow. */
+  public Reach takingAway() {
+    return tenants.isEmpty() ? this : new Reach(group, tenants, switches, 0, effective);
+  }
+
+  public boolean takesAway() {
+    return since < group;
   }
 
   public static Reach union(long group, List<Reach> parts) {

@@ -27,6 +27,7 @@ public record SavedChange(
     int index, Reach reach, boolean idle, @Nullable PlacedSteps placed, ByteBuf encoded) {
   private static final int IDLE = 1;
   private static final int PLACED = 2;
+  private static final int TAKES_AWAY = 4;
 
   public Change change() {
     return Change.decode(encoded.duplicate().skipBytes(Integer.BYTES));
@@ -86,7 +87,8 @@ public record SavedChange(
     byte[] change = group.encodedChanges().get(index);
     Wire.writeList(out, answer.tenants(), (to, key) -> Wire.writeVarLong(to, key));
     Wire.writeList(out, answer.switches(), (to, key) -> Wire.writeVarLong(to, key));
-    out.writeByte(PLACED | (altered.isNothing(group.changes().get(index).ops().size()) ? IDLE : 0));
+    int flags = PLACED | (group.takingAway().get(index) ? TAKES_AWAY : 0);
+    out.writeByte(flags | (altered.isNothing(group.changes().get(index).ops().size()) ? IDLE : 0));
     PlacedSteps.write(out, altered.placed());
     out.writeInt(0);
     int start = out.writerIndex();
@@ -101,6 +103,7 @@ public record SavedChange(
     List<Integer> switches = Wire.readList(in, Wire::readVarInt);
     int flags = in.readByte();
     var reach = new Reach(group, tenants, switches, group, (flags & IDLE) == 0);
+    reach = (flags & TAKES_AWAY) == 0 ? reach : reach.takingAway();
     PlacedSteps placed = (flags & PLACED) == 0 ? null : PlacedSteps.read(in);
     return new SavedChange(index, reach, (flags & IDLE) != 0, placed, in.readSlice(in.readInt()));
   }

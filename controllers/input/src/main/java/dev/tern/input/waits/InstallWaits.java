@@ -66,6 +66,16 @@ public final class InstallWaits {
       return new Standing(installed, pending, reached, allUp);
     }
 
+    /** How two parts of a group stand together. */
+    public Standing and(Standing other) {
+      if (installed || other.installed) {
+        return installed ? other : this;
+      }
+      var names = new TreeSet<>(Objects.requireNonNull(pending));
+      names.addAll(Objects.requireNonNull(other.pending));
+      return new Standing(false, names, Boolean.TRUE.equals(reached) ? other.reached : reached, up);
+    }
+
     private Standing askedFor(Until until) {
       boolean all = installed || Boolean.TRUE.equals(reached);
       return new Standing(installed, pending, until.onlyReachable ? all : null, up);

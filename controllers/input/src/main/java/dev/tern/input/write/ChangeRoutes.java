@@ -234,7 +234,7 @@ public record ChangeRoutes(
         outcome -> {
           long saved = System.nanoTime();
           var accepted = (Result.Accepted) Responses.unlessRefused(outcome);
-          Reach reach = Reach.of(accepted);
+          Reach reach = Reach.awaitedFor(accepted, configuration.levels(), monitor.history());
           CompletableFuture<Standing> standing =
               until != Until.SAVED
                   ? waits.until(call, until, reach, deadline, workers.bulk(call), ifUnheard(call))

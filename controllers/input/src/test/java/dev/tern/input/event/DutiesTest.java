@@ -242,6 +242,29 @@ class DutiesTest {
   }
 
   @Test
+  void onlyAChangeThatTakesAccessAwayWaitsForASwitchThatItsTenantHasLeft() {
+    String port = put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-%d', 'enabled': %b");
+    api.change("", port.formatted(2, true)).ok();
+    long left = api.change("", port.formatted(0, true)).ok().get("group").asLong();
+    chassis.lacking("hv-2", LaggingSwitch.Contact.LOST_BY_BOTH, left);
+    chassis.reportTo(inputs.cluster().inputs());
+    String deletion = "{'op': 'delete', 'kind': 'tenant', 'name': 'acme', 'cascade': true}";
+    for (String op : List.of(port.formatted(0, false), port.formatted(0, true), deletion)) {
+      boolean grants = op.contains("'enabled': true");
+      String path = "/v1/changes?wait=reachable&timeout=60s";
+      String body = "{'ops': [" + op + "]}";
+      String key = "key" + op.hashCode();
+      JsonNode first = api.send("POST", path, body, "Idempotency-Key", key).ok();
+      JsonNode retry = inputs.api(1).send("POST", path, body, "Idempotency-Key", key).ok();
+      JsonNode group = api.get("/v1/groups/" + first.get("group")).ok();
+      assertThat(List.of(first, retry, group))
+          .as(op)
+          .map(answer -> answer.get("installed") + " " + answer.path("pending_switches"))
+          .containsOnly(grants ? "true " : "false [\"hv-2\"]");
+    }
+  }
+
+  @Test
   void aSwitchOfWhichNothingIsHeardLacksTheDeletionOfItsTenantsLastPort() {
     api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-0'")).ok();
     api.send("DELETE", "/v1/tenants/acme/ports/a", "").ok();
@@ -405,7 +428,11 @@ class DutiesTest {
     }
 
     void lacking(String switchName, LaggingSwitch.Contact contact) {
-      var lack = new Lack(key(ResourceName.ofTenant("acme")), 1, Lack.OPEN);
+      lacking(switchName, contact, Lack.OPEN);
+    }
+
+    void lacking(String switchName, LaggingSwitch.Contact contact, long through) {
+      var lack = new Lack(key(ResourceName.ofTenant("acme")), 1, through);
       tell(
           new LaggingSwitch(
               key(ResourceName.ofSwitch(switchName)),

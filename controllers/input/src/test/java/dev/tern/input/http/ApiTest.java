@@ -273,7 +273,7 @@ class ApiTest {
     assertThat(pending(plugged)).contains("from").doesNotContain("other");
     assertThat(pending(api.send("DELETE", "/v1/switches/from", "").ok())).containsExactly("from");
     assertThat(pending(api.send("DELETE", "/v1/tenants/leaves?cascade=true", "").ok()))
-        .containsExactly("to");
+        .containsExactly("from", "to");
   }
 
   @Test
