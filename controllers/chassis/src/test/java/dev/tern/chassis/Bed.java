@@ -43,6 +43,10 @@ import java.util.stream.IntStream;
 final class Bed {
   static final long CLUSTER = 0xc1;
   static final int RULES = ChassisRecord.RULES_VERSION;
+
+  /** No release may have a multiple of 4. */
+  static final int NEXT_RULES = RULES % 4 == 3 ? RULES + 2 : RULES + 1;
+
   static final Duration LONG = Duration.ofSeconds(30);
 
   final SimWorld world;
@@ -137,8 +141,8 @@ final class Bed {
    */
   void startNewerTier(String layer, int nodes) {
     ClusterFile file = file("logical-" + layer, members(layer, nodes));
-    startLogical(file, RULES + 1);
-    startChassis(file, RULES + 1);
+    startLogical(file, NEXT_RULES);
+    startChassis(file, NEXT_RULES);
   }
 
   private void startChassis(ClusterFile file, int rules) {

@@ -112,7 +112,7 @@ class UpgradeTest {
     Version old = last.version();
     assertThat(old.rules()).isEqualTo(Bed.RULES);
     last.replaceByHand(
-        Stream.concat(last.rules().stream(), Stream.of(old.withRules(Bed.RULES + 1).rule()))
+        Stream.concat(last.rules().stream(), Stream.of(old.withRules(Bed.NEXT_RULES).rule()))
             .toList());
     assertThat(slow.install(slow.plug(2, key, 1), 2)).isLessThan(ofMillis(1500));
   }
