@@ -121,6 +121,34 @@ class DualStackTest {
     assertThat(Driver.atLevel(FeatureLevel.MENDED).addTenants().refuse(op)).contains("level");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2001:db8::/32, 2001:db8::/33",
+    "2001:db8::/32, 2001:db8:8000::/33",
+    "3fff::/20, 3fff::/34"
+  })
+  void autoJumpsOverAWideLink(String pool, String link) {
+    driver.accept(
+        "patch subnet acme/web {cidr6: null}",
+        "patch external_network public {pool6: '%s', cidr6: '%s', gateway_ip6: 'fe80::1'}"
+            .formatted(pool, link));
+    for (int i = 0; i < 20; i++) {
+      driver.accept(
+          "put subnet bolt/s%d {network: 'net', router: 'edge', cidr: '10.1.%1$d.0/24', cidr6: 'auto'}"
+              .formatted(i));
+      assertThat(driver.field("subnet bolt/s" + i, "public6")).isEqualTo("true");
+    }
+  }
+
+  @Test
+  void autoFindsNothingIfTheLinkCoversAllThatItSearches() {
+    driver.accept(
+        "patch subnet acme/web {cidr6: null}",
+        "patch external_network public {pool6: '3fff::/20', cidr6: '3fff::/24', gateway_ip6: 'fe80::1'}");
+    assertThat(driver.refuse("patch subnet bolt/web {cidr6: 'auto'}"))
+        .contains("no free IPv6 prefix");
+  }
+
   @Test
   void autoTakesAFreePrefixAndKeepsIt() {
     for (int i = 0; i < 2; i++) {

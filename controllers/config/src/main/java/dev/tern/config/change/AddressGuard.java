@@ -36,8 +36,17 @@ final class AddressGuard {
 
   /** Whether an allocation should look for another address. */
   boolean holds(ExternalNetwork network, int ip, int tenant) {
-    return state.numbers.addresses.holder(ip, tenant) != null
-        || rangesOf(network).stream().anyMatch(held -> held.range().contains(ip));
+    return state.numbers.addresses.holder(ip, tenant) != null || restOfHeldRange(network, ip) > 0;
+  }
+
+  /** How many addresses from this one on lie in a range that is held as a whole. */
+  long restOfHeldRange(ExternalNetwork network, int ip) {
+    return rangesOf(network).stream()
+        .map(Held::range)
+        .filter(range -> range.contains(ip))
+        .mapToLong(range -> range.size() - Integer.toUnsignedLong(ip - range.base()))
+        .max()
+        .orElse(0);
   }
 
   boolean holdsAll(ExternalNetwork network, Cidr pool) {

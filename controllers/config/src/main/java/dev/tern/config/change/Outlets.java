@@ -323,8 +323,15 @@ final class Outlets {
         rings
             .computeIfAbsent(
                 new Search(network.key(), pool, skipping), _ -> new FillingRing(pool.size()))
-            .firstFree(start, at -> isFree(network, range, pool.base() | (int) at, skipping));
+            .firstFree(
+                start, at -> at + unusableFrom(network, range, pool.base() | (int) at, skipping));
     return offset == FillingRing.FULL ? null : pool.base() | (int) offset;
+  }
+
+  /** How many addresses in a row are known not to be free. */
+  private long unusableFrom(ExternalNetwork network, Range range, int ip, Skipping skipping) {
+    long held = skipping == Skipping.VACATED_AND_HELD ? guard.restOfHeldRange(network, ip) : 0;
+    return held > 0 || isFree(network, range, ip, skipping) ? held : 1;
   }
 
   private boolean isFree(ExternalNetwork network, Range range, int ip, Skipping skipping) {

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * router's address does, and passes to another tenant under the same guard.
  */
 final class Prefixes {
+  /** Only so many of a pool's prefixes, its first, are given to {@code auto}. */
+  private static final long MOST_SEARCHED = 1L << Integer.SIZE;
+
   private final Store store;
   private final Drafts drafts;
   private final Outlets outlets;
@@ -129,7 +132,7 @@ final class Prefixes {
     long offset =
         rings
             .computeIfAbsent(range.pool(), _ -> new FillingRing(size))
-            .firstFree(start, each -> isFree(range, at.apply(each)));
+            .firstFree(start, each -> each + unusableFrom(range, at.apply(each)));
     if (offset == FillingRing.FULL) {
       throw new Refusal(Problem.Code.EXHAUSTED, "the external network has no free IPv6 prefix")
           .in(CIDR6);
@@ -137,9 +140,19 @@ final class Prefixes {
     return at.apply(offset);
   }
 
-  private boolean isFree(Range6 range, Cidr prefix) {
-    return range.serves(prefix)
-        && !spokenFor.contains(prefix)
+  /** How many prefixes in a row are known not to be free. The link's own may be billions. */
+  private long unusableFrom(Range6 range, Cidr prefix) {
+    Cidr link = range.cidr();
+    if (link.overlaps(prefix)) {
+      long inLink = 1L << Math.max(0, SUBNET_PREFIX - link.prefix());
+      long left = link.first().high() + inLink - prefix.first().high();
+      return Long.compareUnsigned(left, MOST_SEARCHED) < 0 ? left : MOST_SEARCHED;
+    }
+    return isFree(prefix) ? 0 : 1;
+  }
+
+  private boolean isFree(Cidr prefix) {
+    return !spokenFor.contains(prefix)
         && !store.isTaken(SubnetSchema.publicClaim(prefix))
         && !outlets.isJustReleased(ReleasedAddresses.standIn(prefix));
   }
