@@ -110,6 +110,34 @@ class TenantAccessTest {
   }
 
   @Test
+  void aComputeServicesDryRunShowsOnlyPorts() {
+    operator.addTenant("shop");
+    operator
+        .change(
+            "",
+            put("port", "shop/web", "'subnet': 'web', 'switch': 'hidden-hv'"),
+            put("port", "shop/vip", "'subnet': 'web'"),
+            put(
+                "load_balancer",
+                "shop/www",
+                "'port': 'vip', 'members': ['web'], 'description': 'x'"))
+        .ok();
+    String token =
+        operator
+            .send("POST", "/v1/tokens?name=binder&role=compute", "")
+            .ok()
+            .get("token")
+            .asString();
+    JsonNode answer =
+        operator
+            .as(token)
+            .send("PATCH", "/v1/tenants/shop/ports/web?dry_run=true", "{'switch': null}")
+            .ok();
+    assertThat(answer.propertyNames()).containsExactly("dry_run", "resources");
+    assertThat(answer.get("dry_run").has("rules_removed")).isFalse();
+  }
+
+  @Test
   void everyRouteNeedsAToken() {
     for (Routes.Route route : routes()) {
       for (String token : List.of("", "wrong", Inputs.TOKEN + "x")) {

@@ -69,10 +69,11 @@ public record DryRun(
     Altered altered = transaction.altered(ops);
     for (Altered.Step step : altered.others()) {
       Resource now = copy.store.find(step.target());
-      var _ =
-          now == null
-              ? deleted.add(step.target())
-              : changed.add(new Views(copy.store).of(now, access));
+      if (now == null) {
+        deleted.add(step.target());
+      } else if (access.seesFieldsOf(now.kind())) {
+        changed.add(new Views(copy.store).of(now, access));
+      }
     }
     var catalog = new Catalog(copy.position, before);
     return new DryRun(

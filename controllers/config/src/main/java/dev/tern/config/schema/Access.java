@@ -85,6 +85,11 @@ public record Access(int key, String tenant, Role role, String name) {
     return key == Resource.SYSTEM_TENANT;
   }
 
+  /** Whether it may see more than the names of such resources. */
+  public boolean seesFieldsOf(Kind kind) {
+    return role != Role.COMPUTE || kind == Kind.PORT;
+  }
+
   /** Throws a {@link Refusal} unless the resource is the caller's to see. */
   public void checkRead(ResourceName name) {
     if (!isOperator() && !name.owner().equals(tenant)) {

@@ -26,7 +26,6 @@ import dev.tern.input.replica.AppliedState;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.PortStates;
-import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.http.Response;
@@ -268,7 +267,7 @@ public record EventRoutes(
       ResourceName target = step.target();
       View.writeName(
           json.writeStartObject().writeStringProperty("op", step.verb().toString()), target);
-      if (now != null && (reader.role() != Access.Role.COMPUTE || target.kind() == Kind.PORT)) {
+      if (now != null && reader.seesFieldsOf(target.kind())) {
         writeResource(json, now.apply(target));
       }
       json.writeEndObject();

@@ -6,6 +6,7 @@ import dev.tern.config.change.Cutoff;
 import dev.tern.config.change.DryRun;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.View;
 import dev.tern.config.store.Catalog;
@@ -30,8 +31,8 @@ import tools.jackson.core.JsonGenerator;
 
 /**
  * Answers dry runs. What a change does to rules is compiled here, except for an adoption: only the
- * switch can tell what it holds of another cluster. The counts follow from where ports are placed,
- * so a tenant gets none.
+ * switch can tell what it holds of another cluster. The counts tell of placement and of rules, so
+ * only operators get them.
  */
 record DryRunAnswers(
     Configuration configuration,
@@ -69,7 +70,9 @@ record DryRunAnswers(
 
   private CompletableFuture<Response> tryOut(Call call, List<Operation> ops) {
     DryRun run = configuration.dryRun(call, ops, foreign, false);
-    return call.access().isOperator() ? counted(run) : completedFuture(print(run, _ -> {}));
+    return call.access().role() == Access.Role.OPERATOR
+        ? counted(run)
+        : completedFuture(print(run, _ -> {}));
   }
 
   private CompletableFuture<Response> counted(DryRun run) {
