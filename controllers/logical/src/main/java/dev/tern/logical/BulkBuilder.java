@@ -19,7 +19,8 @@ final class BulkBuilder {
   private final Loop loop;
   private final List<Loop> builders;
   private final Runnable afterBuild;
-  private final Recent<Output, Map<Part, Routed>> built;
+  private final Recent<Long, Map<Integer, Routed>> built;
+  private long outputs;
 
   /**
    * Makes a builder for a sender on the first loop.
@@ -31,7 +32,7 @@ final class BulkBuilder {
     this.builders = builders;
     this.afterBuild = afterBuild;
     this.built =
-        new Recent<>(keptBytes, some -> some.values().stream().mapToLong(Routed::bytes).sum());
+        new Recent<>(keptBytes, (_, some) -> some.values().stream().mapToLong(Routed::bytes).sum());
     loop.execute(() -> loop.every(IDLE_NANOS, built::clearIfIdle));
   }
 
@@ -40,6 +41,7 @@ final class BulkBuilder {
   }
 
   private final class Output implements GroupOutput {
+    private final long number = outputs++;
     private final HeldParts parts;
     private boolean building;
 
@@ -49,9 +51,11 @@ final class BulkBuilder {
 
     @Override
     public boolean prepare(Feed feed) {
-      Map<Part, Routed> known = known();
-      List<Part> missing =
-          parts.reaching(feed.switches()).filter(part -> !known.containsKey(part)).toList();
+      Map<Integer, Routed> known = known();
+      List<Integer> missing =
+          parts.reaching(feed.switches()).stream()
+              .filter(part -> !known.containsKey(part))
+              .toList();
       if (!missing.isEmpty() && !building) {
         building = true;
         LogicalMetrics.BULK_BUILDS.inc();
@@ -60,14 +64,14 @@ final class BulkBuilder {
       return missing.isEmpty();
     }
 
-    private Map<Part, Routed> known() {
-      return Objects.requireNonNullElse(built.get(this), Map.of());
+    private Map<Integer, Routed> known() {
+      return Objects.requireNonNullElse(built.get(number), Map.of());
     }
 
-    private void built(Map<Part, Routed> known, Map<Part, Routed> more) {
+    private void built(Map<Integer, Routed> known, Map<Integer, Routed> more) {
       building = false;
       more.putAll(known);
-      built.put(this, more);
+      built.put(number, more);
       afterBuild.run();
     }
 

@@ -13,7 +13,7 @@ final class CompiledGroups {
   private static final long REMEMBERED_BYTES = 16 << 20;
 
   private final Recent<SecurityGroup, Routed> recent =
-      new Recent<>(REMEMBERED_BYTES, Routed::bytes);
+      new Recent<>(REMEMBERED_BYTES, (group, records) -> HeapSize.of(group) + records.bytes());
 
   /** At most how many records the group has. */
   static int cost(SecurityGroup group) {

@@ -5,6 +5,7 @@ import static dev.tern.universal.ChassisRecord.WHOLE_SPAN;
 import dev.tern.model.SecurityGroup;
 import dev.tern.node.Digests;
 import dev.tern.node.Shards;
+import dev.tern.pipeline.Recipe;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.UniversalRule;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
@@ -36,7 +37,14 @@ final class Difference implements Part {
   private record GroupEdit(
       SecurityGroup before, SecurityGroup now, int[] hosts, Predicate<Shards> audience) {}
 
+  private static final int OWN_BYTES = 512;
   private static final int MEMBERSHIP_BYTES = 32;
+
+  private static final int PLACE_BYTES = 16;
+
+  /** A fact, or an introduction or an edit with its audience. */
+  private static final int ITEM_BYTES = 96;
+
   private static final int REWRITES_PER_TASK = 256;
 
   private final int tenant;
@@ -48,23 +56,31 @@ final class Difference implements Part {
   private final List<Introduction> introductions = new ArrayList<>();
   private final List<GroupEdit> edits = new ArrayList<>();
   private final List<ChassisRecord> memberships = new ArrayList<>();
+  private final long replacedBytes;
   private long cost;
-  private long replacedBytes;
 
   /**
    * Takes the span's chassis shards, and the resources that change, as they were and as they are.
+   *
+   * @param replacedBytes the memory of those that the tenant has no more
    */
-  Difference(int tenant, Shards reached, Shards reaches, List<Placed> before, List<Placed> after) {
+  Difference(
+      int tenant,
+      Shards reached,
+      Shards reaches,
+      List<Placed> before,
+      long replacedBytes,
+      List<Placed> after) {
     this.tenant = tenant;
     this.reached = reached;
     this.reaches = reaches;
     this.before = before;
+    this.replacedBytes = replacedBytes;
     this.after = after;
     for (int i = 0; i < before.size() && !reaches.isEmpty(); i++) {
       cost += Placed.cost(before.get(i).recipe()) + Placed.cost(after.get(i).recipe());
     }
     rewritesSpan = cost > 0;
-    before.forEach(each -> replace(Placed.bytes(each.recipe())));
   }
 
   void introduce(SecurityGroup group, Shards enforced, Shards enforce) {
@@ -96,12 +112,7 @@ final class Difference implements Part {
   }
 
   @Override
-  public boolean concerns(Shards feed) {
-    return reached.meet(feed);
-  }
-
-  /** The same as a test that keeps little alive. */
-  Predicate<Shards> audience() {
+  public Predicate<Shards> audience() {
     return reached::meet;
   }
 
@@ -112,19 +123,24 @@ final class Difference implements Part {
 
   @Override
   public long bytes() {
-    long bytes = replacedBytes;
+    long bytes = OWN_BYTES + replacedBytes + bytesOf(before) + bytesOf(after);
     for (GroupEdit edit : edits) {
       bytes += (long) Integer.BYTES * edit.hosts.length;
     }
     return bytes
-        + (long) MEMBERSHIP_BYTES * (memberships.size() + 2L * after.size() + introductions.size());
+        + (long) MEMBERSHIP_BYTES * memberships.size()
+        + (long) ITEM_BYTES * (introductions.size() + edits.size());
   }
 
-  /**
-   * Counts the memory of resources that go, which the history's earlier catch-ups may keep alive.
-   */
-  void replace(long bytes) {
-    replacedBytes += bytes;
+  private static long bytesOf(List<Placed> all) {
+    long bytes = 0;
+    List<Recipe.Fact> last = List.of();
+    for (Placed each : all) {
+      bytes +=
+          PLACE_BYTES + (each.facts().equals(last) ? 0L : (long) ITEM_BYTES * each.facts().size());
+      last = each.facts();
+    }
+    return bytes;
   }
 
   @Override
@@ -167,7 +183,7 @@ final class Difference implements Part {
       var all = new Routed();
       all.add(reaches::meet, rewrites);
       all.addAll(rest);
-      all.charge(replacedBytes);
+
       return all;
     };
   }

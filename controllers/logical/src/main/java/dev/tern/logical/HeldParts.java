@@ -5,7 +5,6 @@ import dev.tern.stream.Feed;
 import dev.tern.universal.ChassisRecord.HeldPart;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,30 +12,43 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** The parts of one group that are announced, and left to be built for the bulk lane. */
 final class HeldParts {
-  private final Map<Part, Routed> holds = new LinkedHashMap<>();
+  private final List<Part> parts;
+  private final List<Routed> holds;
   private final CompiledGroups groups;
 
   /** Takes the parts, and writes the holds that announce them. */
   HeldParts(List<Part> parts, CompiledGroups groups, Routed prompt) {
     this.groups = groups;
-    parts.forEach(part -> holds.put(part, part.holds()));
-    holds.forEach((part, own) -> prompt.add(part::concerns, own));
+    this.parts = parts;
+    holds = parts.stream().map(HeldParts::announcementOf).toList();
+    holds.forEach(prompt::addAll);
   }
 
-  /** Those that were announced to the feed, in order. */
-  Stream<Part> reaching(Shards feed) {
-    return holds.entrySet().stream()
-        .filter(each -> each.getKey().concerns(feed) && !each.getValue().recordsFor(feed).isEmpty())
-        .map(Map.Entry::getKey);
+  private static Routed announcementOf(Part part) {
+    var records = new Routed();
+    records.add(part.audience(), part.holds());
+    return records;
+  }
+
+  /**
+   * The indexes of those that were announced to the feed, in order. Built records go by index, so
+   * that whoever keeps them does not keep the parts.
+   */
+  List<Integer> reaching(Shards feed) {
+    return IntStream.range(0, parts.size())
+        .filter(index -> !holds.get(index).recordsFor(feed).isEmpty())
+        .boxed()
+        .toList();
   }
 
   /** About how much memory it keeps alive, which is far less than its records would take. */
   long bytes() {
-    return holds.keySet().stream().mapToLong(Part::bytes).sum();
+    return parts.stream().mapToLong(Part::bytes).sum()
+        + holds.stream().mapToLong(Routed::bytes).sum();
   }
 
   /**
@@ -44,10 +56,11 @@ final class HeldParts {
    *
    * @param done run by the builder that finishes last
    */
-  void build(List<Part> some, List<? extends Executor> builders, Consumer<Map<Part, Routed>> done) {
+  void build(
+      List<Integer> some, List<? extends Executor> builders, Consumer<Map<Integer, Routed>> done) {
     var tasks = new ArrayList<Runnable>();
-    var joiners = new HashMap<Part, Supplier<Routed>>();
-    some.forEach(part -> joiners.put(part, part.divide(groups, tasks::add)));
+    var joiners = new HashMap<Integer, Supplier<Routed>>();
+    some.forEach(index -> joiners.put(index, parts.get(index).divide(groups, tasks::add)));
     var unfinished = new AtomicInteger(tasks.size());
     for (int i = 0; i < tasks.size(); i++) {
       Runnable task = tasks.get(i);
@@ -57,8 +70,8 @@ final class HeldParts {
               () -> {
                 task.run();
                 if (unfinished.decrementAndGet() == 0) {
-                  var built = new HashMap<Part, Routed>();
-                  joiners.forEach((part, joiner) -> built.put(part, joiner.get()));
+                  var built = new HashMap<Integer, Routed>();
+                  joiners.forEach((index, joiner) -> built.put(index, joiner.get()));
                   done.accept(built);
                 }
               });
@@ -66,11 +79,11 @@ final class HeldParts {
   }
 
   /** The feed's bulk records, given those of all parts that reach it. */
-  List<byte[]> recordsFor(Feed feed, Map<Part, Routed> built) {
+  List<byte[]> recordsFor(Feed feed, Map<Integer, Routed> built) {
     var all = new ArrayList<byte[]>();
-    for (Part part : reaching(feed.switches()).toList()) {
-      List<byte[]> own = Objects.requireNonNull(built.get(part)).recordsFor(feed);
-      all.add(new HeldPart(part.tenant(), own.size()).encode());
+    for (int index : reaching(feed.switches())) {
+      List<byte[]> own = Objects.requireNonNull(built.get(index)).recordsFor(feed);
+      all.add(new HeldPart(parts.get(index).tenant(), own.size()).encode());
       all.addAll(own);
     }
     return all;

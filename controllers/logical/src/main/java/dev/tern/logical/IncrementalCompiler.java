@@ -6,12 +6,15 @@ import dev.tern.model.Resource;
 import dev.tern.node.Shard;
 import dev.tern.node.Shards;
 import dev.tern.stream.GroupOutput;
+import dev.tern.stream.Lane;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -24,8 +27,13 @@ import org.jspecify.annotations.Nullable;
  * shards there are, and not who runs them. One thread owns it.
  */
 final class IncrementalCompiler {
-  /** A group's records for the prompt lane, and the parts that those only announce. */
-  record Compiled(GroupOutput prompt, @Nullable HeldParts held) {}
+  /**
+   * A group's records for the prompt lane, and the parts that those only announce.
+   *
+   * @param outdatedBytes by lane, the memory of replaced resources that earlier outputs may keep
+   *     alive
+   */
+  record Compiled(GroupOutput prompt, @Nullable HeldParts held, Map<Lane, Long> outdatedBytes) {}
 
   /** A tiny part is this fraction of the allowance. Tiny parts may overdraw it as many times. */
   private static final int TINY = 8;
@@ -36,10 +44,11 @@ final class IncrementalCompiler {
   private final Shards nowhere;
   private final int promptRules;
   private final CompiledGroups groups = new CompiledGroups();
-  private final Recent<WholeTenant, Routed> builtCatchUps =
-      new Recent<>(REMEMBERED_CATCH_UP_BYTES, Routed::bytes);
+  private final Recent<Long, Routed> builtCatchUps =
+      new Recent<>(REMEMBERED_CATCH_UP_BYTES, (_, records) -> records.bytes());
   private final SystemTenant system = new SystemTenant();
   private final Int2ObjectSortedMap<TenantState> tenants = new Int2ObjectAVLTreeMap<>();
+  private long promptCatchUps;
 
   IncrementalCompiler(Shard self, int chassisShards, int promptRules) {
     this.promptRules = promptRules;
@@ -71,26 +80,43 @@ final class IncrementalCompiler {
     }
     List<Difference> differences = new ArrayList<>(byTenant.size());
     List<WholeTenant> catchUps = new ArrayList<>();
-    byTenant.forEach(
-        (key, own) -> {
-          TenantState state = tenant(key);
-          TenantUpdate.Parts parts = TenantUpdate.apply(state, own);
-          if (parts.difference() != null) {
-            differences.add(parts.difference());
-          }
-          if (parts.catchUp() != null) {
-            catchUps.add(parts.catchUp());
-          }
-          forgetIfEmpty(state);
-        });
+    long promptOutdated = 0;
+    var bulkOutdated = new Int2LongOpenHashMap(0);
+    for (Map.Entry<Integer, List<ConfigRecord>> own : byTenant.entrySet()) {
+      TenantState state = tenant(own.getKey());
+      long replaced = state.replacedBytes();
+      TenantUpdate.Parts parts = TenantUpdate.apply(state, own.getValue());
+      promptOutdated += state.keptAliveBy(Lane.PROMPT, replaced);
+      bulkOutdated.put(state.key(), state.keptAliveBy(Lane.BULK, replaced));
+      if (parts.difference() != null) {
+        differences.add(parts.difference());
+      }
+      if (parts.catchUp() != null) {
+        catchUps.add(parts.catchUp());
+      }
+      forgetIfEmpty(state);
+    }
     var held = new ArrayList<Part>();
     for (Difference part : cheapest(differences, held)) {
       out.add(part.audience(), part.build(groups).packed());
     }
     for (WholeTenant part : cheapest(catchUps, held)) {
-      out.addUnbuilt(part::concerns, () -> recordsOf(part), part.bytes());
+      tenant(part.tenant()).lend(Lane.PROMPT);
+      long number = promptCatchUps++;
+      out.addUnbuilt(part.audience(), () -> recordsOf(part, number), part.bytes());
     }
-    return new Compiled(out, held.isEmpty() ? null : new HeldParts(held, groups, out));
+    for (Part part : held) {
+      if (tenants.containsKey(part.tenant())) {
+        tenant(part.tenant()).lend(Lane.BULK);
+      }
+      if (part instanceof Difference) {
+        bulkOutdated.remove(part.tenant()); // The part counts them.
+      }
+    }
+    Map<Lane, Long> outdatedBytes =
+        Map.of(Lane.PROMPT, promptOutdated, Lane.BULK, bulkOutdated.values().longStream().sum());
+    return new Compiled(
+        out, held.isEmpty() ? null : new HeldParts(held, groups, out), outdatedBytes);
   }
 
   /**
@@ -113,11 +139,11 @@ final class IncrementalCompiler {
   }
 
   /** Many are never asked for, since the nodes of the new shard have the tenant through another. */
-  private Routed recordsOf(WholeTenant part) {
-    Routed records = builtCatchUps.get(part);
+  private Routed recordsOf(WholeTenant part, long number) {
+    Routed records = builtCatchUps.get(number);
     if (records == null) {
       records = part.build(groups);
-      builtCatchUps.put(part, records);
+      builtCatchUps.put(number, records);
     }
     return records;
   }

@@ -2,6 +2,7 @@ package dev.tern.logical;
 
 import dev.tern.node.Shards;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -12,13 +13,16 @@ import java.util.function.Supplier;
 sealed interface Part permits Difference, WholeTenant {
   int tenant();
 
-  /** Whether it is the part for a feed of these chassis shards. */
-  boolean concerns(Shards feed);
+  /** Tells by its chassis shards whether a feed gets it. The test does not keep the part alive. */
+  Predicate<Shards> audience();
 
   /** About how many rules must be built. It is the same for all feeds. */
   long cost();
 
-  /** About how much memory it keeps alive. */
+  /**
+   * About how much memory it keeps alive, besides what its tenant {@link TenantState#lend lends}
+   * it.
+   */
   long bytes();
 
   /** The holds that stand in for its records: one for each switch that it may write. */

@@ -1,10 +1,14 @@
 package dev.tern.logical;
 
 import dev.tern.model.Extent;
+import dev.tern.model.Resource;
+import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
 import dev.tern.universal.UniversalRule;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A resource's recipe with the facts that it reads, so that its rules can be built later and
@@ -16,16 +20,28 @@ record Placed(Recipe recipe, List<Recipe.Fact> facts) {
     return extent.mostShared() + extent.mostLocal() * extent.sites().size();
   }
 
-  /** About how much memory a resource takes. */
-  static int bytes(Extent extent) {
-    return 200 + 64 * extent.entries();
-  }
-
   List<UniversalRule> rules() {
     var rules = new ArrayList<>(recipe.spanRules(facts));
     for (Extent.Site site : recipe.sites()) {
       rules.addAll(recipe.localRules(site, facts));
     }
     return rules;
+  }
+
+  /** A history keeps this list, so it makes its elements on demand. Null stands for no resource. */
+  static List<Placed> listOf(List<@Nullable Resource> resources, List<List<Recipe.Fact>> facts) {
+    return new AbstractList<>() {
+      @Override
+      public Placed get(int index) {
+        Resource resource = resources.get(index);
+        return new Placed(
+            resource == null ? Pipeline.NO_RULES : Pipeline.recipe(resource), facts.get(index));
+      }
+
+      @Override
+      public int size() {
+        return resources.size();
+      }
+    };
   }
 }

@@ -1,18 +1,19 @@
 package dev.tern.logical;
 
 import java.util.LinkedHashMap;
-import java.util.function.ToLongFunction;
+import java.util.Map;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The values last used, up to a size, and always the newest two. Any thread may use it. */
 final class Recent<K, V> {
   private final LinkedHashMap<K, V> values = new LinkedHashMap<>(16, 0.75f, true);
   private final long mostBytes;
-  private final ToLongFunction<V> size;
+  private final ToLongBiFunction<K, V> size;
   private long bytes;
   private boolean used;
 
-  Recent(long mostBytes, ToLongFunction<V> size) {
+  Recent(long mostBytes, ToLongBiFunction<K, V> size) {
     this.mostBytes = mostBytes;
     this.size = size;
   }
@@ -25,9 +26,10 @@ final class Recent<K, V> {
   synchronized void put(K key, V value) {
     used = true;
     V before = values.put(key, value);
-    bytes += size.applyAsLong(value) - (before == null ? 0 : size.applyAsLong(before));
+    bytes += size.applyAsLong(key, value) - (before == null ? 0 : size.applyAsLong(key, before));
     while (bytes > mostBytes && values.size() > 2) {
-      bytes -= size.applyAsLong(values.pollFirstEntry().getValue());
+      Map.Entry<K, V> oldest = values.pollFirstEntry();
+      bytes -= size.applyAsLong(oldest.getKey(), oldest.getValue());
     }
   }
 

@@ -60,17 +60,12 @@ final class Routed implements GroupOutput {
   /** The same for records that are fetched each time that such a feed asks. */
   void addUnbuilt(Predicate<Shards> audience, Supplier<Routed> records, long keptBytes) {
     pieces.add(new Section(audience, records));
-    bytes += keptBytes;
+    bytes += SECTION_BYTES + keptBytes;
   }
 
   void addAll(Routed more) {
     pieces.addAll(more.pieces);
     bytes += more.bytes - SECTION_BYTES;
-  }
-
-  /** Counts other memory that lasts as long as these records. */
-  void charge(long more) {
-    bytes += more;
   }
 
   /**

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 final class TenantImage {
   private static final Comparator<Resource> REFERRED_TO_FIRST =
       Comparator.comparing(Resource::kind).thenComparingInt(Resource::key);
-  private static final int OWN_BYTES = 256;
+  private static final int OWN_BYTES = 512;
   private static final int REFERENCE_BYTES = 8;
 
   final int tenant;
@@ -40,7 +40,7 @@ final class TenantImage {
     this.resources = resources;
   }
 
-  /** Without the resources. Those are the tenant's own, until a {@link Difference} counts them. */
+  /** Without the resources. Those are counted as they are replaced. */
   long bytes() {
     return OWN_BYTES + (long) REFERENCE_BYTES * resources.length;
   }

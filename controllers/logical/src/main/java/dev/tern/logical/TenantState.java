@@ -8,12 +8,15 @@ import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
 import dev.tern.pipeline.Recipe.Source;
+import dev.tern.stream.Lane;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,10 @@ final class TenantState implements Facts {
   private SwitchTally span;
   private long rules;
   private long bytes;
+  private long replacedBytes;
+
+  /** By lane, what {@link #replacedBytes} will be once all that was lent is counted. */
+  private final Map<Lane, Long> lentUntil = new EnumMap<>(Lane.class);
 
   /** Takes the empty set of chassis shards. */
   TenantState(int key, Shards nowhere) {
@@ -58,9 +65,13 @@ final class TenantState implements Facts {
     Resource before = now == null ? resources.remove(id) : resources.put(id, now);
     if (before != null) {
       index(id, Pipeline.recipe(before), -1, flips);
+      int replaced = HeapSize.of(before);
+      bytes -= replaced;
+      replacedBytes += replaced;
     }
     if (now != null) {
       index(id, Pipeline.recipe(now), 1, flips);
+      bytes += HeapSize.of(now);
     }
   }
 
@@ -78,7 +89,7 @@ final class TenantState implements Facts {
       }
     }
     rules += (long) step * Placed.cost(recipe);
-    bytes += (long) step * Placed.bytes(recipe);
+
     for (Site site : recipe.sites()) {
       count(site, step, flips);
     }
@@ -107,12 +118,24 @@ final class TenantState implements Facts {
     readers.clear();
     hostsOfGroup.clear();
     span = new SwitchTally(nowhere);
+    replacedBytes += bytes;
     rules = bytes = 0;
   }
 
-  /** About how much memory its resources take. */
-  long bytes() {
-    return bytes;
+  /** About how much memory all the resources took that it has ever replaced or deleted. */
+  long replacedBytes() {
+    return replacedBytes;
+  }
+
+  /** A part in the lane's history refers to its present resources, and does not count them. */
+  void lend(Lane lane) {
+    lentUntil.put(lane, replacedBytes + bytes);
+  }
+
+  /** How much of what it has replaced since an earlier figure the lane may keep alive. */
+  long keptAliveBy(Lane lane, long earlierReplacedBytes) {
+    return Math.max(
+        0, Math.min(replacedBytes, lentUntil.getOrDefault(lane, 0L)) - earlierReplacedBytes);
   }
 
   boolean isEmpty() {

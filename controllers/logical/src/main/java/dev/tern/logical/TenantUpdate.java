@@ -63,11 +63,10 @@ final class TenantUpdate implements TenantState.Flips {
   /** All that it owns goes with it, and each of its switches only leaves. */
   private static Parts remove(TenantState state) {
     SwitchTally span = state.span();
-    long bytes = state.bytes();
+
     state.clear();
     var part =
-        new Difference(state.key(), span.shards(), state.span().shards(), List.of(), List.of());
-    part.replace(bytes);
+        new Difference(state.key(), span.shards(), state.span().shards(), List.of(), 0, List.of());
     for (int switchKey : span.switches()) {
       part.add(new ChassisRecord.SpanLeave(state.key(), switchKey));
     }
@@ -80,12 +79,20 @@ final class TenantUpdate implements TenantState.Flips {
     long[] ids = touched.toLongArray();
     Arrays.sort(ids);
     List<Placed> before = place(ids);
+    long replaced = state.replacedBytes();
     records.forEach(record -> state.store(record, this));
     Shards reaches = state.span().shards();
     return new Parts(
         reached.isEmpty()
             ? null
-            : withMemberships(new Difference(state.key(), reached, reaches, before, place(ids))),
+            : withMemberships(
+                new Difference(
+                    state.key(),
+                    reached,
+                    reaches,
+                    before,
+                    state.replacedBytes() - replaced,
+                    place(ids))),
         catchUp(reached));
   }
 
@@ -135,14 +142,20 @@ final class TenantUpdate implements TenantState.Flips {
     }
   }
 
+  /** Neighbours mostly read the same facts, and then share one copy. */
   private List<Placed> place(long[] ids) {
-    var placed = new ArrayList<Placed>(ids.length);
+    List<Recipe.Fact> last = List.of();
+    var resources = new ArrayList<@Nullable Resource>(ids.length);
+    var facts = new ArrayList<List<Recipe.Fact>>(ids.length);
     for (long id : ids) {
       Resource resource = state.get(id);
-      Recipe recipe = resource == null ? Pipeline.NO_RULES : Pipeline.recipe(resource);
-      placed.add(new Placed(recipe, state.readBy(recipe)));
+      List<Recipe.Fact> read =
+          resource == null ? List.of() : state.readBy(Pipeline.recipe(resource));
+      last = read.equals(last) ? last : read;
+      resources.add(resource);
+      facts.add(last);
     }
-    return placed;
+    return Placed.listOf(resources, facts);
   }
 
   private void compareGroup(int key, GroupFlips flips, Difference part) {

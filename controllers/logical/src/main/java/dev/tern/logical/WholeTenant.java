@@ -5,6 +5,7 @@ import dev.tern.node.Shards;
 import dev.tern.universal.ChassisRecord;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A whole tenant, for the feeds that its span has just reached. */
@@ -37,8 +38,8 @@ final class WholeTenant implements Part {
   }
 
   @Override
-  public boolean concerns(Shards feed) {
-    return gained.meet(feed) && !before.meet(feed);
+  public Predicate<Shards> audience() {
+    return Predicate.not(before::meet).and(gained::meet);
   }
 
   @Override

@@ -66,6 +66,21 @@ final class History {
     entries.add(entry);
     bytes += entry.bytes;
     bytesEver += entry.bytes;
+    trim(nowNanos);
+  }
+
+  /** Counts more memory, which is free once all the present groups are dropped. */
+  void charge(long more, long nowNanos) {
+    if (more > 0 && first < entries.size()) {
+      int newest = entries.size() - 1;
+      Entry was = get(newest);
+      entries.set(newest, new Entry(was.position, was.output, was.bytes + more, was.addedNanos));
+      bytes += more;
+      trim(nowNanos);
+    }
+  }
+
+  private void trim(long nowNanos) {
     while (bytes > budgetBytes && entries.size() - first > 1) {
       Entry oldest = get(first);
       if (nowNanos - oldest.addedNanos < sparedNanos && bytes <= BURST_FACTOR * budgetBytes) {

@@ -152,6 +152,11 @@ public final class StreamSender {
     }
   }
 
+  /** Counts memory that the lane's outputs may have shared with the source, which has let it go. */
+  public void charge(Lane lane, long bytes) {
+    started(lane).charge(bytes, loop.nanoTime());
+  }
+
   /** Every group up to the position that was not published is empty. */
   public void advance(Position position) {
     if (!position.equals(started(Lane.PROMPT).head())) {

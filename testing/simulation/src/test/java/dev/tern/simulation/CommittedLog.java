@@ -13,6 +13,7 @@ import dev.tern.pipeline.CompiledTenant;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -109,6 +110,12 @@ final class CommittedLog {
       }
     }
     return tables;
+  }
+
+  /** Lets go of all entries and of the tables before the last group. Nobody may lag behind it. */
+  void forgetThePast() {
+    Collections.fill(entries, List.of());
+    Collections.fill(tablesByGroup.subList(0, tablesByGroup.size() - 1), Map.of());
   }
 
   int size() {
