@@ -14,7 +14,6 @@ import dev.tern.model.SecurityGroup.Protocol;
 import dev.tern.model.SecurityGroup.Rule;
 import dev.tern.node.Shard;
 import dev.tern.stream.Lane;
-import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,6 +25,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 class KeptMemoryTest {
   private static final int ROUNDS = 60;
   private static final long NOISE_BYTES = 64 << 10;
+
+  // As fields, they stay alive while the heap is measured.
+  private final IncrementalCompiler compiler =
+      new IncrementalCompiler(new Shard(0, 1), 1, Integer.MAX_VALUE);
+  private final CompiledGroups groups = new CompiledGroups();
 
   /** One lane's history, if it dropped nothing. */
   private static final class Kept {
@@ -86,7 +90,7 @@ class KeptMemoryTest {
   void builtCatchUpsDoNotKeepTheirResources() {
     var churn = new Churn(Kind.SECURITY_GROUP, Verb.PATCH, true);
     var driver = new Driver();
-    var compiler = new IncrementalCompiler(new Shard(0, 1), 1, Integer.MAX_VALUE);
+
     var _ = compile(driver, compiler, churn.setUp());
     churn.round(1).forEach(change -> compile(driver, compiler, change).both(Lanes.ALL));
     long before = LiveHeap.bytes();
@@ -94,12 +98,11 @@ class KeptMemoryTest {
       churn.round(round).forEach(change -> compile(driver, compiler, change).both(Lanes.ALL));
     }
     assertThat(LiveHeap.bytes() - before).isLessThan(2 << 20);
-    Reference.reachabilityFence(compiler);
   }
 
   @Test
   void aRememberedGroupCountsThoughItsRulesAreAllTheSame() {
-    var groups = new CompiledGroups();
+
     long before = LiveHeap.bytes();
     for (int revision = 0; revision < 600; revision++) {
       List<Rule> rules =
@@ -109,6 +112,5 @@ class KeptMemoryTest {
       var _ = groups.of(new SecurityGroup(1, 1, "g", revision, rules));
     }
     assertThat(LiveHeap.bytes() - before).isLessThan(16 << 20);
-    Reference.reachabilityFence(groups);
   }
 }

@@ -48,7 +48,7 @@ final class Subscriber {
   private long wroteAt;
   private boolean capturing;
   private boolean turnQueued;
-  private boolean welcome;
+  private volatile boolean welcome;
   private boolean sparse;
   private boolean relaxed;
   private long activitySent;
