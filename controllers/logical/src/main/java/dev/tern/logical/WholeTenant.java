@@ -39,7 +39,11 @@ final class WholeTenant implements Part {
 
   @Override
   public Predicate<Shards> audience() {
-    return Predicate.not(before::meet).and(gained::meet);
+    return audience(gained, before);
+  }
+
+  private static Predicate<Shards> audience(Shards gained, Shards before) {
+    return feed -> gained.meet(feed) && !before.meet(feed);
   }
 
   @Override
