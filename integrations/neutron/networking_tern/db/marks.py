@@ -15,6 +15,8 @@ _TABLE = sa.table('tern_marks', *map(sa.column, ('id', 'stage', 'project', 'kind
 
 # In place of a project, for a resource that several tenants may hold.
 ANY_PROJECT = ''
+# The reason of a mark to send that must not lead to any deletion.
+SPARING = 'sparing'
 
 
 class Stage(enum.Enum):
@@ -53,10 +55,12 @@ def oldest(db: Snapshot, stage: Stage, project: str | None = None, limit: int | 
             for row in db.connection.execute(query)]
 
 
-def projects(db: Snapshot) -> dict[Stage, list[str]]:
-    """Those with a mark at each stage, the longest waiting first."""
-    rows = db.query('SELECT stage, project FROM tern_marks GROUP BY stage, project ORDER BY MIN(id)')
-    return {stage: [row.project for row in rows if row.stage == stage.value] for stage in Stage}
+def projects(db: Snapshot) -> dict[Stage, dict[str, tuple[int, int]]]:
+    """Those with a mark at each stage, the longest waiting first, with the ids of their first and last."""
+    rows = db.query('SELECT stage, project, MIN(id) AS oldest, MAX(id) AS newest FROM tern_marks '
+                    'GROUP BY stage, project ORDER BY oldest')
+    return {stage: {row.project: (row.oldest, row.newest) for row in rows if row.stage == stage.value}
+            for stage in Stage}
 
 
 def is_refused(db: Snapshot, project: str, key: Key) -> bool:

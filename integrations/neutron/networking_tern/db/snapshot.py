@@ -15,15 +15,22 @@ _ISOLATION = 'REPEATABLE READ'
 
 
 @functools.cache
-def _selection(table: str, column: str) -> Any:
-    return sa.text(f'SELECT * FROM {table} WHERE {column} IN :keys').bindparams(sa.bindparam('keys', expanding=True))
+def _select(sql: str, locking: bool) -> Any:
+    text = sa.text(sql.removeprefix('SELECT '))
+    query = sa.select(text.bindparams(sa.bindparam('keys', expanding=True)) if ':keys' in sql else text)
+    return query.with_for_update(read=True) if locking else query
 
 
 class Snapshot:
-    """Remembers what it has read, so asking twice is free."""
+    """Remembers what it has read, so asking twice is free.
 
-    def __init__(self, connection: Any) -> None:
+    With `locking`, the moment is that of the transaction's commit, and not that of its start. Each read then sees
+    all that others have committed, and keeps them from changing it.
+    """
+
+    def __init__(self, connection: Any, locking: bool = False) -> None:
         self.connection = connection
+        self._locking = locking
         self._read: dict[tuple[str, str], dict[str, list[Row]]] = collections.defaultdict(dict)
 
     def rows_of(self, table: str, column: str, values: Iterable[str]) -> list[Row]:
@@ -33,7 +40,7 @@ class Snapshot:
         known.update((value, []) for value in missing)
         # MariaDB plans a longer list as a subquery.
         for start in range(0, len(missing), 500):
-            for row in self.connection.execute(_selection(table, column), {'keys': missing[start:start + 500]}):
+            for row in self.query(f'SELECT * FROM {table} WHERE {column} IN :keys', keys=missing[start:start + 500]):
                 known.setdefault(getattr(row, column), []).append(row)
         return [row for value in distinct for row in known[value]]
 
@@ -49,7 +56,7 @@ class Snapshot:
         return self.connection.execute(sa.text(sql), parameters)
 
     def query(self, sql: str, **parameters: object) -> list[Row]:
-        return list(self.execute(sql, **parameters))
+        return list(self.connection.execute(_select(sql, self._locking), parameters))
 
     def column(self, sql: str, **parameters: object) -> list[str]:
         return [row[0] for row in self.query(sql, **parameters)]

@@ -2,7 +2,11 @@
 
 This listens to the rows, as Neutron's revision plugin does. ML2's own hooks miss second bindings, address groups and
 router interfaces, or come only after the commit.
+
+Neutron's transactions read the database as it was at their start, but write it as it is. So every read here locks.
+If two requests deadlock over that, Neutron repeats one, which then sees the other.
 """
+import functools
 from typing import Any, Iterator
 
 import sqlalchemy as sa
@@ -12,7 +16,7 @@ from sqlalchemy import event, orm
 from networking_tern import model
 from networking_tern.db import marks
 from networking_tern.db.marks import Mark, Stage
-from networking_tern.db.snapshot import Snapshot
+from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Key, Unsupported
 from networking_tern.translate import admission, ipv6, ports, scope
 
@@ -41,6 +45,13 @@ _WATCHED = {
 _SHARED = (model.GROUP, model.ADDRESS_GROUP, model.ROUTER, model.QOS_POLICY)
 # No other deletion is judged, so a rule can be revoked whatever else is wrong with its group.
 _CHECKED_DELETIONS = ('externalnetworks', 'ipallocations')
+# Two requests that added to one parent would each wait to read the other's row. So they take turns at that parent.
+_JUDGED_TOGETHER = {
+    'subnets': ('networks', 'network_id'),
+    'securitygrouprules': ('securitygroups', 'security_group_id'),
+    'address_associations': ('address_groups', 'address_group_id'),
+    'routerports': ('routers', 'router_id'),
+}
 
 # What other service plugins would accept, and nothing would carry out.
 _UNSUPPORTED = {
@@ -61,6 +72,7 @@ class NotSupported(exceptions.BadRequest):
 
 
 def install() -> None:
+    event.listen(orm.Mapper, 'before_insert', _inserting)
     event.listen(orm.Mapper, 'after_insert', _inserted)
     event.listen(orm.Mapper, 'before_update', _updating)
     event.listen(orm.Mapper, 'before_delete', _deleting)
@@ -82,12 +94,19 @@ class _Changes:
         return changes
 
     def note(self, connection: Any, table: str, row: Any, check: bool) -> None:
-        db = Snapshot(connection)
+        db = Snapshot(connection, locking=True)
         for key in _keys(db, table, row):
             if key not in self.former_holders:
                 self.former_holders[key] = _holders(db, key)
             if check:
                 self.to_check.add(key)
+
+    def note_cascade(self, connection: Any, table: Any, row: Any) -> None:
+        """Notes what the database will delete with a row. Neutron has not loaded all of it."""
+        for reference in _cascades(table):
+            child = reference.parent.table
+            for each in _claim(connection, child, reference.parent == getattr(row, reference.column.name)):
+                self.note(connection, child.name, each, check=child.name in _CHECKED_DELETIONS)
 
     def admit(self, db: Snapshot) -> None:
         for key in sorted(self.to_check):
@@ -98,10 +117,25 @@ class _Changes:
 
     def mark(self, db: Snapshot) -> None:
         changed_ports = [key.name for key in self.former_holders if key.kind == model.PORT]
+        # First, as when Neutron makes a port. In another order, the two would often deadlock.
+        db.rows_of('subnets', 'network_id', (port.network_id for port in db.rows_of('ports', 'id', changed_ports)))
         for leg in db.rows_of('routerports', 'port_id', changed_ports):
             self.note(db.connection, 'routerports', leg, check=Key(model.PORT, leg.port_id) in self.to_check)
         marks.add(db, (Mark(Stage.SEND, project, key) for key, former in self.former_holders.items()
                        for project in former | _holders(db, key)))
+
+
+@functools.cache
+def _cascades(table: Any) -> list[Any]:
+    """The foreign keys along which a deletion from the table changes other resources."""
+    return [reference for child in table.metadata.tables.values() for reference in child.foreign_keys
+            if reference.ondelete and set(_WATCHED.get(child.name, {}).values()) - {reference.parent.name}
+            and reference.target_fullname.partition('.')[0] == table.name]
+
+
+def _claim(connection: Any, table: Any, condition: Any) -> list[Row]:
+    """Reads rows that the transaction is about to write."""
+    return list(connection.execute(sa.select(table).where(condition).with_for_update()))
 
 
 def _keys(db: Snapshot, table: str, row: Any) -> Iterator[Key]:
@@ -118,6 +152,13 @@ def _keys(db: Snapshot, table: str, row: Any) -> Iterator[Key]:
 
 def _holders(db: Snapshot, key: Key) -> set[str]:
     return {marks.ANY_PROJECT} if key.kind in _SHARED else scope.holders(db, key)
+
+
+def _inserting(mapper: Any, connection: Any, row: Any) -> None:
+    if mapper.local_table.name in _JUDGED_TOGETHER:
+        name, column = _JUDGED_TOGETHER[mapper.local_table.name]
+        parents = mapper.local_table.metadata.tables[name]
+        _claim(connection, parents, parents.c.id == getattr(row, column))
 
 
 def _inserted(mapper: Any, connection: Any, row: Any) -> None:
@@ -141,16 +182,20 @@ def _updating(mapper: Any, connection: Any, row: Any) -> None:
 
 
 def _deleting(mapper: Any, connection: Any, row: Any) -> None:
-    table = mapper.local_table.name
+    table, changes = mapper.local_table.name, _Changes.of(orm.object_session(row))
     if table in _WATCHED:
-        _Changes.of(orm.object_session(row)).note(connection, table, row, check=table in _CHECKED_DELETIONS)
+        changes.note(connection, table, row, check=table in _CHECKED_DELETIONS)
+    if table != 'standardattributes':  # Neutron deletes such a row only with its resource.
+        changes.note_cascade(connection, mapper.local_table, row)
 
 
 def _executing(execution: Any) -> None:
     """Sees the statements that write many rows without loading them, as when a deleted port loses its floating IP."""
     statement, session = execution.statement, execution.session
-    if (execution.is_update or execution.is_delete) and statement.table.name in _WATCHED:
-        for row in session.connection().execute(sa.select(statement.table).where(statement.whereclause)).all():
+    if not (execution.is_update or execution.is_delete) or statement.table.name not in _WATCHED:
+        return
+    if 'in_use' not in statement.compile().params:  # Neutron writes that only to lock a subnet.
+        for row in _claim(session.connection(), statement.table, statement.whereclause):
             _Changes.of(session).note(session.connection(), statement.table.name, row, check=False)
 
 
@@ -159,7 +204,7 @@ def _committing(session: Any) -> None:
         return
     session.flush()
     if changes := session.info.pop(_Changes, None):
-        db = Snapshot(session.connection())
+        db = Snapshot(session.connection(), locking=True)
         changes.mark(db)
         changes.admit(db)
 

@@ -6,7 +6,7 @@ from neutron_lib.plugins.ml2 import api
 from oslo_log import log
 
 from networking_tern import client, config
-from networking_tern.plugin import capture, qos, workers
+from networking_tern.plugin import address_groups, capture, qos, workers
 from networking_tern.translate import networks
 
 LOG = log.getLogger(__name__)
@@ -21,6 +21,7 @@ class TernMechanism(api.MechanismDriver):
         self._tern = config.connect()
         self._qos = qos.TernQos()
         capture.install()
+        address_groups.install()
 
     def get_workers(self) -> list[workers.Worker]:
         return [workers.Worker(workers.sending), workers.Worker(workers.watching)]

@@ -3,10 +3,12 @@ import threading
 from typing import Callable
 
 from neutron_lib import worker
+from neutron_lib.db import api as db_api
 from oslo_log import log
 
 from networking_tern import config
 from networking_tern.client import Refused, Unavailable
+from networking_tern.db import liveness
 from networking_tern.plugin.status import Reporter
 from networking_tern.plugin.watcher import Watcher
 from networking_tern.sync.dispatcher import Dispatcher
@@ -36,6 +38,7 @@ class Worker(worker.BaseWorker):
 
     def start(self) -> None:
         super().start()
+        liveness.guard(db_api.CONTEXT_WRITER.get_engine())
         self._stopped = threading.Event()
         for step in self._job():
             threading.Thread(target=_repeat, args=(step, self._stopped), daemon=True).start()

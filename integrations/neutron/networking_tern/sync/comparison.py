@@ -62,6 +62,17 @@ def compare(db: Snapshot, project: str, keys: Iterable[Key],
     return pairs
 
 
+def spare_strays(pairs: dict[Key, Pair], changed: set[Key], refused: set[Key]) -> None:
+    """Leaves each stray alone, unless it has changed or was refused, or Tern's copy of what has changed names it."""
+    doomed, due = set(), changed & pairs.keys()
+    while due:
+        doomed |= due
+        due = {named for key in due for named in model.references(pairs[key].held or {})} - doomed
+    for key in pairs.keys() - doomed - refused:
+        if pairs[key].stray:
+            pairs[key].held = None
+
+
 def _pair(db: Snapshot, key: Key, belongs: bool, held: Fields | None) -> Pair:
     try:
         pair = Pair(translate.fields(db, key) if belongs else None, held)
@@ -70,6 +81,9 @@ def _pair(db: Snapshot, key: Key, belongs: bool, held: Fields | None) -> Pair:
     pair.labelled = is_owned(held or {}, db.cloud)
     if pair.stray and not pair.labelled:
         pair.held = None  # It is someone else's.
-    if held and pair.wanted and held.get('locked') and not held['enabled']:
-        pair.wanted['enabled'] = False  # An operator has put the port in quarantine.
+    if held and held.get('locked'):
+        if pair.wanted and not held['enabled']:
+            pair.wanted['enabled'] = False  # An operator has put the port in quarantine.
+        if pair.stray and db.row('ports', id=key.name):
+            pair.problem = 'an operator has locked it, so it stays for as long as Neutron has the port'
     return pair

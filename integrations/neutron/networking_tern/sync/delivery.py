@@ -1,52 +1,27 @@
-"""One pass: takes a tenant's marks, and makes Tern agree with Neutron about those resources.
-
-Any number of passes may race, on any servers. Each reads the tenant's revision, and only then Neutron. Its change
-rewrites the tenant on condition of that revision. So a change that is saved comes from a later snapshot than the last.
-"""
-import collections
+"""One pass: takes a tenant's marks, and sends the change that they call for. If it fails, they stay for the next."""
 import contextlib
-import uuid
 
 from oslo_log import log
 
-from networking_tern import client, model
-from networking_tern.client import Refused, Tern
+from networking_tern.client import Tern
 from networking_tern.db import marks, snapshot
 from networking_tern.db.marks import Mark, Stage
-from networking_tern.model import Fields, Key
-from networking_tern.sync import comparison
-from networking_tern.sync.plan import Plan
+from networking_tern.model import Key
+from networking_tern.sync.change import Change, Overtaken, TooLarge
 from networking_tern.translate import scope
 
 LOG = log.getLogger(__name__)
 
-FENCE_LABEL = 'neutron/fence'
 MAX_KEYS = 1000
 # Each refusal costs a request, for which the tenant's other changes wait.
 _MAX_RETRIED = 20
-# For more resources of a kind than this, its list is quicker than a request for each.
-_MAX_SINGLE_READS = 200
 
 
-class Overtaken(Exception):
-    """Another pass has written the tenant meanwhile. The marks stay for the next."""
-
-
-class _TooLarge(Exception):
-    """Tern refused a change as a whole."""
-
-
-def deliver(tern: Tern, project: str, retry: bool = False) -> bool:
-    """With `retry`, also offers what was refused before. Tells whether the set of refused resources changed."""
-    size = MAX_KEYS
-    while True:
-        attempt = Pass(tern, project, retry, size)
-        try:
-            attempt.send()
-        except _TooLarge:
-            size = len(attempt.keys) // 2
-        else:
-            return attempt.finish()
+def deliver(tern: Tern, project: str, retry_through: int = 0) -> bool:
+    """Also offers some of what was refused, up to the mark with that id. Tells whether the set of those changed."""
+    attempt = Pass(tern, project, retry_through)
+    attempt.send()
+    return attempt.finish()
 
 
 def spread(db: snapshot.Snapshot) -> None:
@@ -61,72 +36,60 @@ def spread(db: snapshot.Snapshot) -> None:
 
 
 class Pass:
-    def __init__(self, tern: Tern, project: str, retry: bool = False, size: int = MAX_KEYS) -> None:
+    def __init__(self, tern: Tern, project: str, retry_through: int = 0) -> None:
         self._tern = tern
         self._project = project
-        self._tenant = tern.find(client.path('tenants', project)) or self._create_tenant()
         with snapshot.transaction() as db:
-            self._taken = marks.oldest(db, Stage.SEND, project, size)
-            refused = marks.oldest(db, Stage.REFUSED, project)
+            self._taken = marks.oldest(db, Stage.SEND, project, MAX_KEYS)
+            self._refused = marks.oldest(db, Stage.REFUSED, project)
             self._reached = scope.reached_by(db, (mark.key for mark in self._taken))
-            retried = [mark.key for mark in refused[:_MAX_RETRIED]] if retry else []
-            # The marked come first, so that each pass gets further.
-            marked = [mark.key for mark in self._taken if mark.key in self._reached]
-            self.keys = list(dict.fromkeys([*marked, *self._reached, *retried]))[:size]
-            self._plan = Plan(project, db.cloud, comparison.compare(db, project, self.keys, self._read))
-            self._abandoned = comparison.is_owned(self._tenant, db.cloud) and not db.has_networks(project)
-        self._refused = [mark for mark in refused if mark.key in self._plan.pairs]
+            self._changed = scope.reached_by(db, (mark.key for mark in self._taken if mark.reason != marks.SPARING))
+        retried = [mark.key for mark in self._refused[:_MAX_RETRIED] if mark.id <= retry_through]
+        # The marked come first, so that each pass gets further.
+        marked = [mark.key for mark in self._taken if mark.key in self._reached]
+        self.keys = list(dict.fromkeys([*marked, *self._reached, *retried]))[:MAX_KEYS]
+        self._whole = self._change(self.keys)
+        # For each resource that was compared, why Tern does not hold it, if it does not.
+        self._outcomes: dict[Key, str | None] = {}
+        self._oversized: dict[Key, str] = {}
 
     def send(self) -> None:
-        """Moves the fence even if nothing differs, since a slower pass may hold a rule that has come and gone."""
-        fence = self._on_tenant('patch', self._tenant['revision'], labels={FENCE_LABEL: uuid.uuid4().hex})
-        while True:
-            operations = self._plan.operations()
-            try:
-                self._tern.change([fence, *operations.values()])
-                break
-            except Refused as refusal:
-                if refusal.op == 0 and refusal.status in (404, 412):
-                    raise Overtaken() from None
-                if not operations:
-                    raise
-                if not refusal.op and len(self.keys) > 1:
-                    raise _TooLarge() from None
-                for key in [list(operations)[refusal.op - 1]] if refusal.op else operations:
-                    self._plan.refuse(key, str(refusal))
-        if self._abandoned:
-            with contextlib.suppress(Refused):  # Tern deletes only an empty tenant.
-                self._tern.change([{'op': 'delete', 'kind': model.TENANT, 'name': self._project}])
+        self._send(self._whole)
 
     def finish(self) -> bool:
-        refusals = self._plan.refusals
-        turned = refusals.keys() ^ {mark.key for mark in self._refused}
+        refusals = {key: reason for key, reason in self._outcomes.items() if reason is not None}
+        judged = [mark for mark in self._refused if mark.key in self._outcomes]
+        turned = refusals.keys() ^ {mark.key for mark in judged}
         for key in turned & refusals.keys():
             LOG.warning('Tern does not hold %s of project %s: %s', key, self._project, refusals[key])
-        postponed = self._reached - self._plan.pairs.keys()
+        postponed = self._reached - self._outcomes.keys()
         with snapshot.transaction() as db:
             marks.add(db, [*(Mark(Stage.REFUSED, self._project, key, reason) for key, reason in refusals.items()),
-                           *(Mark(Stage.SEND, self._project, key) for key in postponed),
+                           *(Mark(Stage.SEND, self._project, key, '' if key in self._changed else marks.SPARING)
+                             for key in postponed),
                            *(Mark(Stage.REPORT, self._project, key) for key in self._reached - postponed | turned)])
-            marks.remove(db, self._taken + self._refused)
+            marks.remove(db, self._taken + judged)
         return bool(turned)
 
-    def _on_tenant(self, op: str, revision: int, **fields: object) -> Fields:
-        return {'op': op, 'kind': model.TENANT, 'name': self._project, 'if_revision': revision, **fields}
+    def _change(self, keys: list[Key]) -> Change:
+        return Change(self._tern, self._project, keys, self._changed, {mark.key for mark in self._refused})
 
-    def _create_tenant(self) -> Fields:
-        """In a change of its own: "it does not exist" is no fence, since that can become true again."""
-        with snapshot.transaction() as db:
-            creation = self._on_tenant('put', 0, labels={model.OWNER_LABEL: db.cloud})
+    def _send(self, change: Change) -> None:
         try:
-            return dict(self._tern.change([creation])['resources'][0])
-        except Refused as refusal:
-            raise Overtaken() if refusal.status == 412 else refusal
+            change.send()
+        except TooLarge:
+            half = len(change.keys) // 2
+            self._send_part(change.keys[:half])
+            self._send_part(change.keys[half:])
+        else:
+            self._outcomes |= {key: change.plan.refusals.get(key) for key in change.plan.pairs}
+            self._oversized |= change.oversized
 
-    def _read(self, keys: set[Key]) -> dict[Key, Fields]:
-        counts = collections.Counter(key.kind for key in keys)
-        listed = {kind for kind, count in counts.items() if count > _MAX_SINGLE_READS}
-        found = [self._tern.resource(self._project, key) for key in keys if key.kind not in listed]
-        for kind in listed:
-            found += self._tern.items(client.collection(self._project, kind))
-        return {Key(item['kind'], item['name']): item for item in found if item}
+    def _send_part(self, keys: list[Key]) -> None:
+        """Does not give way to another server, since two that each began again could both fail to end."""
+        while True:
+            with contextlib.suppress(Overtaken):
+                part = self._change(keys)
+                for key in self._oversized.keys() & part.plan.operations().keys():
+                    part.plan.refuse(key, self._oversized[key])
+                return self._send(part)

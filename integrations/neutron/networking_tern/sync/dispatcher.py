@@ -8,11 +8,35 @@ from networking_tern.client import Tern, Unavailable
 from networking_tern.db import marks, snapshot
 from networking_tern.db.marks import Stage
 from networking_tern.sync import delivery
+from networking_tern.sync.change import Overtaken
 
 LOG = log.getLogger(__name__)
 
 _POLL_SECONDS = 0.05
 _MAX_PASSES = 8
+_MAX_RETRY_SECONDS = 30
+
+
+class _Retries:
+    """A tenant's refusals are offered again in rounds. The longer they have stood, the longer the pause between."""
+
+    def __init__(self) -> None:
+        self._through = 0
+        self._turned = self._began = self._tried = time.monotonic()
+
+    def due_through(self, oldest: int, newest: int) -> int:
+        """Takes the ids of the first and last marks. Gives the last of this round, or 0 between rounds."""
+        now = time.monotonic()
+        due = min(self._tried + max((self._tried - self._turned) / 10, 0.25), self._began + _MAX_RETRY_SECONDS)
+        if oldest > self._through and now > due:
+            self._through, self._began = newest, now
+        return self._through if oldest <= self._through else 0
+
+    def passed(self, retried: bool, turned: bool) -> None:
+        if retried:
+            self._tried = time.monotonic()
+        if turned:
+            self._turned = time.monotonic()
 
 
 class Dispatcher:
@@ -21,41 +45,30 @@ class Dispatcher:
         self._running: set[str] = set()
         self._ended = threading.Event()
         self._paused_until: dict[str, float] = {}
-        # For each tenant with refusals: when that set last changed, and when it was last offered.
-        self._refused: dict[str, tuple[float, float]] = {}
+        self._retries: dict[str, _Retries] = {}
 
     def step(self) -> None:
         self._ended.clear()
-        marked, refused = self._poll()
-        now = time.monotonic()
-        self._refused = {project: self._refused.get(project, (now, now)) for project in refused}
+        skipped = self._running | {marks.ANY_PROJECT}  # A running pass may remove its marks before they are used.
+        waiting = _poll()
+        refused, now = waiting[Stage.REFUSED], time.monotonic()
+        self._retries = {project: self._retries.get(project) or _Retries() for project in refused}
         self._paused_until = {project: end for project, end in list(self._paused_until.items()) if end > now}
-        # The longer a refusal has stood, the less often it is tried.
-        retries = [project for project, (since, tried) in list(self._refused.items())
-                   if now - tried > min(max((tried - since) / 10, 0.25), 30)]
-        for project in marked + retries:
-            if len(self._running) < _MAX_PASSES and project not in self._running and project not in self._paused_until:
+        rounds = {project: last for project, ids in refused.items()
+                  if project not in skipped and (last := self._retries[project].due_through(*ids))}
+        for project, retry_through in (dict.fromkeys(waiting[Stage.SEND], 0) | rounds).items():
+            if len(self._running) < _MAX_PASSES and project not in skipped and project not in self._paused_until:
                 self._running.add(project)
-                threading.Thread(target=self._run, args=(project, project in retries), daemon=True).start()
+                threading.Thread(target=self._run, args=(project, retry_through), daemon=True).start()
         self._ended.wait(_POLL_SECONDS)
 
-    def _poll(self) -> tuple[list[str], list[str]]:
-        skipped = self._running | {marks.ANY_PROJECT}  # A running pass may remove its marks before this returns.
-        with snapshot.transaction() as db:
-            waiting = marks.projects(db)
-            if marks.ANY_PROJECT in waiting[Stage.SEND]:
-                delivery.spread(db)
-                waiting = marks.projects(db)
-        return [project for project in waiting[Stage.SEND] if project not in skipped], waiting[Stage.REFUSED]
-
-    def _run(self, project: str, retry: bool) -> None:
+    def _run(self, project: str, retry_through: int) -> None:
         try:
-            turned = delivery.deliver(self._tern, project, retry)
-            now = time.monotonic()
-            since, tried = self._refused.get(project, (now, now))
-            self._refused[project] = (now if turned else since, now if retry else tried)
-        except delivery.Overtaken:
-            LOG.debug('Another server wrote project %s first', project)
+            turned = delivery.deliver(self._tern, project, retry_through)
+            if retries := self._retries.get(project):
+                retries.passed(bool(retry_through), turned)
+        except Overtaken:
+            LOG.debug('Someone else wrote project %s first', project)
         except Unavailable as error:
             LOG.warning('Changes of project %s wait for Tern: %s', project, error)
             self._paused_until[project] = time.monotonic() + error.retry_after
@@ -65,3 +78,12 @@ class Dispatcher:
         finally:
             self._running.remove(project)
             self._ended.set()
+
+
+def _poll() -> dict[Stage, dict[str, tuple[int, int]]]:
+    with snapshot.transaction() as db:
+        waiting = marks.projects(db)
+        if marks.ANY_PROJECT not in waiting[Stage.SEND]:
+            return waiting
+        delivery.spread(db)
+        return marks.projects(db)

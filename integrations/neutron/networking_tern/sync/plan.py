@@ -15,11 +15,11 @@ class Step(NamedTuple):
 def _steps(kind: str, pair: Pair) -> Iterator[Step]:
     """What Neutron wants, and then ever less. To leave a refused resource as it is would keep what was revoked."""
     wanted, held = pair.wanted or {}, pair.held or {}
-    if wanted:
+    if wanted and not (kind == model.SUBNET and pair.problem):  # What remains of a subnet is only enough for a patch.
         yield Step('put', wanted)
-    # IPv4 does not wait for IPv6.
-    if kind == model.SUBNET and wanted.get('cidr6') and not held.get('cidr6'):
-        yield Step('put', {**wanted, 'cidr6': None})
+        # IPv4 does not wait for IPv6.
+        if kind == model.SUBNET and wanted.get('cidr6') and not held.get('cidr6'):
+            yield Step('put', {**wanted, 'cidr6': None})
     if wanted.get('ip6') and not held.get('ip6'):
         pairs = [each for each in wanted['allowed_address_pairs'] if addresses.is_ipv4(each['ip'])]
         yield Step('put', {**wanted, 'ip6': None, 'allowed_address_pairs': pairs})
@@ -35,10 +35,11 @@ def _steps(kind: str, pair: Pair) -> Iterator[Step]:
         yield Step('put', {**routers.BARE, **wanted, **kept('routes')})
         yield Step('put', {**routers.BARE, 'routes': wanted.get('routes', [])})
         yield Step('put', routers.BARE)
-    elif kind == model.SUBNET and held and (wanted or pair.stray):
-        if held.get('cidr6') not in (None, wanted.get('cidr6')):
-            yield Step('patch', {'router': wanted.get('router'), 'cidr6': None})
-        yield Step('patch', {'router': wanted.get('router')})
+    elif kind == model.SUBNET and held:
+        for router in dict.fromkeys((wanted.get('router'), None)):
+            if held.get('cidr6') not in (None, wanted.get('cidr6')):
+                yield Step('patch', {'router': router, 'cidr6': None})
+            yield Step('patch', {'router': router})
     elif kind == model.PORT:
         if wanted:
             yield Step('put', {**wanted, 'migrating_to': None})
@@ -69,6 +70,16 @@ class Plan:
         order = sorted(self._chosen, key=lambda key: (self._chosen[key].op != 'delete', not self.pairs[key].held, key))
         return {key: self._operation(key, self._chosen[key]) for key in order}
 
+    def costliest(self) -> Key:
+        """The operation to give up for a limit that blames none. One that only takes away comes last."""
+        def cost(key: Key) -> tuple[bool, bool, int]:
+            held = self.pairs[key].held or {}
+            added = sum(sum(item not in held.get(name, ()) for item in value) if isinstance(value, list)
+                        else value != held.get(name) for name, value in self._chosen[key].fields.items() if value)
+            return key.kind == model.GROUP and added > 0, not held and added > 0, added
+
+        return max(self._chosen, key=cost)
+
     def _advance(self, key: Key) -> None:
         last = self._chosen.pop(key, None)
         step = next((step for step in self._options[key] if step != last), None)
@@ -83,8 +94,11 @@ class Plan:
         operation: Fields = {'op': step.op, **key._asdict(), **step.fields}
         if key.kind != model.EXTERNAL_NETWORK:
             operation['tenant'] = self._project
+        held = self.pairs[key].held or {}
+        if 'revision' in held:  # An operator may have written it since, as to put a port in quarantine.
+            operation['if_revision'] = held['revision']
         if step.op == 'put':
-            operation['labels'] = {**(self.pairs[key].held or {}).get('labels', {}), model.OWNER_LABEL: self._cloud}
+            operation['labels'] = {**held.get('labels', {}), model.OWNER_LABEL: self._cloud}
             if key.kind == model.EXTERNAL_NETWORK:
                 operation['labels'][model.PROJECT_LABEL] = self._project
         return operation

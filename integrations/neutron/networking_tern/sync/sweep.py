@@ -3,6 +3,7 @@
 A sweep never writes to Tern. It leaves marks, and a pass then reads both sides afresh. So it does no harm that its
 lists grow old while it runs.
 """
+import collections
 import dataclasses
 from typing import NamedTuple
 
@@ -37,22 +38,35 @@ class Sweep:
     def repair(self, delete: bool) -> None:
         with snapshot.transaction() as db:
             known = {(mark.project, mark.key) for mark in marks.oldest(db, Stage.REFUSED)}
-            marks.add(db, (Mark(Stage.SEND, project, key) for project, key, pair in self.differences
+            marks.add(db, (Mark(Stage.SEND, project, key, '' if delete else marks.SPARING)
+                           for project, key, pair in self.differences
                            if (delete or not pair.stray) and (project, key) not in known))
 
 
 def sweep(tern: Tern) -> Sweep:
+    external = collections.defaultdict(list)
+    listed = tern.items('/external-networks')
     with snapshot.transaction() as db:
         projects, owned = db.projects(), f'{model.OWNER_LABEL}={db.cloud}'
-    tenants = {tenant['name'] for tenant in tern.items('/tenants', label=owned)}
-    external = tern.items('/external-networks', label=owned)
+        for item in listed:
+            if comparison.is_owned(item, db.cloud):
+                external[_carrier(db, item)].append(item)
+    # A tenant that an operator has made lacks the label.
+    tenants = {tenant['name'] for tenant in tern.items('/tenants', label=owned)} | {
+        item['tenant'] for kind in model.TENANT_KINDS for item in tern.items('/resources', kind=kind, label=owned)}
     differences = []
-    for project in sorted(projects | tenants | {item['labels'][model.PROJECT_LABEL] for item in external}):
-        items = [item for item in external if item['labels'][model.PROJECT_LABEL] == project]
+    for project in sorted(projects | tenants | external.keys()):
+        items = external[project]
         for kind in model.TENANT_KINDS:
             items += tern.items(client.collection(project, kind))
         differences += _differences(project, {Key(item['kind'], item['name']): item for item in items})
     return Sweep(differences, not projects)
+
+
+def _carrier(db: snapshot.Snapshot, external_network: Fields) -> str:
+    """The project whose changes carry it. Any name will do to delete one that has lost that label."""
+    owners = scope.holders(db, Key(model.EXTERNAL_NETWORK, external_network['name']))
+    return str(owners.pop() if owners else external_network['labels'].get(model.PROJECT_LABEL, db.cloud))
 
 
 def _differences(project: str, held: dict[Key, Fields]) -> list[Difference]:

@@ -45,7 +45,7 @@ def _check_port(db: Snapshot, port: Fields) -> None:
         networks.subnet(db, subnet.id)
     for ip in {pair['ip'] for pair in port['allowed_address_pairs'] if '/' not in pair['ip']}:
         if addresses.prefix(ip).overlaps(addresses.prefix(subnet.cidr)):
-            sharers = db.column(
+            sharers = Snapshot(db.connection).column(  # With no index for this, a lock would cover every pair.
                 'SELECT DISTINCT a.port_id FROM allowedaddresspairs p JOIN ipallocations a ON a.port_id = p.port_id '
                 'WHERE p.ip_address IN (:ip, :cidr) AND a.subnet_id = :subnet',
                 ip=ip, cidr=ip + '/32', subnet=subnet.id)

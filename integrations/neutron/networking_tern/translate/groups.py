@@ -43,9 +43,11 @@ def _is_ipv4(rule: Row) -> bool:
 def _traffic(rule: Row) -> Fields:
     number = int(constants.IP_PROTOCOL_MAP.get(rule.protocol, rule.protocol or 0))
     family: Fields = {} if _is_ipv4(rule) else {'family': 'ipv6'}
+    # The number of hopopt is 0, which as a number means any protocol.
+    require(rule.protocol != constants.PROTO_NAME_HOPOPT and not (family and number in _EXTENSION_HEADERS),
+            'the extension headers of IPv6 cannot be filtered by')
     if not number:
         return family
-    require(not family or number not in _EXTENSION_HEADERS, 'the extension headers of IPv6 cannot be filtered by')
     is_icmp6 = family and number == constants.PROTO_NUM_IPV6_ICMP
     protocol: str | int = 'icmp' if is_icmp6 else _PROTOCOLS.get(number) or number
     names = ('icmp_type', 'icmp_code') if protocol == 'icmp' else ('port_min', 'port_max')

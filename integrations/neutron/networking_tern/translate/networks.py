@@ -57,17 +57,24 @@ def subnet(db: Snapshot, name: str) -> Fields | None:
     if row.ip_version == 6:
         ipv6.check(db, row)
         return None
+    routing = {'router': router_of(db, row), 'cidr6': getattr(ipv6.in_use(db, row.network_id), 'cidr', None)}
+    try:
+        return {**_addressing(db, row), **routing}
+    except Unsupported as problem:
+        raise Unsupported(str(problem), routing) from None
+
+
+def _addressing(db: Snapshot, row: Row) -> Fields:
     _check_range(row)
-    listed = sorted(db.rows('dnsnameservers', subnet_id=name), key=lambda server: int(server.order))
+    listed = sorted(db.rows('dnsnameservers', subnet_id=row.id), key=lambda server: int(server.order))
     servers = [server.address for server in listed if server.address != '0.0.0.0']  # Neutron's way to say "none"
     for server in servers:
         addresses.require_unicast(server, 'the name server')
     require_at_most(5, servers, 'name servers')
-    routes = addresses.routes(db.rows('subnetroutes', subnet_id=name))
+    routes = addresses.routes(db.rows('subnetroutes', subnet_id=row.id))
     require_at_most(20, routes, 'host routes')
     return {'network': row.network_id, 'cidr': row.cidr, 'gateway_ip': row.gateway_ip or _spare_address(db, row),
-            'router': router_of(db, row), 'dhcp': bool(row.enable_dhcp), 'dns_servers': servers, 'host_routes': routes,
-            'cidr6': getattr(ipv6.in_use(db, row.network_id), 'cidr', None), **services.of_subnet(db, row)}
+            'dhcp': bool(row.enable_dhcp), 'dns_servers': servers, 'host_routes': routes, **services.of_subnet(db, row)}
 
 
 def router_of(db: Snapshot, row: Row) -> str | None:

@@ -1,9 +1,10 @@
 """MariaDB, on a socket in the run's own folder."""
 import contextlib
+import time
 
 import pymysql
 
-from tests.cloud.processes import FOLDER, Daemon, run
+from tests.cloud.processes import FOLDER, PATIENCE, Daemon, run
 
 SOCKET = FOLDER / 'mariadb.sock'
 
@@ -24,8 +25,8 @@ def create(name):
     sql(f'CREATE DATABASE {name} CHARACTER SET utf8', database=None)
 
 
-def url(name):
-    return f'mysql+pymysql://root@localhost/{name}?unix_socket={SOCKET}'
+def url(name, user='root'):
+    return f'mysql+pymysql://{user}@localhost/{name}?unix_socket={SOCKET}'
 
 
 def sql(statement, *arguments, database='neutron'):
@@ -39,6 +40,23 @@ def for_each(rows, *statements):
     with _connect('neutron') as connection:
         for statement in statements:
             connection.cursor().executemany(statement, rows)
+
+
+@contextlib.contextmanager
+def named_lock(name):
+    with _connect('neutron') as connection:
+        connection.cursor().execute('DO GET_LOCK(%s, %s)', [name, PATIENCE])
+        yield
+
+
+def waits_for_name(user):
+    return bool(sql("SELECT 1 FROM information_schema.processlist WHERE state = 'User lock' AND user = %s", user))
+
+
+def waits_for_row(user):
+    time.sleep(0.11)  # InnoDB brings this table up to date only after 0.1 s without a reader.
+    return bool(sql('SELECT 1 FROM information_schema.innodb_trx JOIN information_schema.processlist '
+                    "ON id = trx_mysql_thread_id WHERE trx_state = 'LOCK WAIT' AND user = %s", user))
 
 
 def _connect(database):

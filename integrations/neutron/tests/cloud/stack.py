@@ -12,6 +12,8 @@ import psutil
 from oslo_config import cfg
 
 from networking_tern import config
+from networking_tern.client import Unavailable
+from networking_tern.sync.change import Overtaken
 from tests.cloud import api, database, keystone, nova
 from tests.cloud.machines import Guest, Machine
 from tests.cloud.processes import DRIVER, FOLDER, LONG_RUN, PATIENCE, Daemon, answers, run, until
@@ -32,11 +34,11 @@ def make_database(name):
 
 
 class NeutronServer:
-    def __init__(self, tern, port=api.PORT, schema='neutron'):
+    def __init__(self, tern, port=api.PORT, schema='neutron', user='root'):
         self.port, self.settings = port, FOLDER / f'neutron-{port}.conf'
         self.settings.write_text((_HERE / 'neutron.conf').read_text().format(
-            here=_HERE, folder=FOLDER, port=port, database=database.url(schema), nova=nova.URL, keystone=keystone.URL,
-            auth_strategy='keystone' if LONG_RUN else 'noauth', password=keystone.PASSWORD,
+            here=_HERE, folder=FOLDER, port=port, database=database.url(schema, user), nova=nova.URL,
+            keystone=keystone.URL, auth_strategy='keystone' if LONG_RUN else 'noauth', password=keystone.PASSWORD,
             urls=','.join(tern.urls), ca=tern.ca, timeout='' if LONG_RUN else f'timeout = {PATIENCE}'))
 
     def start(self, sabotage=''):
@@ -153,6 +155,23 @@ class CloudTest(unittest.TestCase):
         until(lambda: not self.tern.get(self.project, 'ports', guest.port)['up'], 'the port is down')
         guest.plug(guest.port['id'], guest.port['mac_address'])
         until(lambda: self.tern.get(self.project, 'ports', guest.port)['up'], 'the port is up')
+
+    @contextlib.contextmanager
+    def quota(self, **counts):
+        await_delivery()
+        self.tern.call('PATCH', f'tenants/{self.project.id}', {'quota': counts})
+        try:
+            yield
+        finally:
+            self.tern.call('PATCH', f'tenants/{self.project.id}', {'quota': None})
+
+    def assert_overtaken(self, slow):
+        def is_judged():
+            with contextlib.suppress(Unavailable):
+                self.assertRaises(Overtaken, slow.send)
+                return True
+
+        until(is_judged, 'Tern has room for the late change')
 
     def assert_in_step(self):
         """By the driver's own comparison."""

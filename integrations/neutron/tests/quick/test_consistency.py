@@ -1,5 +1,4 @@
 """Crashes, slow workers, and other writers in Tern."""
-import contextlib
 import uuid
 
 from networking_tern.client import Tern, Unavailable
@@ -33,13 +32,7 @@ class ConsistencyTest(CloudTest):
             self.assertIn(('security_group', self.group['id']), slow.keys)
             self.project.delete('security_group_rule', rule)
         await_delivery()
-
-        def is_judged():
-            with contextlib.suppress(Unavailable):
-                self.assertRaises(delivery.Overtaken, slow.send)
-                return True
-
-        until(is_judged, 'Tern has room for the late change')
+        self.assert_overtaken(slow)
         self.assertFalse(self.is_open())
 
     def test_changes_outlive_a_neutron_that_never_sent_them(self):
@@ -83,6 +76,31 @@ class ConsistencyTest(CloudTest):
         self.tern.call('DELETE', squatter)
         self.project.await_status('port', self.port, 'DOWN')
         self.assertTrue(self.tern.get(self.project, 'ports', self.port)['enabled'])
+
+    def test_a_group_over_the_tenants_limit_holds_up_no_revocation_and_shuts_no_port(self):
+        project, client = self.project, self.stack.driver_client()
+        rule = project.allow(self.group)
+        wide = [{'direction': 'ingress', 'protocol': 'tcp', 'port_min': 1, 'port_max': 65534,
+                 'remote_cidr': f'10.{number // 250}.{number % 250}.0/24'} for number in range(1000)]
+        for number in range(12):  # Each counts as 32,000 rules, of the 400,000 that a tenant may have.
+            self.tern.call('PUT', f'tenants/{project.id}/security-groups/wide-{number}', {'rules': wide})
+        large = project.group()
+        offices = project.create('address_group', addresses=[f'198.51.100.{host}/32' for host in range(100)])
+        with self.stack.driver_locked_out():
+            for low in 1, 3, 5, 7, 9, 11:
+                project.allow(large, protocol='tcp', port_range_min=low, port_range_max=65534,
+                              remote_address_group_id=offices['id'])
+            project.update('port', self.port, security_groups=[self.group['id'], large['id']])
+            project.delete('security_group_rule', rule)
+            with snapshot.transaction() as db:
+                delivery.spread(db)
+            delivery.deliver(client, project.id)
+            refused = database.sql("SELECT name FROM tern_marks WHERE stage = 'refused' AND project = %s", project.id)
+            is_open, port = self.is_open(), self.tern.get(project, 'ports', self.port)
+        for number in range(12):
+            self.tern.call('DELETE', f'tenants/{project.id}/security-groups/wide-{number}')
+        self.assertEqual((False, True, ((large['id'],),)), (is_open, port['enabled'], refused))
+        until(lambda: len(self.tern.get(project, 'security-groups', large)['rules']) > 600, 'the group has room')
 
     def test_a_sweep_undoes_nothing_that_is_newer_than_its_lists(self):
         client = self.stack.driver_client()

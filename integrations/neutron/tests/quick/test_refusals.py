@@ -84,6 +84,9 @@ class RefusalTest(CloudTest):
             project.create('security_group', name='group', stateful=False)
         with self.refused('only TCP and UDP'):
             project.allow(group, protocol='sctp', port_range_min=1, port_range_max=2)
+        for family in 'IPv4', 'IPv6':
+            with self.refused('extension headers'):
+                project.allow(group, ethertype=family, protocol='hopopt')
         project.allow(group, protocol='icmp', port_range_min=0)
         project.allow(group, protocol='0')
 
@@ -92,6 +95,23 @@ class RefusalTest(CloudTest):
         with self.refused('keep one address free'):
             project.port(tiny)
         self.assert_in_step()
+
+    def test_addresses_are_added_all_or_none(self):
+        project = self.project
+        group, offices = project.group(), project.create('address_group', name='offices')
+        project.call('POST', 'security-group-rules', {'security_group_rules': [
+            {'security_group_id': group['id'], 'direction': 'ingress', 'protocol': str(number),
+             'remote_address_group_id': offices['id']} for number in range(200, 220)]})
+
+        def add(count):
+            addresses = [f'198.51.100.{host}/32' for host in range(count)]
+            return project.call('PUT', f"address-groups/{offices['id']}/add_addresses", {'addresses': addresses})
+
+        with self.refused('the limit is 1000'):
+            add(50)
+        self.assertEqual([], project.show('address_group', offices)['addresses'])
+        self.assertEqual(3, len(add(3)['addresses']))
+        self.assertRaisesRegex(Rejected, '^400 .*already exist', add, 4)
 
     def test_routers(self):
         project = self.project

@@ -1,0 +1,84 @@
+"""What an operator sets in Tern holds, and what Neutron has revoked goes all the same."""
+from networking_tern.sync import delivery
+from tests.cloud import database
+from tests.cloud.processes import until
+from tests.cloud.stack import CloudTest, await_delivery
+
+QUARANTINE = {'locked': True, 'enabled': False}
+
+
+class OperatorTest(CloudTest):
+    def setUp(self):
+        super().setUp()
+        self.tenant = f'tenants/{self.project.id}'
+
+    def delivered_port(self):
+        port = self.project.port(self.project.subnet(), 'hv-0')
+        await_delivery()
+        return port, f"{self.tenant}/ports/{port['id']}"
+
+    def assert_quarantined(self, path):
+        await_delivery()
+        self.assertLessEqual(QUARANTINE.items(), (self.tern.call('GET', path) or {}).items())
+
+    def labels(self):
+        return {'labels': {'neutron/cloud': database.sql('SELECT id FROM tern_cloud')[0][0]}}
+
+    def test_a_quarantine_outlasts_another_device_owner_but_not_the_port(self):
+        port, path = self.delivered_port()
+        self.tern.call('PATCH', path, QUARANTINE)
+        for owner in 'network:dhcp', 'compute:nova':
+            self.project.update('port', port, device_owner=owner)
+            self.assert_quarantined(path)
+        self.project.delete('port', port)
+        await_delivery()
+        self.assertIsNone(self.tern.call('GET', path))
+
+    def test_a_quarantine_is_not_overwritten_from_an_earlier_read(self):
+        port, path = self.delivered_port()
+        client = self.stack.driver_client()
+        with self.stack.driver_locked_out():
+            self.project.update('port', port, dns_name='renamed')
+            slow = delivery.Pass(client, self.project.id)
+            self.tern.call('PATCH', path, QUARANTINE)
+            self.assert_overtaken(slow)
+        self.assert_quarantined(path)
+        self.assertEqual('renamed', self.tern.call('GET', path)['hostname'])
+
+    def test_a_quota_outlasts_the_last_network(self):
+        for quota in None, {'ports': 2}:
+            network = self.project.create('network')
+            await_delivery()
+            self.tern.call('PATCH', self.tenant, {'quota': quota})
+            self.project.delete('network', network)
+            await_delivery()
+            self.assertEqual(quota, (self.tern.call('GET', self.tenant) or {'quota': None})['quota'])
+
+    def test_a_subnet_leaves_its_router_though_the_quota_allows_no_other(self):
+        router = self.project.create('router')
+        self.project.subnet('10.0.0.0/24', router)
+        leaving = self.project.subnet('10.0.1.0/24', router)
+        with self.quota(routers=1):
+            self.project.detach(router, subnet_id=leaving['id'])
+            await_delivery()
+            self.assertNotIn('router', self.tern.get(self.project, 'subnets', leaving))
+        until(lambda: self.tern.get(self.project, 'subnets', leaving).get('router') == leaving['id'], 'it has its own')
+
+    def test_a_repair_deletes_nothing_unasked_and_misses_nothing_when_asked(self):
+        port, path = self.delivered_port()
+        operators = 'tenants/made-by-hand'
+        strays = [f'{self.tenant}/security-groups/lost', f'{operators}/networks/lost', 'external-networks/lost']
+        self.tern.call('PUT', operators, {})
+        self.tern.call('PUT', strays[0], self.labels())
+        self.tern.call('PUT', strays[1], self.labels())
+        self.tern.call('PUT', strays[2], {'cidr': '198.51.100.0/24', 'switches': ['hv-1'], **self.labels()})
+        # With a patch of the tenant, the driver takes this for a change of its own, which Neutron has forgotten.
+        self.tern.call('POST', 'changes', {'ops': [
+            {'op': 'patch', 'kind': 'tenant', 'name': self.project.id, 'labels': {'neutron/fence': 'lost'}},
+            {'op': 'patch', 'kind': 'port', 'tenant': self.project.id, 'name': port['id'],
+             'security_groups': ['lost']}]})
+        for options, left in ([], strays), (['--delete'], []):
+            self.assertEqual(0, self.neutron.command('repair', *options).returncode)
+            await_delivery()
+            self.assertEqual(port['security_groups'], self.tern.call('GET', path)['security_groups'])
+            self.assertEqual(left, [stray for stray in strays if self.tern.call('GET', stray)])

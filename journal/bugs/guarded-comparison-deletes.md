@@ -1,0 +1,13 @@
+# A comparison that said it deleted nothing deleted a router and a group
+
+Status: fixed
+
+**Found by** the tester of the Neutron driver.
+
+**How it showed.** After a restore of Neutron's database, with more than `max_strays` resources missing.
+
+**Cause.** It marked the older resources. Their pass followed what Tern's copies named, and deleted those strays.
+
+**Fix.** Such marks say that they spare. A pass deletes a stray only if it was refused before, or an ordinary mark leads to it. So a user's own change of an older resource, in the seconds before the comparison has mended it, can still take a stray along.
+
+**Test.** `test_operator`: `test_a_repair_deletes_nothing_unasked_and_misses_nothing_when_asked`.
