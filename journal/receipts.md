@@ -23,7 +23,7 @@ A **receipt** says that an entry is committed: cluster, term (and so era), index
 hash over all this. A member makes one for each entry that it applies and that forms a group. Budgets and empty entries get none, so
 losing only those stops nobody.
 
-Each logical and chassis controller is a **witness**. On its fourth port, which only an input controller's certificate opens, it keeps in memory the highest receipt of each
+Each logical and chassis controller is a **witness**. On its fourth port, which only an input controller's certificate opens, it keeps, [also on disk](bugs/restart-erases-receipts.md), the highest receipt of each
 cluster and giver, 32 at most. So a member that has gone back replaces nothing, and one that writes on replaces only its own.
 
 A leader gives its newest receipt at once to two witnesses of each layer, then rests 10 ms, and gives again if there is a newer. Every member gives it to all within 100 ms. Nothing is sent twice.
@@ -77,9 +77,9 @@ The claim is that an entry with a receipt from before a rollback is never replac
 
 ## What is left
 
-- No witness has the receipt: all have restarted since the members that knew went down, none can be reached, or the change was saved in those members' last 10 ms (100 ms, if the four prompt witnesses are gone too).
+- No witness has the receipt: all that had it have lost their folders or cannot be reached. At [the 200](bugs/answer-precedes-its-receipt.md) that may be only one, and for 200 ms a loss of power takes it too.
   The chassis layer's evidence and the switches' then stop the cluster a little later, as before. A witness that comes within reach later still stops the leader.
 - A machine that goes back also forgets its votes and terms. So two members can lead one term afterwards, or one leader use an index twice. Followers [tell such entries apart](bugs/resumed-leader-appends-to-its-own-log.md) by their marks.
-- A sole voter that resumes with its memory serves until its links have been made again. So does a leader whose link to a follower outlives the rollback, which takes a cut of under 3 s.
+- A machine that resumes from an image serves its old state while it reaches no witness, after 1.5 s. If it reached none when the image was taken, it does so at once.
 - Old images of most present members, running beside the real ones, give receipts that count. They have saved changes that the real log lacks, so the stop is right.
 - Only the lower controllers in an input controller's cluster file are its witnesses. A candidate of 0.5.0 holds no hearing, and a lower controller of 0.5.0 refuses the dial.

@@ -6,16 +6,16 @@ Status: open
 
 **How it showed.** A token was revoked, all controllers stopped, and the input controllers came back with disks from before. The token worked, and nothing was reported.
 
-**Cause.** The revocation touched no switch, and the lower layers keep nothing across a restart.
+**Cause.** The revocation touched no switch, and the lower layers kept nothing across a restart.
 
-**Fix.** While one lower controller has kept running, its [receipt](../receipts.md) keeps the old copies from electing anyone (`WitnessedTest`). None is possible where no evidence is left. Every disk, process and switch is then as if the power had failed when the copies were taken, and that
+**Fix.** While one lower controller is in reach, and has kept running or [kept its folder](restart-erases-receipts.md), its [receipt](../receipts.md) keeps the old copies from electing anyone (`WitnessedTest`). None is possible where no evidence is left. Every disk, process and switch is then as if the power had failed when the copies were taken, and that
 cluster must come back with its tokens. Starting a new history after each power loss would revoke saved tokens on an ordinary fault.
 
 The same goes for disks that drop all of their last synced writes: whatever Tern wrote for the change is just what they drop.
 
-No other witness closes it. A mark on the lower layers' disks would be written after the 200, and those nodes may come back empty. And the gate hears
+No other witness closes it. The lower layers may all come back empty. And the gate hears
 every member after a reboot, so one input controller's disk that still has the change is enough. When none has, the change is gone whatever Tern does, and only the noticing is in question.
 
 Where a switch has evidence, it [is now kept](evidence-of-old-disks-is-forgotten.md), but for two cases. A switch that 0.4.0 wrote last has no mark. And marks are kept for 16 million groups.
 
-**Test.** `NewHistoryTest.oldCopiesOfAllDisksReviveNoToken` and `DataFolderTest.aDiskThatHasDroppedAllItsLastWritesIsDamaged`, which are expected to fail.
+**Test.** `NewHistoryTest.oldCopiesOfAllDisksReviveNoToken`. `DataFolderTest.aDiskThatHasDroppedAllItsLastWritesIsDamaged` has no witness, and is expected to fail.

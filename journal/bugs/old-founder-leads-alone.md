@@ -10,10 +10,10 @@ Status: open
 
 **Fix.** It now answers nobody until it has asked the lower controllers of its cluster file, and one [receipt](../receipts.md) from after the growth stops it.
 
-A lower controller that has restarted has no receipt, but it shows whom its cluster file names. A sole member that finds a name there of which its own folder and file know nothing answers nobody, and says why.
+A lower controller [keeps its receipts](restart-erases-receipts.md) across a restart. One that was down or has lost its folder has none, but it shows whom its cluster file names. A sole member that finds a name there of which its own folder and file know nothing answers nobody, and says why.
 A cluster that shrank to one member has the former names in its folder, and one that is being founded or restored does not ask. The price: a sole member that reboots together with lower layers whose files name machines that never joined waits until those files are corrected.
 
-If the lower layers are down too, or have the old files, no fix is possible. It has the same bytes, and hears the same, as the only member of a cluster that never grew, which must come back from a reboot. Once it hears the
+If the lower layers are down too, or have both the old files and no later receipt, no fix is possible. It has the same bytes, and hears the same, as the only member of a cluster that never grew, which must come back from a reboot. Once it hears the
 switches' evidence it stops, and the others go on without it. A cluster that has never had only one member has no such image.
 
 Nothing that the growth writes can help, since the image is older. Asking for the operator's word after each reboot of a sole member would prove nothing more, and would stop every such cluster on an ordinary fault.

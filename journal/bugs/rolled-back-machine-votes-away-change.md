@@ -12,15 +12,15 @@ input-0 down, the other two elected a leader, and the change was gone.
 **Fix.** The logical and chassis controllers now keep [receipts](../receipts.md), and one is enough: the other two elect nobody, and all goes on when input-0 returns. Before, they read a deleted port and took
 a revoked token until two chassis controllers had been heard, and with only one they overwrote input-0.
 
-What is left is a change for which no receipt can be had, as when the lower layers have all restarted too. Take a second run, in which the change was never sent and input-0 simply crashed. Every running controller
+What is left is a change for which no receipt can be had, since every lower controller that had one has lost its folder or is out of reach. Take a second run, in which the change was never sent and input-0 simply crashed. Every running controller
 holds the same bytes in both runs. In the second they must elect a leader, so they do in the first. A switch may know, but it is read only once a leader has loaded the layers below.
 [The cluster then stops and says so](old-disks-say-installed.md), and no member takes entries, so the operator can go on from input-0's disk unless that has returned before.
 
 If input-0 was only cut off, it [stops the others](resumed-leader-appends-to-its-own-log.md) when it hears them, and keeps its log.
 
-Receipts on the lower layers' disks would narrow this and not close it: those controllers may be out of reach or come back empty, and a dead layer must not block an election.
+[Receipts on the lower layers' disks](restart-erases-receipts.md), and [before the 200](answer-precedes-its-receipt.md), narrow this and cannot close it: those controllers may be out of reach or come back empty, and a dead layer must not block an election.
 Only the machine's host could tell the runs apart. Where both it and the kernel are new enough, `/dev/vmclock0` has a `vm_generation_counter` that
 changes at a restore. That was not built: the test machine has no such device.
 
-**Test.** `WitnessedTest` and `NewHistoryTest.aMachineThatIsRolledBackWithItsMemoryLosesNothing`. `aRolledBackMachineLosesNothingThoughTheLowerLayersRestart` is expected to fail at the lost port.
+**Test.** `WitnessedTest` and `NewHistoryTest.aMachineThatIsRolledBackWithItsMemoryLosesNothing`. `aRolledBackMachineLosesNothingThoughTheLowerLayersAreWiped` is expected to fail at the lost port.
 `NewHistoriesTest.aLogInDoubtDoesNotReplaceTheOneThatHasTheLostChanges` recovers the change.

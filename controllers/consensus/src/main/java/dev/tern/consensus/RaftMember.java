@@ -275,6 +275,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     if (reason != null) {
       proposer.giveUpAll(reason);
       barriers.refuseAll(reason);
+      scrutiny.barriers.refuseAll(reason);
     }
     proposer.expire(loop.nanoTime());
     barriers.tick(loop.nanoTime());
@@ -413,7 +414,14 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   @Override
   public CompletableFuture<Void> readBarrier() {
     String reason = availability.refusal();
-    return reason == null ? barriers.add() : RejectedException.future(Kind.UNAVAILABLE, reason);
+    return reason == null
+        ? witnessBarrier().thenCompose(_ -> barriers.add())
+        : RejectedException.future(Kind.UNAVAILABLE, reason);
+  }
+
+  @Override
+  public CompletableFuture<Void> witnessBarrier() {
+    return scrutiny.barriers.add();
   }
 
   @Override
@@ -573,6 +581,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         membership.step(change, Replies.closure(reply));
       } else {
         calls.receive(from, request, Replies.closure(reply));
+        scrutiny.barriers.review();
       }
     }
 

@@ -59,6 +59,12 @@ public interface ReplicatedLog<R> extends AutoCloseable {
   CompletableFuture<Void> readBarrier();
 
   /**
+   * Completes once a lower controller has a receipt for all that this member has applied, or none
+   * can be reached. It fails if the log lacks a saved change. Await it before acknowledging one.
+   */
+  CompletableFuture<Void> witnessBarrier();
+
+  /**
    * Runs tasks in order, between entries, as if on the apply thread: never at the same time as the
    * state machine, and seeing all that it did. Callers bound what they queue.
    */

@@ -19,6 +19,7 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
 import dev.tern.node.Member.Service;
 import dev.tern.node.receipt.Receipt;
+import dev.tern.node.receipt.ShownReceipts;
 import dev.tern.node.receipt.WitnessLinks;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -54,6 +55,7 @@ final class Scrutiny {
   /** An entry that changed the state. */
   private record Change(long cluster, LogEnd entry, ByteBuffer data, long group) {}
 
+  final WitnessBarriers barriers;
   private final String self;
   private final Executor loop;
   private final NodeImpl node;
@@ -112,7 +114,14 @@ final class Scrutiny {
             witnessesLoop,
             this::addresses,
             this::newest,
-            (receipts, inputs) -> loop.execute(() -> shown(receipts, inputs)));
+            (shown, judged) -> loop.execute(() -> weigh(shown, judged)));
+    barriers =
+        new WitnessBarriers(
+            witnesses,
+            witnessesLoop,
+            loop,
+            () -> alibi.lacked(folder.promises(), voters()),
+            receipts -> alibi.lackedOf(receipts, folder.promises(), voters()).isEmpty());
     known = new HashSet<>(folder.livesAtStart().keySet());
     cluster.inputs().forEach(member -> known.add(member.name()));
     justBegun = folder.promises().log().index() <= 1;
@@ -127,19 +136,27 @@ final class Scrutiny {
         .toList();
   }
 
-  /** A witness that has restarted has no receipt, but its cluster file may tell of a growth. */
-  private void shown(List<Receipt> receipts, List<String> inputs) {
-    receipts.forEach(alibi::shown);
+  private List<String> voters() {
+    return PeerNames.names(node.getCurrentConf());
+  }
+
+  /** A witness that was down has no late receipt, but its cluster file may tell of a growth. */
+  private void weigh(ShownReceipts shown, Runnable judged) {
+    List<String> inputs = shown.inputs();
+    shown.receipts().forEach(alibi::shown);
     long cluster = folder.promises().cluster();
     if (awaitsFirstHearing()
         && !justBegun
         && inputs.contains(self)
-        && receipts.stream().noneMatch(receipt -> receipt.cluster() == cluster)) {
+        && (shown.restarted()
+            || shown.receipts().stream().noneMatch(receipt -> receipt.cluster() == cluster))) {
       inputs.stream()
           .filter(name -> !known.contains(name))
           .findFirst()
           .ifPresent(name -> stranger = name);
     }
+    judge();
+    judged.run();
   }
 
   void start() {
@@ -179,6 +196,9 @@ final class Scrutiny {
 
   @SuppressWarnings("ReferenceEquality") // Equality would read the whole entry.
   private @Nullable Receipt newest() {
+    if (refuted) {
+      return null;
+    }
     // Its own receipt would pass for a sign that the witness has kept running.
     Change now = awaitsFirstHearing() || stranger != null ? null : change;
     if (now != null && now != receipted) {
@@ -206,7 +226,7 @@ final class Scrutiny {
         && digest(entry.getData()) == shown.content();
   }
 
-  /** Call at each tick. A follower may lack what it likes. */
+  /** Call at each tick. */
   void review() {
     if (!awaitingCallers.isEmpty() && !machine.awaitsCallers()) {
       awaitingCallers.forEach(this::afterHearing);
@@ -221,7 +241,13 @@ final class Scrutiny {
     UNHEARD.set((double) Math.max(0, (mapped == 0 ? dialed.size() : mapped) - answering));
     answeredNanos = answering > 0 ? System.nanoTime() : answeredNanos;
     witnessed = System.nanoTime() - answeredNanos < UNWITNESSED_NANOS;
-    List<String> voters = PeerNames.names(node.getCurrentConf());
+    judge();
+    barriers.review();
+  }
+
+  /** A follower may lack what it likes. */
+  private void judge() {
+    List<String> voters = voters();
     alone = voters.equals(List.of(self));
     Promises disk = folder.promises();
     boolean follows = node.getLeaderId() != null && !node.isLeader();

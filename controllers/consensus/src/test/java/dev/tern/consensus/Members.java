@@ -33,6 +33,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Real members in this process, on real sockets and files. */
 final class Members implements AutoCloseable {
@@ -183,7 +184,7 @@ final class Members implements AutoCloseable {
   /** Starts "logical" or "chassis", but only as a witness. */
   void startWitness(String name) {
     witnesses.put(name, new NettyHost(null));
-    ReceiptKeeper.start(witnesses.get(name), cluster, name);
+    ReceiptKeeper.start(witnesses.get(name), cluster, name, null);
   }
 
   void stopWitness(String name) {
@@ -200,7 +201,15 @@ final class Members implements AutoCloseable {
     awaitShown(_ -> true);
   }
 
+  void leaveWithWitness(Receipt receipt) {
+    awaitShown(receipt, all -> all.contains(receipt));
+  }
+
   private void awaitShown(Predicate<List<Receipt>> wanted) {
+    awaitShown(null, wanted);
+  }
+
+  private void awaitShown(@Nullable Receipt given, Predicate<List<Receipt>> wanted) {
     var shown = new AtomicBoolean();
     var witness = cluster.endpoint(cluster.member("logical"), Member.Service.RECEIPTS);
     try (var asker = new NettyHost(null)) {
@@ -208,8 +217,11 @@ final class Members implements AutoCloseable {
           new WitnessLinks(
               asker.newLoop("asker"),
               () -> List.of(witness),
-              () -> null,
-              (receipts, _) -> shown.compareAndSet(false, wanted.test(receipts)));
+              () -> given,
+              (said, judged) -> {
+                shown.compareAndSet(false, wanted.test(said.receipts()));
+                judged.run();
+              });
       links.keepAsking(true);
       links.hear(() -> {});
       await("the witness", shown::get);

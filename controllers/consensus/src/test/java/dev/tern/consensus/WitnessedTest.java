@@ -8,6 +8,7 @@ import dev.tern.consensus.disk.NoteFile;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Pause;
+import dev.tern.node.receipt.Receipt;
 import dev.tern.node.receipt.WitnessLinks;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -16,6 +17,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -286,5 +288,22 @@ class WitnessedTest {
       members.stop(members.leader());
       members.save(members.leader(), "after");
     }
+  }
+
+  /** To a machine that resumes, what it saved after its image is just a receipt at a witness. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "a b c"})
+  void membersThatResumeWithTheirLinksAnswerNothingFromTheOldState(String names) {
+    found(names.split(" "));
+    members.running.keySet().forEach(members::awaitReceipt);
+    var disk = members.part("a", "folder", DataFolder.class).promises();
+    members.leaveWithWitness(
+        Receipt.of(disk.cluster(), "a", names.equals("a"), disk.term(), 1000, 7, 1000));
+    List<CompletableFuture<Void>> answers = new ArrayList<>();
+    for (String name : members.running.keySet()) {
+      answers.add(members.log(name).readBarrier());
+      answers.add(members.log(name).witnessBarrier());
+    }
+    assertThat(answers).allMatch(answer -> answer.handle((_, failure) -> failure != null).join());
   }
 }

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -120,14 +121,28 @@ public abstract class ControllerCommand implements Callable<Integer> {
     }
   }
 
-  final void serve(ClusterFile cluster, BiFunction<NettyHost, MapPost, AdminRoutes> starter) {
-    AdminRoutes routes = new LowerNode(cluster, name, starter).routes();
-    Tls tls = Tls.of(cluster, name);
-    HttpServer.start(
-        cluster.endpoint(cluster.member(name), Service.HTTP),
-        tls == null ? null : tls.server(ClientAuth.NONE),
-        HttpLimits.ADMIN,
-        routes);
+  /** A logical or chassis controller. */
+  abstract static class Lower extends ControllerCommand {
+    @Option(
+        names = "--data",
+        paramLabel = "FOLDER",
+        description =
+            "Its own folder, for receipts of saved changes. Without it, a restart loses them.")
+    @Nullable Path data;
+
+    Lower(Function<ClusterFile, List<Member>> layer) {
+      super(layer);
+    }
+
+    final void serve(ClusterFile cluster, BiFunction<NettyHost, MapPost, AdminRoutes> starter) {
+      AdminRoutes routes = new LowerNode(cluster, name, data, starter).routes();
+      Tls tls = Tls.of(cluster, name);
+      HttpServer.start(
+          cluster.endpoint(cluster.member(name), Service.HTTP),
+          tls == null ? null : tls.server(ClientAuth.NONE),
+          HttpLimits.ADMIN,
+          routes);
+    }
   }
 
   @Command(name = "input", description = "Run an input controller.")
@@ -162,7 +177,7 @@ public abstract class ControllerCommand implements Callable<Integer> {
   }
 
   @Command(name = "logical", description = "Run a logical controller.")
-  public static final class Logical extends ControllerCommand {
+  public static final class Logical extends Lower {
     Logical() {
       super(ClusterFile::logical);
     }
@@ -179,7 +194,7 @@ public abstract class ControllerCommand implements Callable<Integer> {
   }
 
   @Command(name = "chassis", description = "Run a chassis controller.")
-  public static final class Chassis extends ControllerCommand {
+  public static final class Chassis extends Lower {
     Chassis() {
       super(ClusterFile::chassis);
     }

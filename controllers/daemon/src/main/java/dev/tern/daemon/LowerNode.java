@@ -7,6 +7,7 @@ import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.map.MapLinks;
 import dev.tern.node.map.MapPost;
 import dev.tern.node.receipt.ReceiptKeeper;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -24,13 +25,17 @@ final class LowerNode {
   private @Nullable NettyHost controllerHost;
   private volatile AdminRoutes controller;
 
-  LowerNode(ClusterFile cluster, String name, BiFunction<NettyHost, MapPost, AdminRoutes> starter) {
+  LowerNode(
+      ClusterFile cluster,
+      String name,
+      @Nullable Path data,
+      BiFunction<NettyHost, MapPost, AdminRoutes> starter) {
     this.starter = starter;
     controller =
         new AdminRoutes(
             () -> false, () -> Map.of("name", name, "ready", false, "group", 0), Optional::empty);
     host = new NettyHost(cluster, name);
-    ReceiptKeeper.start(host, cluster, name);
+    ReceiptKeeper.start(host, cluster, name, data);
     maps = new MapLinks(host.newLoop("map"), cluster, name, this::start);
   }
 

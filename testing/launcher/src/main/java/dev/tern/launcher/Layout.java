@@ -146,9 +146,7 @@ record Layout(Path dir, ClusterSpec spec) {
     var arguments = new ArrayList<String>();
     arguments.add(node.role().toString());
     arguments.addAll(List.of("--cluster", clusterFile().toString(), "--name", node.name()));
-    if (node.role() == Role.INPUT) {
-      arguments.addAll(List.of("--data", node.data()));
-    }
+    arguments.addAll(List.of("--data", node.data()));
     var command = new ArrayList<String>();
     if (spec.partitionable()) {
       command.addAll(namespaces().enter(node.name()));

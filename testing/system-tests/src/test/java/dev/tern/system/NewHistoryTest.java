@@ -280,15 +280,24 @@ class NewHistoryTest {
     return nodes.stream().map(node -> cluster.local().node(node.name())).toList();
   }
 
-  /** With the lower layers restarted too, only the switch knows. */
+  private List<Node> lowerLayers() {
+    return cluster.local().controllers().stream()
+        .filter(node -> node.role() != Role.INPUT)
+        .toList();
+  }
+
+  /** With the lower layers wiped too, only the switch knows. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oldCopiesOfAllDisksAreNoticed(boolean lowerLayersToo) throws IOException {
     List<Node> stopped =
         lowerLayersToo ? cluster.local().controllers() : cluster.local().nodes(Role.INPUT);
     Told lost = goBackBeforeLatePort(stopped);
+    if (lowerLayersToo) {
+      cluster.chaos().inflict(Fault.WIPE, lowerLayers());
+    }
     cluster.chaos().mend(current(stopped));
-    awaitProblem("the log has lost saved changes");
+    awaitProblem("see trust-disk");
     cluster.cli("members", "trust-disk", "input-0", "--force").ok();
     assertNothingCarriesOver(lost);
   }
@@ -304,6 +313,7 @@ class NewHistoryTest {
   void aSwitchKeepsLostChangesThoughTheLogHasTheirNumbersAgain(boolean forgotten)
       throws IOException {
     Told lost = goBackBeforeLatePort(cluster.local().controllers());
+    cluster.chaos().inflict(Fault.WIPE, lowerLayers());
     Set<String> lostTable = table();
     cluster.chaos().mend(cluster.local().nodes(Role.INPUT));
     client.get("/v1/tenants/shop");
@@ -354,16 +364,17 @@ class NewHistoryTest {
         .toList();
   }
 
-  /** The lost change touched no switch, and no lower layer remembers its group. */
+  /** The lost change touched no switch, so only the lower layers' disks remember it. */
   @Test
-  @KnownBug("old-copies-leave-no-evidence")
   void oldCopiesOfAllDisksReviveNoToken() throws IOException {
     String path = TOKENS + "/" + token.path("id").asString();
     goBackBefore(
         () -> client.send("DELETE", path, null, "revoke").orThrow(), cluster.local().controllers());
     cluster.chaos().mend(cluster.local().controllers());
+    awaitProblem("see trust-disk");
+    cluster.cli("members", "trust-disk", "input-0", "--force").ok();
     installed(port("next", ""), "next");
-    KnownBugs.demand(() -> assertThat(statusWithToken()).isEqualTo(401));
+    assertThat(statusWithToken()).isEqualTo(401);
   }
 
   /** Its note goes back with its disk, and the only member that knows better is down. */
@@ -384,9 +395,15 @@ class NewHistoryTest {
     return lost;
   }
 
-  @Test
-  void aMachineThatIsRolledBackWithItsMemoryLosesNothing() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMachineThatIsRolledBackWithItsMemoryLosesNothing(boolean lowerLayersRestart)
+      throws IOException {
     Told lost = rollBackWithMemory();
+    if (lowerLayersRestart) {
+      cluster.chaos().inflict(Fault.KILL, lowerLayers());
+      cluster.chaos().mend(lowerLayers());
+    }
     cluster.chaos().mend(cluster.select("input-1", "input-2"));
 
     awaitProblem("the log has lost saved changes");
@@ -400,11 +417,10 @@ class NewHistoryTest {
   /** Only the switch is left to tell, and it is heard once a leader serves. */
   @Test
   @KnownBug("rolled-back-machine-votes-away-change")
-  void aRolledBackMachineLosesNothingThoughTheLowerLayersRestart() throws IOException {
+  void aRolledBackMachineLosesNothingThoughTheLowerLayersAreWiped() throws IOException {
     Told lost = rollBackWithMemory();
-    List<Node> lower =
-        cluster.local().controllers().stream().filter(node -> node.role() != Role.INPUT).toList();
-    cluster.chaos().inflict(Fault.KILL, lower);
+    List<Node> lower = lowerLayers();
+    cluster.chaos().inflict(Fault.WIPE, lower);
     cluster
         .chaos()
         .mend(

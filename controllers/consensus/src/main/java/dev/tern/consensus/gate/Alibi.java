@@ -2,6 +2,8 @@ package dev.tern.consensus.gate;
 
 import dev.tern.node.receipt.Receipt;
 import dev.tern.node.receipt.Receipts;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,17 +42,26 @@ public final class Alibi {
    * @param voters as this member's log has them
    */
   public @Nullable Receipt refutation(Promises disk, List<String> voters) {
+    return lacked(disk, voters).stream().max(Comparator.comparingLong(Receipt::term)).orElse(null);
+  }
+
+  /** All such receipts. */
+  public List<Receipt> lacked(Promises disk, List<String> voters) {
     found.retainAll(shown.all());
-    Receipt lacked = null;
-    for (Receipt receipt : shown.all()) {
+    return lackedOf(shown.all(), disk, voters);
+  }
+
+  public List<Receipt> lackedOf(List<Receipt> receipts, Promises disk, List<String> voters) {
+    List<Receipt> lacked = new ArrayList<>();
+    for (Receipt receipt : receipts) {
       if (receipt.cluster() == disk.cluster()
           && Eras.of(receipt.term()) >= Eras.of(disk.term())
           && counts(receipt, voters)
           && !found.contains(receipt)) {
         if (log.has(receipt)) {
           found.add(receipt);
-        } else if (lacked == null || receipt.term() > lacked.term()) {
-          lacked = receipt;
+        } else {
+          lacked.add(receipt);
         }
       }
     }

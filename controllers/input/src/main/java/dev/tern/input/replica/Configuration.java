@@ -226,7 +226,26 @@ public final class Configuration {
    * past the feature level never enters the log, where it would stop an older member.
    */
   public CompletableFuture<Result> submit(Command command) {
-    return prepare(command, command.encode(), false).apply(0);
+    CompletableFuture<Result> saved = prepare(command, command.encode(), false).apply(0);
+    boolean ofACaller = command instanceof Command.OnBehalf || command instanceof Command.Dated;
+    return ofACaller ? saved.thenCompose(this::witnessed) : saved;
+  }
+
+  /** Gives a command's result once a caller may be told of it. */
+  public CompletableFuture<Result> witnessed(Result result) {
+    return log.witnessBarrier()
+        .handle(
+            (_, failure) -> {
+              if (failure != null) {
+                throw unknown(failure.getMessage());
+              }
+              return result;
+            });
+  }
+
+  private static ApiException unknown(@Nullable String reason) {
+    return new ApiException(
+        504, "the outcome is unknown (" + reason + "); retry with the same Idempotency-Key");
   }
 
   /**
@@ -262,13 +281,7 @@ public final class Configuration {
             case Outcome.Applied(Result applied) -> result.complete(applied);
             case Outcome.Refused(var refusal) ->
                 result.completeExceptionally(new RejectedException(refusal));
-            case Outcome.Unknown(String reason) ->
-                result.completeExceptionally(
-                    new ApiException(
-                        504,
-                        "the outcome is unknown ("
-                            + reason
-                            + "); retry with the same Idempotency-Key"));
+            case Outcome.Unknown(String reason) -> result.completeExceptionally(unknown(reason));
           }
         });
     return result;

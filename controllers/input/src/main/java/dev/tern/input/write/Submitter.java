@@ -25,7 +25,7 @@ import java.util.function.LongFunction;
 
 /**
  * Takes a change through the log until it has its lasting result. Meanwhile only its bytes are
- * kept. An acceptance may complete on the apply thread, and a refusal never does.
+ * kept. An acceptance may complete on one of the log's threads, and a refusal never does.
  */
 record Submitter(Configuration configuration, Settler settler, Workers workers, Gate gate) {
   /** Longer than a slow upload takes, and shorter than an idempotency key is kept. */
@@ -78,10 +78,11 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
   private CompletableFuture<Result> pass(Call call, LongFunction<CompletableFuture<Result>> save) {
     Request request = call.request();
     return gate.pass(
-        ticket ->
-            request.ageNanos() > (request.over().isDone() ? Deadlines.WAIT : OLDEST_NANOS)
-                ? CompletableFuture.failedFuture(ApiException.waitedTooLong())
-                : save.apply(ticket));
+            ticket ->
+                request.ageNanos() > (request.over().isDone() ? Deadlines.WAIT : OLDEST_NANOS)
+                    ? CompletableFuture.failedFuture(ApiException.waitedTooLong())
+                    : save.apply(ticket))
+        .thenCompose(configuration::witnessed);
   }
 
   /** Whether the log can judge {@code spare_running} in the same step as it saves. */

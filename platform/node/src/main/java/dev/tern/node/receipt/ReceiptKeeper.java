@@ -12,62 +12,71 @@ import dev.tern.node.Member.Service;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A logical or chassis controller's keeping of receipts, in memory, on a loop of its own. */
-public final class ReceiptKeeper implements LinkHandler {
+/** A logical or chassis controller's keeping of receipts, on a loop of its own. */
+public final class ReceiptKeeper {
   /** To the witness: one receipt. */
   static final int KEEP = 1;
 
-  /**
-   * To the witness: nothing. Back: all that it keeps, and the input controllers in its cluster
-   * file.
-   */
+  /** To the witness: nothing. Back: its {@link ShownReceipts}. */
   static final int SHOW = 2;
 
-  private final Receipts kept;
+  /** Past this, it serves without what its disk has, until that comes. */
+  private static final long DISK_PATIENCE_SECONDS = 2;
+
+  private final Receipts kept = new Receipts();
   private final List<String> inputs;
-  private @Nullable Link link;
+  private final @Nullable ReceiptFile file;
+  private boolean restarted = true;
 
-  private ReceiptKeeper(Receipts kept, List<String> inputs) {
-    this.inputs = inputs;
-    this.kept = kept;
+  private ReceiptKeeper(ClusterFile cluster, @Nullable Path folder) {
+    inputs = cluster.inputs().stream().map(Member::name).toList();
+    file = folder == null ? null : new ReceiptFile(folder, kept);
   }
 
-  /** Listens until the host stops. */
-  public static void start(Host host, ClusterFile cluster, String name) {
+  /**
+   * Listens until the host stops.
+   *
+   * @param folder null to keep receipts in memory only
+   */
+  public static void start(Host host, ClusterFile cluster, String name, @Nullable Path folder) {
     Loop loop = host.newLoop("receipts");
-    var kept = new Receipts();
-    List<String> inputs = cluster.inputs().stream().map(Member::name).toList();
-    var local = cluster.endpoint(cluster.member(name), Service.RECEIPTS);
-    loop.execute(
-        () -> Links.serve(loop, local, Identity::input, () -> new ReceiptKeeper(kept, inputs)));
-  }
-
-  @Override
-  public void opened(Link opened) {
-    link = opened;
-  }
-
-  @Override
-  public void frame(ByteBuf frame) {
-    int type = frame.readByte();
-    if (type == KEEP) {
-      kept.add(Receipt.read(frame));
-    } else if (type != SHOW) {
-      throw new ProtocolException("unknown frame type " + type);
-    } else if (link != null && link.writable()) {
-      Wire.send(
-          link,
-          SHOW,
-          out -> {
-            Wire.writeList(out, kept.all(), (to, each) -> each.write(to));
-            Wire.writeList(out, inputs, Wire::writeString);
-          });
+    var keeper = new ReceiptKeeper(cluster, folder);
+    if (keeper.file != null) {
+      keeper.file.load().completeOnTimeout(null, DISK_PATIENCE_SECONDS, TimeUnit.SECONDS).join();
     }
+    var local = cluster.endpoint(cluster.member(name), Service.RECEIPTS);
+    loop.execute(() -> Links.serve(loop, local, Identity::input, () -> keeper.new Caller()));
   }
 
-  @Override
-  public void closed(String reason) {}
+  private final class Caller implements LinkHandler {
+    private @Nullable Link link;
+
+    @Override
+    public void opened(Link opened) {
+      link = opened;
+    }
+
+    @Override
+    public void frame(ByteBuf frame) {
+      int type = frame.readByte();
+      if (type == KEEP) {
+        restarted = false;
+        if (kept.add(Receipt.read(frame)) && file != null) {
+          file.saveSoon();
+        }
+      } else if (type != SHOW) {
+        throw new ProtocolException("unknown frame type " + type);
+      } else if (link != null && link.writable()) {
+        Wire.send(link, SHOW, new ShownReceipts(kept.all(), inputs, restarted)::write);
+      }
+    }
+
+    @Override
+    public void closed(String reason) {}
+  }
 }

@@ -12,7 +12,6 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +31,24 @@ public final class WitnessLinks {
   /** A process's first TLS handshakes run on cold code. */
   private static final int FIRST_PATIENCE_TICKS = 20;
 
+  /** For so long a consultation awaits any witness. New ones have called by then. */
+  private static final int SILENCE_TICKS = 15;
+
+  /** Takes what witnesses show. */
+  public interface Judge {
+    /**
+     * Takes one answer.
+     *
+     * @param judged to be run, from any thread, once a member that this refutes would give no
+     *     receipt. Until then a new link is given none, since that could cover the evidence
+     */
+    void weigh(ShownReceipts shown, Runnable judged);
+  }
+
   private final Loop loop;
   private final Supplier<List<Endpoint>> witnesses;
   private final Supplier<@Nullable Receipt> newest;
-  private final BiConsumer<List<Receipt>, List<String>> shown;
+  private final Judge judge;
   private final AtomicBoolean resting = new AtomicBoolean();
   private volatile List<Call> calls = List.of();
   private List<Runnable> inThisHearing = List.of();
@@ -43,17 +56,20 @@ public final class WitnessLinks {
   private volatile boolean asks;
   private int ticksLeft;
   private int turn;
+  private List<Runnable> inThisConsultation = List.of();
+  private List<Runnable> inNextConsultation = new ArrayList<>();
+  private long consultation;
+  private int silentTicks = SILENCE_TICKS;
 
-  /** {@code shown} takes a witness's receipts, and the input controllers in its cluster file. */
   public WitnessLinks(
       Loop loop,
       Supplier<List<Endpoint>> witnesses,
       Supplier<@Nullable Receipt> newest,
-      BiConsumer<List<Receipt>, List<String>> shown) {
+      Judge judge) {
     this.loop = loop;
     this.witnesses = witnesses;
     this.newest = newest;
-    this.shown = shown;
+    this.judge = judge;
   }
 
   /**
@@ -67,6 +83,49 @@ public final class WitnessLinks {
           inNextHearing.add(then);
           review();
         });
+  }
+
+  /**
+   * Runs the task once a witness has taken the newest receipt, and has then shown all that it has.
+   * If all have been silent for a while, it does not wait.
+   */
+  public void consult(Runnable then) {
+    loop.execute(
+        () -> {
+          inNextConsultation.add(then);
+          if (inThisConsultation.isEmpty()) {
+            nextConsultation();
+          }
+        });
+  }
+
+  private void nextConsultation() {
+    inThisConsultation.forEach(Runnable::run);
+    inThisConsultation = inNextConsultation;
+    inNextConsultation = new ArrayList<>();
+    consultation++;
+    if (!inThisConsultation.isEmpty()) {
+      for (List<Call> layerFirst : List.of(calls, calls.reversed())) {
+        layerFirst.stream().filter(Call::free).findFirst().ifPresent(Call::consult);
+      }
+      if (silentTicks >= SILENCE_TICKS) {
+        nextConsultation();
+      }
+    }
+  }
+
+  private void tickConsultation() {
+    boolean waiting = !inThisConsultation.isEmpty();
+    if (silentTicks < SILENCE_TICKS && (waiting || answering() == 0)) {
+      silentTicks++;
+    }
+    if (waiting && silentTicks == SILENCE_TICKS) {
+      nextConsultation();
+    } else if (waiting && silentTicks == PATIENCE_TICKS) {
+      hear(() -> {});
+    } else if (waiting) {
+      calls.forEach(Call::consult);
+    }
   }
 
   /** There is a new receipt, which a few witnesses should get before the tick. */
@@ -114,6 +173,7 @@ public final class WitnessLinks {
 
   private void tick() {
     give(calls.stream());
+    tickConsultation();
     if (asks) {
       turn = (turn + 1) % calls.size();
       calls.get(turn).ask();
@@ -145,6 +205,8 @@ public final class WitnessLinks {
     private @Nullable Link link;
     private @Nullable Receipt given;
     private boolean asking;
+    private boolean judged;
+    private long askedIn = -1;
     private boolean settled;
     private volatile boolean answering;
 
@@ -157,15 +219,25 @@ public final class WitnessLinks {
       link = opened;
       given = null;
       asking = false;
-      Receipt receipt = newest.get();
-      if (receipt != null) {
-        give(receipt);
-      }
+      judged = false;
+      askedIn = -1;
       ask();
     }
 
+    boolean free() {
+      return answering && judged && !asking;
+    }
+
+    void consult() {
+      if (free() && !inThisConsultation.isEmpty()) {
+        WitnessLinks.this.give(Stream.of(this));
+        askedIn = consultation;
+        ask();
+      }
+    }
+
     void give(Receipt receipt) {
-      if (link != null && link.writable() && !receipt.equals(given)) {
+      if (judged && link != null && link.writable() && !receipt.equals(given)) {
         given = receipt;
         Wire.send(link, ReceiptKeeper.KEEP, receipt::write);
       }
@@ -180,12 +252,28 @@ public final class WitnessLinks {
 
     @Override
     public void frame(ByteBuf frame) {
-      shown.accept(
-          Wire.readList(frame.skipBytes(1), Receipt::read), Wire.readList(frame, Wire::readString));
+      Link from = link;
+      judge.weigh(
+          ShownReceipts.read(frame.skipBytes(1)),
+          judged ? () -> {} : () -> loop.execute(() -> firstJudged(from)));
       asking = false;
       answering = true;
       settled = true;
+      if (inThisConsultation.isEmpty() || askedIn == consultation) {
+        silentTicks = 0;
+        nextConsultation();
+      } else {
+        consult();
+      }
       review();
+    }
+
+    private void firstJudged(@Nullable Link from) {
+      if (link != null && link.equals(from)) {
+        judged = true;
+        WitnessLinks.this.give(Stream.of(this));
+        consult();
+      }
     }
 
     @Override

@@ -49,6 +49,7 @@ class WitnessLinksTest {
     final AtomicReference<Receipt> newest = new AtomicReference<>();
     final Set<Receipt> shown = new HashSet<>();
     final SimHost host;
+    boolean judges = true;
     final WitnessLinks links;
 
     Input(String name) {
@@ -62,12 +63,23 @@ class WitnessLinksTest {
               host.newLoop("receipts"),
               () -> witnesses,
               newest::get,
-              (receipts, _) -> shown.addAll(receipts));
+              (said, judged) -> {
+                shown.addAll(said.receipts());
+                if (judges) {
+                  judged.run();
+                }
+              });
     }
 
     void give(Receipt receipt) {
       newest.set(receipt);
       links.giveSoon();
+    }
+
+    boolean consultsWithin(Duration limit) {
+      var ended = new AtomicBoolean();
+      links.consult(() -> ended.set(true));
+      return world.runUntil(ended::get, limit);
     }
 
     boolean hearsWithin(Duration limit) {
@@ -81,8 +93,8 @@ class WitnessLinksTest {
   @BeforeEach
   void start() {
     world.maxDelay(Duration.ofMillis(1));
-    ReceiptKeeper.start(logical, CLUSTER, "logical");
-    ReceiptKeeper.start(chassis, CLUSTER, "chassis");
+    ReceiptKeeper.start(logical, CLUSTER, "logical", null);
+    ReceiptKeeper.start(chassis, CLUSTER, "chassis", null);
     world.run(SOON);
     assertThat(giver.hearsWithin(SOON)).isTrue();
     assertThat(asker.hearsWithin(SOON)).isTrue();
@@ -138,5 +150,38 @@ class WitnessLinksTest {
     }
     assertThat(asker.hearsWithin(SOON)).isTrue();
     assertThat(asker.shown).containsExactlyInAnyOrder(receipt("a", 2, 5), receipt("c", 3, 1));
+  }
+
+  @Test
+  void aConsultationEndsOnceOneWitnessHasTheReceipt() {
+    logical.pause();
+    giver.newest.set(receipt("a", 1, 1));
+    assertThat(giver.consultsWithin(SOON)).isTrue();
+    assertThat(giver.shown).containsExactly(receipt("a", 1, 1));
+  }
+
+  @Test
+  void silentWitnessesHoldUpOneConsultationAndCountAgainOnceTheyWake() {
+    logical.pause();
+    chassis.pause();
+    assertThat(giver.consultsWithin(Duration.ofMillis(1300))).isFalse();
+    world.run(Duration.ofMillis(300));
+    assertThat(giver.consultsWithin(SOON)).isTrue();
+    chassis.resume();
+    world.run(Duration.ofMillis(200));
+    giver.newest.set(receipt("a", 1, 1));
+    assertThat(giver.consultsWithin(SOON)).isTrue();
+    assertThat(giver.shown).containsExactly(receipt("a", 1, 1));
+  }
+
+  /** A machine that has resumed and written on would replace the receipt that refutes it. */
+  @Test
+  void aNewLinkIsGivenNothingBeforeItsFirstAnswerIsJudged() {
+    giver.judges = false;
+    assertThat(giver.hearsWithin(SOON)).isTrue();
+    giver.give(receipt("a", 1, 1));
+    world.run(Duration.ofSeconds(1));
+    assertThat(asker.hearsWithin(SOON)).isTrue();
+    assertThat(asker.shown).isEmpty();
   }
 }

@@ -1,0 +1,120 @@
+package dev.tern.node.receipt;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a witness's {@link Receipts} across its restarts. All work is on a thread of its own, so a
+ * disk that fails or hangs holds up nothing. New receipts are written at once, and synced soon. The
+ * file has two halves, and that which was synced last is left alone, so a loss of power spares one.
+ */
+final class ReceiptFile {
+  private static final Logger LOG = LoggerFactory.getLogger(ReceiptFile.class);
+  private static final int HALF_BYTES = 16 << 10;
+  private static final long SYNC_MILLIS = 200;
+
+  private final Path path;
+  private final Receipts kept;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("receipt-file").daemon().factory());
+  private final AtomicBoolean writeQueued = new AtomicBoolean();
+  private boolean syncQueued;
+  private boolean failing;
+  private int half;
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  ReceiptFile(Path folder, Receipts kept) {
+    this.path = folder.toAbsolutePath().resolve("receipts");
+    this.kept = kept;
+  }
+
+  /** Adds what the file has to the receipts. Call it first. */
+  CompletableFuture<Void> load() {
+    return CompletableFuture.runAsync(() -> attempt(this::read), thread);
+  }
+
+  void saveSoon() {
+    if (!writeQueued.getAndSet(true)) {
+      thread.execute(() -> attempt(this::write));
+    }
+  }
+
+  private void read() throws IOException {
+    if (!Files.exists(path)) {
+      Path folder = Files.createDirectories(path.resolveSibling(""));
+      Files.write(path, new byte[2 * HALF_BYTES]);
+      force(folder);
+    }
+    ByteBuf file = Unpooled.wrappedBuffer(Arrays.copyOf(Files.readAllBytes(path), 2 * HALF_BYTES));
+    readHalf(file.readSlice(HALF_BYTES));
+    half = readHalf(file) ? 0 : 1;
+  }
+
+  /** Says whether it had any news. */
+  private boolean readHalf(ByteBuf in) {
+    boolean news = false;
+    try {
+      while (in.isReadable()) {
+        news |= kept.add(Receipt.read(in));
+      }
+    } catch (RuntimeException _) {
+      // Each receipt is sealed, and they end where one is not.
+    }
+    return news;
+  }
+
+  private void write() throws IOException {
+    writeQueued.set(false);
+    byte[] bytes = Wire.toBytes(out -> kept.all().reversed().forEach(each -> each.write(out)));
+    try (var file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.wrap(bytes), (long) half * HALF_BYTES);
+    }
+    if (!syncQueued) {
+      syncQueued = true;
+      var _ = thread.schedule(() -> attempt(this::sync), SYNC_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void sync() throws IOException {
+    syncQueued = false;
+    force(path);
+    half = 1 - half;
+    failing = false;
+  }
+
+  private static void force(Path path) throws IOException {
+    try (var file = FileChannel.open(path)) {
+      file.force(false);
+    }
+  }
+
+  private void attempt(Step step) {
+    try {
+      step.run();
+    } catch (IOException e) {
+      if (!failing) {
+        LOG.warn("cannot keep receipts in {}, so a restart loses them: {}", path, e.toString());
+      }
+      failing = true;
+    }
+  }
+}

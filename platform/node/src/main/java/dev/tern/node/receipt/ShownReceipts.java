@@ -1,0 +1,26 @@
+package dev.tern.node.receipt;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/**
+ * What a witness shows when it is asked.
+ *
+ * @param inputs the input controllers in its cluster file
+ * @param restarted whether it has been given no receipt since it started
+ */
+public record ShownReceipts(List<Receipt> receipts, List<String> inputs, boolean restarted) {
+  void write(ByteBuf out) {
+    Wire.writeList(out, receipts, (to, each) -> each.write(to));
+    Wire.writeList(out, inputs, Wire::writeString);
+    out.writeBoolean(restarted);
+  }
+
+  static ShownReceipts read(ByteBuf in) {
+    return new ShownReceipts(
+        Wire.readList(in, Receipt::read),
+        Wire.readList(in, Wire::readString),
+        in.isReadable() && in.readBoolean());
+  }
+}

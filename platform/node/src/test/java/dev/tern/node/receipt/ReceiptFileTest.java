@@ -1,0 +1,49 @@
+package dev.tern.node.receipt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.Wire;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReceiptFileTest {
+  private static final Receipt RECEIPT = Receipt.of(1, "a", false, 2, 3, 4, 5);
+
+  @TempDir Path folder;
+
+  private List<Receipt> afterRestart() {
+    var kept = new Receipts();
+    new ReceiptFile(folder, kept).load().join();
+    return kept.all();
+  }
+
+  @Test
+  void aReceiptOutlivesItsProcessAndDamageMakesNoneUp() throws IOException {
+    var kept = new Receipts();
+    var file = new ReceiptFile(folder, kept);
+    file.load().join();
+    kept.add(RECEIPT);
+    file.saveSoon();
+    file.load().join(); // It takes its turn after the write.
+    assertThat(afterRestart()).containsExactly(RECEIPT);
+
+    Path path = folder.resolve("receipts");
+    byte[] sound = Files.readAllBytes(path);
+    for (int position = 0; position < Wire.toBytes(RECEIPT::write).length; position++) {
+      byte[] damaged = sound.clone();
+      damaged[position] ^= (byte) 0x80;
+      Files.write(path, damaged);
+      assertThat(afterRestart()).isSubsetOf(RECEIPT);
+    }
+  }
+
+  @Test
+  void aFolderThatCannotBeMadeStopsNothing() throws IOException {
+    folder = Files.createFile(folder.resolve("file"));
+    assertThat(afterRestart()).isEmpty();
+  }
+}
