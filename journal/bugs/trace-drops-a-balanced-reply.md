@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The traced reply went back to the request's source MAC. A balanced frame comes from the gateway's, but a guest answers by its own routes.
 
-**Fix.** Every traced reply asks for its next hop, as the request does.
+**Fix.** A balanced reply asks for its next hop, as the request does. At first every reply did, but the packet model's guests answer a frame with a chosen `dst_mac` by the way that it came.
 
 **Test.** `BalancerTraceTest.aMemberAnswersANeighbourWithNoRouter` fails without the fix.

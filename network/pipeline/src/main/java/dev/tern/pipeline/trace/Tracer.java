@@ -193,7 +193,8 @@ public final class Tracer {
                 : "the router answers the ping";
         return new Trace(Trace.ANSWERED, null, answer, steps, null);
       }
-      return delivered(to, new Story().reply(to, exit.packet().reply(REPLY_TTL)));
+      boolean balanced = steps.stream().anyMatch(step -> Table.TAG.name().equals(step.table()));
+      return delivered(to, new Story().reply(to, exit.packet().reply(REPLY_TTL), balanced));
     }
 
     private Trace solicited(Port from, Packet packet) {
@@ -227,9 +228,9 @@ public final class Tracer {
       return OptionalLong.empty();
     }
 
-    /** A guest answers by its own routes, whichever MAC the request came from. */
-    private Trace reply(Port from, Packet packet) {
-      if (from.address(packet.destination().family()) != null) {
+    /** A balanced request comes from the gateway's MAC, even if its client is a neighbour. */
+    private Trace reply(Port from, Packet packet, boolean balanced) {
+      if (balanced) {
         var asking = new Story();
         OptionalLong nextHop = asking.askForNextHop(from, packet.destination());
         if (nextHop.isEmpty()) {
