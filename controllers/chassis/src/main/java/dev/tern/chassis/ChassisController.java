@@ -23,9 +23,15 @@ public final class ChassisController {
    *
    * @param group the lowest among the loaded replicas, or 0
    * @param detail why it is not ready, if it cannot hear a logical shard or the input layer
+   * @param unheardLogical the logical controllers that it dials in vain
    */
   public record Status(
-      String name, boolean ready, long group, @Nullable String detail, List<ShardStatus> shards) {}
+      String name,
+      boolean ready,
+      long group,
+      @Nullable String detail,
+      List<ShardStatus> shards,
+      List<String> unheardLogical) {}
 
   /**
    * One replica on this node.
@@ -101,6 +107,6 @@ public final class ChassisController {
         shards.stream().filter(ShardStatus::loaded).mapToLong(ShardStatus::group).min().orElse(0);
     String detail = node.trouble();
     boolean ready = detail == null && shards.stream().allMatch(ShardStatus::loaded);
-    return new Status(name, ready, group, detail, shards);
+    return new Status(name, ready, group, detail, shards, node.unheardLogical());
   }
 }

@@ -336,6 +336,12 @@ final class Feeds implements Intake.Owner {
         .findFirst();
   }
 
+  /** The logical replicas to which there is no link. Any thread may call this. */
+  List<Endpoint> unheardSenders() {
+    Intake current = serving;
+    return current == null ? List.of() : current.receiver.status().unheard();
+  }
+
   private List<Integer> links() {
     Intake current = serving;
     return current == null ? List.of() : current.receiver.status().sendersConnected();

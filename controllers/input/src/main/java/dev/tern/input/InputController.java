@@ -12,6 +12,7 @@ import dev.tern.input.admission.Meter;
 import dev.tern.input.api.Api;
 import dev.tern.input.balance.DownMembers;
 import dev.tern.input.clock.Duties;
+import dev.tern.input.duty.Attendances;
 import dev.tern.input.duty.FinishedMigrations;
 import dev.tern.input.duty.GatewayFailover;
 import dev.tern.input.duty.HeapReport;
@@ -235,7 +236,7 @@ public final class InputController implements AutoCloseable {
       new GatewayFailover(configuration, installs, health).addTo(duties);
       downMembers.start(configuration, health);
       migrations.addTo(duties, configuration, waits, workers.bulk());
-      var roll = new RollCall(controllers, probes, monitor, workers.bulk());
+      var roll = new RollCall(controllers, probes, monitor, installs, workers.bulk());
       roll.addTo(duties);
       publisher.addTo(new Duties(groupsLoop));
 
@@ -258,7 +259,9 @@ public final class InputController implements AutoCloseable {
       new LagRoutes(configuration, history, waits, workers).addTo(routes);
       new ForgetRoutes(configuration, workers).addTo(routes);
       new LogRoutes(log, configuration).addTo(routes);
-      new NodeRoutes(configuration, controllers, desk, placer, workers.bulk()).addTo(routes);
+      new NodeRoutes(
+              configuration, controllers, new Attendances(health, desk), placer, workers.bulk())
+          .addTo(routes);
       new StatusRoutes(
               name,
               state,
@@ -276,8 +279,7 @@ public final class InputController implements AutoCloseable {
           new AdminRoutes(
               monitor::ready,
               () ->
-                  roll.answer(monitor.own())
-                      .putPOJO(Placer.SILENCES, desk.silences())
+                  Attendances.tell(desk, roll.answer(monitor.own()))
                       .putPOJO(ChassisInquiry.FIELD, installs.absences.heardHere()),
               host::stuckLoop);
       Tls tls = host.tls();

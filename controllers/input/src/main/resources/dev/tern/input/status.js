@@ -106,9 +106,10 @@ function showFigures(status, seconds) {
 
 function showLayers(status) {
   for (const role of ['input', 'logical', 'chassis']) {
+    const state = node => node.drained ? (node.healthy ? 'drained' : `${node.state}, drained`) : node.state;
     fill($(role), ...status.nodes.filter(node => node.role === role).map(node => row(
       node.healthy ? 'good' : node.state === 'unreachable' ? 'bad' : 'warn', node.name,
-      status.zones.length > 1 && node.zone ? `${node.state} · ${node.zone}` : node.state,
+      status.zones.length > 1 && node.zone ? `${state(node)} · ${node.zone}` : state(node),
       node.lag === undefined ? '' : `${count(node.lag, 'group')} behind`, node.detail)));
   }
 }
@@ -134,7 +135,10 @@ function showSpread({survives, zones, shards}) {
     zone.controllers && !zone.serving ? 'bad' : zone.serving < zone.controllers || zone.lagging ? 'warn' : 'good', zone.name,
     '', vital.has(zone.name) ? `needed for ${vital.get(zone.name)}` : '', [
       zone.controllers && `${number(zone.serving)} of ${count(zone.controllers, 'controller')} serving`,
-      zone.switches && `${count(zone.switches, 'switch', 'switches')}, ${zone.lagging ? number(zone.lagging) : 'none'} lagging`,
+      zone.switches && `${count(zone.switches, 'switch', 'switches')}, ${[
+        zone.lagging > zone.unknown && `${number(zone.lagging - zone.unknown)} lagging`,
+        zone.unknown && `nothing known of ${number(zone.unknown)}`,
+      ].filter(Boolean).join(', ') || 'none lagging'}`,
     ].filter(Boolean).join(' · '))));
   const serving = shard => shard.replicas.filter(each => each.serving).length;
   const tally = (replicas, words) => {
@@ -310,6 +314,8 @@ function fail(error) {
   say('bad', error.status ? error.message : 'This input controller is not answering. Retrying.');
   showAdvice([], others);
   showLevel(false);
+  showSpread({survives: {summary: 'Not known.', fatal: []}, zones: [], shards: []});
+  write($('shard-count'), 'Who runs each shard is not known');
   showNoGroup('Not known.');
   if (chosen !== undefined && !lagging.has(chosen)) showChosen();
 }

@@ -10,6 +10,7 @@ import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapPost;
 import dev.tern.node.map.Readiness;
 import dev.tern.node.map.ShardMap;
+import dev.tern.node.map.Work;
 import dev.tern.stream.StreamPort;
 import dev.tern.universal.ChassisRecord;
 import java.util.LinkedHashMap;
@@ -140,14 +141,21 @@ public final class LogicalController {
   }
 
   private Readiness readiness() {
-    return new Readiness(
-        mapNumber,
+    Set<Integer> loaded =
         status().shards().stream()
             .filter(shard -> shard.loaded() && shard.inputsConnected() > 0)
             .map(ShardStatus::shard)
-            .collect(Collectors.toSet()),
+            .collect(Collectors.toSet());
+    Work work =
+        replicas.values().stream().anyMatch(LogicalReplica::hasReceivers)
+            ? Work.DELIVERING
+            : Work.BLOCKED;
+    return new Readiness(
+        mapNumber,
+        loaded,
         Set.of(),
-        ChassisRecord.RULES_VERSION);
+        ChassisRecord.RULES_VERSION,
+        loaded.isEmpty() ? Work.UNKNOWN : work);
   }
 
   private Map<Integer, Float> busy() {

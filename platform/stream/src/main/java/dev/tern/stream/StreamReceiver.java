@@ -32,8 +32,10 @@ public final class StreamReceiver {
    *
    * @param group the last group released
    * @param sendersConnected for each stream, how many of its senders have a link
+   * @param unheard the senders that have none
    */
-  public record Status(boolean loaded, long group, List<Integer> sendersConnected) {}
+  public record Status(
+      boolean loaded, long group, List<Integer> sendersConnected, List<Endpoint> unheard) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(StreamReceiver.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -53,7 +55,7 @@ public final class StreamReceiver {
   private @Nullable Position released;
 
   private boolean drainQueued;
-  private volatile Status status = new Status(false, 0, List.of());
+  private volatile Status status = new Status(false, 0, List.of(), List.of());
 
   /** For one logical shard. */
   public StreamReceiver(
@@ -190,7 +192,8 @@ public final class StreamReceiver {
         new Status(
             released != null,
             released == null ? 0 : released.group(),
-            streams.stream().map(Subscription::connectedSenders).toList());
+            streams.stream().map(Subscription::connectedSenders).toList(),
+            streams.stream().flatMap(Subscription::unheardSenders).toList());
   }
 
   private void reload(String reason) {

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -472,6 +473,10 @@ final class Subscription {
       senders.forEach(this::subscribe);
     }
     return full;
+  }
+
+  Stream<Endpoint> unheardSenders() {
+    return senders.stream().filter(sender -> !sender.heard()).map(sender -> sender.endpoint);
   }
 
   int connectedSenders() {

@@ -28,6 +28,19 @@ public record LocalNodes(LocalCluster cluster, Chaos chaos, NodeCalls calls) {
     return node;
   }
 
+  /** Notes the zone that the cluster has given a controller. */
+  public void setZone(String name, String zone) {
+    cluster.update(
+        manifest ->
+            manifest.withNodes(
+                manifest.nodes().stream()
+                    .map(it -> it.name().equals(name) ? it.withZone(zone) : it)
+                    .toList()));
+    if (!Resize.hasOldTier(cluster)) {
+      refile();
+    }
+  }
+
   /** Drains the controllers, and then stops them for good. */
   public void remove(List<Node> nodes, Duration limit) {
     requireOneTier();

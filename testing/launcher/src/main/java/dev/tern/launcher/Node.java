@@ -29,6 +29,10 @@ public record Node(
     return new Node(name, role, zone, newPid, host, port, data, output, log, command);
   }
 
+  Node withZone(String newZone) {
+    return new Node(name, role, newZone, pid, host, port, data, output, log, command);
+  }
+
   public Node withCommand(List<String> newCommand) {
     return new Node(name, role, zone, pid, host, port, data, output, log, newCommand);
   }

@@ -16,7 +16,15 @@ public record NodeEntries(String text, Role role) {
 
   private record Entry(String name, int from, int to) {}
 
+  /** Adds the node, or replaces the entry of its name. */
   public String with(Member node) {
+    for (Entry old : entries()) {
+      if (old.name.equals(node.name())) {
+        return text.substring(0, old.from)
+            + Json.MAPPER.writeValueAsString(node)
+            + text.substring(old.to);
+      }
+    }
     Entry last = entries().getLast();
     String indent =
         text.substring(text.substring(0, last.from).stripTrailing().length(), last.from);

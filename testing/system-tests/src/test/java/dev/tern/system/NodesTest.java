@@ -83,6 +83,9 @@ class NodesTest {
             }
             run.mend(cluster.select("logical-2"));
           });
+      cluster.cli("node", "add", "logical-3", "--zone=east", "--cluster=" + file).ok();
+      assertThat(ClusterFile.read(file).member("logical-3").zone()).isEqualTo("east");
+      assertThat(cluster.cli("status").out()).containsPattern("logical-2 +logical +drained +- +- ");
       assertThat(file).content().startsWith("// Ours.");
       assertThat(ClusterFile.read(file).logical())
           .map(Member::name)

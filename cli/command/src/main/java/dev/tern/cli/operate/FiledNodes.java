@@ -83,6 +83,13 @@ final class FiledNodes {
             name);
   }
 
+  void setZone(Role role, String name, String zone) {
+    Member at = present.stream().filter(it -> it.name().equals(name)).findFirst().orElseThrow();
+    Deployment.edit(
+        path,
+        text -> new NodeEntries(text, role).with(new Member(name, at.host(), at.port(), zone)));
+  }
+
   private String nextName(Role role) {
     return role
         + "-"

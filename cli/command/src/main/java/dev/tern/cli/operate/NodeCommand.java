@@ -161,6 +161,9 @@ public final class NodeCommand {
       if (known.isPresent() && host == null) {
         Member at = FiledNodes.member(known.get());
         calls.add(new Member(at.name(), at.host(), at.port(), zone), role);
+        if (zone != null) {
+          fileZone(calls, local, at.name(), role, zone);
+        }
       } else if (local.isPresent() && host == null) {
         local.get().add(role, name, zone);
       } else if (local.isPresent()) {
@@ -169,6 +172,21 @@ public final class NodeCommand {
         throw new IllegalArgumentException("a new node needs a --host");
       } else {
         output.err().println(filed(calls).add(role, name, host, zone));
+      }
+    }
+
+    /** A restore begins with the cluster file's zones. */
+    private void fileZone(
+        NodeCalls calls, Optional<LocalNodes> local, String name, Role role, String given) {
+      if (local.isPresent()) {
+        local.get().setZone(name, given);
+      } else if (file != null || Files.exists(client.dir.path().resolve(Deployment.FILE))) {
+        filed(calls).setZone(role, name, given);
+      } else {
+        output
+            .err()
+            .printf(
+                "Give %s this zone in the cluster file too, or a restore will forget it.%n", name);
       }
     }
 

@@ -86,14 +86,15 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static void printShards(JsonNode status, PrintWriter out) {
-    var zones = new TextTable("ZONE", "CONTROLLERS", "SERVING", "SWITCHES", "LAGGING");
+    var zones = new TextTable("ZONE", "CONTROLLERS", "SERVING", "SWITCHES", "LAGGING", "UNKNOWN");
     for (JsonNode zone : status.path("zones")) {
       zones.row(
           cell(zone, "name"),
           cell(zone, "controllers"),
           cell(zone, "serving"),
           cell(zone, "switches"),
-          cell(zone, "lagging"));
+          Integer.toString(zone.path("lagging").asInt() - zone.path("unknown").asInt(0)),
+          cell(zone, "unknown"));
     }
     zones.print(out);
     out.println();
@@ -118,7 +119,7 @@ public final class StatusCommand implements Callable<Integer> {
       nodes.row(
           cell(node, "name"),
           cell(node, "role"),
-          cell(node, "state"),
+          state(node),
           cell(node, "group"),
           cell(node, "lag"),
           cell(node, "zone"),
@@ -158,6 +159,13 @@ public final class StatusCommand implements Callable<Integer> {
     if (lagging.size() > MOST_SWITCHES_SHOWN) {
       out.println("and " + (lagging.size() - MOST_SWITCHES_SHOWN) + " more; -o json lists them");
     }
+  }
+
+  private static String state(JsonNode node) {
+    if (!node.path("drained").asBoolean(false)) {
+      return cell(node, "state");
+    }
+    return node.path("healthy").asBoolean() ? "drained" : cell(node, "state") + ", drained";
   }
 
   private static String lag(JsonNode status, JsonNode lagging) {

@@ -9,19 +9,27 @@ import dev.tern.input.health.Monitor;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Member;
 import dev.tern.node.http.AdminRoutes;
+import dev.tern.node.map.Attendance;
+import dev.tern.node.map.ShardMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Raises the {@link FeatureLevel} of an upgraded cluster, by a command in the log. An older input
  * controller would stop at that command, and an older lower layer would compile the new records its
  * own way. So the leader waits until every other member, and every logical and chassis controller
- * in the map, says in {@code /status} that it knows the level. One thread calls {@link #advance}.
+ * in the map, says in {@code /status} that it knows the level. It does not wait for a lost node of
+ * a tier that does, since an older release could not work in that tier. One thread calls {@link
+ * #advance}.
  */
 public final class LevelRollout {
   private static final Logger LOG = LoggerFactory.getLogger(LevelRollout.class);
@@ -29,6 +37,7 @@ public final class LevelRollout {
   private final ClusterHealth health;
   private final Function<Command, CompletableFuture<?>> submit;
   private CompletableFuture<?> underWay = completedFuture(true);
+  private final Map<String, Long> silentSince = new ConcurrentHashMap<>();
   private volatile List<String> awaited = List.of();
 
   public LevelRollout(ClusterHealth health, Function<Command, CompletableFuture<?>> submit) {
@@ -52,25 +61,36 @@ public final class LevelRollout {
           Stream.concat(members.stream(), health.controllers().lower().stream().map(Member::name))
               .filter(name -> !name.equals(own.leader()))
               .toList();
-      var able = others.stream().map(this::knowsTop).toList();
+      Map<String, JsonNode> answers = new ConcurrentHashMap<>();
       underWay =
-          CompletableFuture.allOf(able.toArray(CompletableFuture[]::new))
-              .thenApply(
-                  _ ->
-                      others.stream()
-                          .filter(name -> !able.get(others.indexOf(name)).join())
-                          .toList())
-              .thenCompose(this::raiseUnless);
+          CompletableFuture.allOf(
+                  others.stream()
+                      .map(
+                          name ->
+                              health
+                                  .statusOf(name)
+                                  .thenAccept(said -> said.ifPresent(it -> answers.put(name, it))))
+                      .toArray(CompletableFuture[]::new))
+              .thenCompose(_ -> raiseUnless(unable(others, answers)));
     }
   }
 
-  private CompletableFuture<Boolean> knowsTop(String name) {
-    return health
-        .statusOf(name)
-        .thenApply(
-            status ->
-                status.isPresent()
-                    && status.get().path(AdminRoutes.TOP_LEVEL).asInt(0) >= FeatureLevel.TOP);
+  private List<String> unable(List<String> asked, Map<String, JsonNode> answers) {
+    long now = health.nanoTime();
+    asked.forEach(name -> silentSince.putIfAbsent(name, now));
+    silentSince.keySet().removeAll(answers.keySet());
+    Predicate<String> knowsTop =
+        name ->
+            answers.containsKey(name)
+                && answers.get(name).path(AdminRoutes.TOP_LEVEL).asInt(0) >= FeatureLevel.TOP;
+    ShardMap map = health.controllers().map();
+    boolean tierIsNew = map.inEachLayer(knowsTop);
+    Predicate<String> lost =
+        name ->
+            tierIsNew
+                && map.node(name).isPresent()
+                && now - silentSince.getOrDefault(name, now) >= Attendance.LOST_NANOS;
+    return asked.stream().filter(knowsTop.or(lost).negate()).toList();
   }
 
   private CompletableFuture<?> raiseUnless(List<String> unable) {

@@ -16,27 +16,20 @@ import dev.tern.node.map.MapDesk;
 import dev.tern.node.map.Planner;
 import dev.tern.node.map.ShardMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Logs the first map and each that the {@link Planner} makes, and has the desk hand them out. A
- * node counts as silent only for as long as no input controller that is in touch has heard it. One
+ * node counts as silent only for as long as no input controller has heard it, and most say so. One
  * thread calls {@link #tick}.
  */
 public final class Placer {
-  /** The member of an input controller's {@code /status} that gives {@link MapDesk#silences}. */
-  public static final String SILENCES = "last_heard_ms";
-
   static final long TICK_NANOS = MILLISECONDS.toNanos(100);
 
   private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
@@ -45,6 +38,7 @@ public final class Placer {
   private final ClusterHealth health;
   private final Controllers controllers;
   private final MapDesk desk;
+  private final Attendances attendances;
   private final ShardMap filed;
   private final BooleanSupplier mayLog;
   private final Function<ShardMap, CompletableFuture<Boolean>> log;
@@ -67,6 +61,7 @@ public final class Placer {
     this.desk = desk;
     this.mayLog = mayLog;
     this.log = log;
+    attendances = new Attendances(health, desk);
     controllers = health.controllers();
     filed = ShardMap.of(controllers.file());
   }
@@ -94,13 +89,19 @@ public final class Placer {
     boolean leads = controllers.self().equals(controllers.leader().get());
     desk.offer(
         number == 0 ? null : map, leads && mayLog.getAsBoolean(), controllers.voters().get());
-    boolean missing = missesHolder(map);
-    boolean pressing = missing || number == 0 || Stream.of(Layer.values()).anyMatch(map::moving);
+    boolean pressing =
+        missesHolder(map) || number == 0 || Stream.of(Layer.values()).anyMatch(map::moving);
     if ((++ticks % CALM_TICKS != 0 && !pressing) || !underWay.isDone() || !mayLog.getAsBoolean()) {
       return;
     }
-    if ((leads && missing) || !next(map, desk::attendance).equals(map)) {
-      underWay = health.ifOnDuty(() -> attendances(map).thenCompose(seen -> propose(map, seen)));
+    if ((leads && attendances.inDoubt(map)) || !next(map, desk::attendance).equals(map)) {
+      underWay =
+          health.ifOnDuty(
+              () ->
+                  attendances
+                      .ask(map)
+                      .thenCompose(
+                          seen -> propose(map, seen.map(it -> next(map, it)).orElse(map))));
     }
   }
 
@@ -112,37 +113,16 @@ public final class Placer {
   }
 
   /** Whether every node that is heard does what the map says, and no better map is due. */
-  public boolean settled(ShardMap map) {
+  public boolean settled(ShardMap map, Function<String, Attendance> seen) {
     return Stream.of(Layer.values()).noneMatch(map::moving)
-        && map.nodes().stream().allMatch(node -> follows(map, node))
-        && next(map, desk::attendance).equals(map);
+        && map.nodes().stream().allMatch(node -> follows(map, node, seen.apply(node.name())))
+        && next(map, seen).equals(map);
   }
 
-  private boolean follows(ShardMap map, ShardMap.Node node) {
-    Attendance seen = desk.attendance(node.name());
+  private static boolean follows(ShardMap map, ShardMap.Node node, Attendance seen) {
     return !seen.heard()
         || (seen.readiness().map() == map.number()
             && seen.readiness().loaded().containsAll(map.held(node.layer(), node.name())));
-  }
-
-  private CompletableFuture<Function<String, Attendance>> attendances(ShardMap map) {
-    Map<String, Long> elsewhere = new ConcurrentHashMap<>();
-    boolean hearsAll = map.nodes().stream().allMatch(it -> desk.attendance(it.name()).heard());
-    return CompletableFuture.allOf(
-            controllers.voters().get().stream()
-                .filter(peer -> !hearsAll && !peer.name().equals(controllers.self()))
-                .map(peer -> health.statusOf(peer.name()))
-                .map(asked -> asked.thenAccept(said -> said.ifPresent(it -> note(it, elsewhere))))
-                .toArray(CompletableFuture[]::new))
-        .thenApply(_ -> name -> desk.attendance(name, elsewhere.get(name)));
-  }
-
-  private static void note(JsonNode status, Map<String, Long> silentNanos) {
-    status
-        .path(SILENCES)
-        .forEachEntry(
-            (name, millis) ->
-                silentNanos.merge(name, MILLISECONDS.toNanos(millis.asLong()), Math::min));
   }
 
   /**
@@ -152,18 +132,30 @@ public final class Placer {
   private ShardMap next(ShardMap map, Function<String, Attendance> seen) {
     boolean replaced =
         !map.isTierOf(filed)
-            && !inEachLayer(map, name -> desk.knows(name) && !seen.apply(name).gone());
-    if ((map.number() == 0 || replaced) && inEachLayer(filed, name -> seen.apply(name).heard())) {
-      return filed.numbered(map.number() + 1);
+            && !map.inEachLayer(name -> desk.knows(name) && !seen.apply(name).gone());
+    if ((map.number() == 0 || replaced) && filed.inEachLayer(name -> seen.apply(name).heard())) {
+      return filed.replacing(map);
+    }
+    List<ShardMap.Node> forgotten = forgotten(map);
+    if (!forgotten.isEmpty()) {
+      return map.with(forgotten.getFirst()).numbered(map.number() + 1);
     }
     double[] costs =
         IntStream.range(0, map.logical().size()).mapToDouble(it -> cost(map, it)).toArray();
     return map.number() == 0 ? map : Planner.next(map, ageNanos, seen, shard -> costs[shard]);
   }
 
-  private static boolean inEachLayer(ShardMap map, Predicate<String> some) {
-    return Stream.of(Layer.values())
-        .allMatch(layer -> map.nodes(layer).stream().map(ShardMap.Node::name).anyMatch(some));
+  /**
+   * The file's nodes that run, and of which the map knows nothing, as if it is from an old disk.
+   */
+  private List<ShardMap.Node> forgotten(ShardMap map) {
+    return filed.nodes().stream()
+        .filter(it -> map.node(it.name()).isEmpty() && !map.removed().contains(it.name()))
+        .filter(
+            it ->
+                map.isTierOf(filed)
+                    && desk.callers().stream().anyMatch(caller -> caller.name().equals(it.name())))
+        .toList();
   }
 
   private double cost(ShardMap map, int shard) {
@@ -174,8 +166,7 @@ public final class Placer {
             .orElse(0);
   }
 
-  private CompletableFuture<?> propose(ShardMap map, Function<String, Attendance> seen) {
-    ShardMap next = next(map, seen);
+  private CompletableFuture<?> propose(ShardMap map, ShardMap next) {
     return next.equals(map)
         ? completedFuture(false)
         : log.apply(next)
@@ -192,7 +183,8 @@ public final class Placer {
       return List.of("the nodes of the cluster file");
     }
     return next.nodes().stream()
-        .filter(node -> !share(map, node).equals(share(next, node)))
+        .filter(
+            node -> map.node(node.name()).isEmpty() || !share(map, node).equals(share(next, node)))
         .map(node -> node.name() + share(next, node))
         .toList();
   }

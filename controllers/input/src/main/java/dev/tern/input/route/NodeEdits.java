@@ -11,6 +11,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -90,13 +91,15 @@ record NodeEdits(ShardMap map, ClusterFile file, List<Member> inputs) {
     return next;
   }
 
-  ShardMap drain(String name) {
+  /** A node that runs cannot leave its shards to lost ones. */
+  ShardMap drain(String name, Predicate<String> lost) {
     Node node = named(name);
     ShardMap next = map.with(node.draining(true));
     require(
-        !next.nodes(node.layer()).stream().allMatch(Node::draining),
+        next.nodes(node.layer()).stream()
+            .anyMatch(it -> !it.draining() && (lost.test(name) || !lost.test(it.name()))),
         409,
-        "no other " + node.layer() + " controller could take its shards; add one first");
+        "no other " + node.layer() + " controller could take its shards; start or add one first");
     return next;
   }
 
@@ -106,7 +109,7 @@ record NodeEdits(ShardMap map, ClusterFile file, List<Member> inputs) {
         Stream.of(Layer.values()).allMatch(layer -> map.wanted(layer, name).isEmpty()),
         409,
         name + " still has shards; drain it first");
-    return map.node(name).isEmpty() ? map : drain(name).without(name);
+    return map.node(name).isEmpty() ? map : drain(name, _ -> false).without(name);
   }
 
   private Node named(String name) {

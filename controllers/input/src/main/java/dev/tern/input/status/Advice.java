@@ -67,6 +67,11 @@ final class Advice {
               + stalled
               + " can reach the layer above and the input controllers, with the same release and cluster file.");
     }
+    String drained = names(nodes, node -> node.drained() && node.healthy());
+    if (!drained.isEmpty() && lacksShard && !replaced) {
+      advice.add(
+          "A drained controller takes no shard. 'tern node add' takes back " + drained + ".");
+    }
     if (unwitnessed && !lacksShard) {
       advice.add(
           "Let the input controllers reach port + 3 of the logical and chassis controllers. Until then, those cannot keep a log that has gone back from leading.");

@@ -1,5 +1,8 @@
 package dev.tern.input.status;
 
+import dev.tern.confirm.Installs;
+import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.input.admission.ChassisProgress;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.Controllers;
 import dev.tern.input.health.Monitor;
@@ -7,6 +10,7 @@ import dev.tern.input.health.NodeProbes;
 import dev.tern.input.http.InputMetrics;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
+import dev.tern.node.map.ShardMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +24,14 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Asks every controller how it stands: for the status, and now and then for the gauges. */
 public record RollCall(
-    Controllers controllers, NodeProbes probes, Monitor monitor, Executor worker) {
+    Controllers controllers,
+    NodeProbes probes,
+    Monitor monitor,
+    Installs installs,
+    Executor worker) {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   public void addTo(Duties duties) {
-    Stream.of(Survival.Kind.values())
-        .forEach(kind -> InputMetrics.FATAL_LOSSES.initLabelValues(kind.toString()));
     duties.every(PERIOD_NANOS, this::measure);
   }
 
@@ -76,21 +82,39 @@ public record RollCall(
         reports);
   }
 
+  /** Whether a release that the map lacks has the switches. The map's tier takes none back. */
+  boolean superseded(InstallStatus heard) {
+    ShardMap map = controllers.map();
+    var newer = new ChassisProgress(heard.reporters()).newerRelease().reporters();
+    return newer.isEmpty()
+        ? heard.anyOrphaned()
+        : newer.stream().allMatch(it -> map.node(it.node()).isEmpty());
+  }
+
+  /** A gauge that is not known has no value, since alerts take the least of all members. */
   private void measure() {
+    var asked = new CompletableFuture<InstallStatus>();
+    installs.status(0, asked::complete);
     List<Member> inputs = controllers.inputs();
     var _ =
         ask(inputs)
-            .thenAccept(
-                reports -> {
+            .thenAcceptBothAsync(
+                asked,
+                (reports, heard) -> {
                   reports.put(controllers.self(), answer(monitor.own()));
                   Spread spread = spread(inputs, reports);
                   Survival survival = Survival.of(spread);
                   InputMetrics.ZONES.set(Survival.Kind.ZONE.divide(spread).size());
+                  if (superseded(heard)) {
+                    InputMetrics.FATAL_LOSSES.clear();
+                    return;
+                  }
                   for (Survival.Kind kind : Survival.Kind.values()) {
                     InputMetrics.FATAL_LOSSES
                         .labelValues(kind.toString())
                         .set((double) survival.fatal(kind));
                   }
-                });
+                },
+                worker);
   }
 }

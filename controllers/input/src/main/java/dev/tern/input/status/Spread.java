@@ -27,8 +27,15 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
    * One controller.
    *
    * @param inTouch the voters that it hears, or none if it does not say
+   * @param unheard the logical controllers that a chassis controller dials in vain
    */
-  record Place(String name, String host, String zone, boolean serving, List<String> inTouch) {
+  record Place(
+      String name,
+      String host,
+      String zone,
+      boolean serving,
+      List<String> inTouch,
+      List<String> unheard) {
     boolean hears(Place other) {
       return inTouch.isEmpty() || inTouch.contains(other.name);
     }
@@ -83,12 +90,20 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
             .orElse(node)
             .zoneOrHost();
     String zone = report == null ? filed : report.path(ZONE).stringValue(filed);
-    List<String> inTouch =
-        Stream.ofNullable(report)
-            .flatMap(it -> it.path("in_touch").valueStream())
-            .map(JsonNode::asString)
-            .toList();
-    return new Place(node.name(), node.host(), zone, serves(report), inTouch);
+    return new Place(
+        node.name(),
+        node.host(),
+        zone,
+        serves(report),
+        names(report, "in_touch"),
+        names(report, "unheard_logical"));
+  }
+
+  private static List<String> names(@Nullable JsonNode report, String field) {
+    return Stream.ofNullable(report)
+        .flatMap(it -> it.path(field).valueStream())
+        .map(JsonNode::asString)
+        .toList();
   }
 
   private static boolean serves(@Nullable JsonNode report) {
@@ -169,10 +184,25 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
         .anyMatch(backers -> 2 * backers > voters.size());
   }
 
-  /** Whether every shard has a replica that serves, and is among those that are left. */
+  /**
+   * Whether every shard has a replica that serves, is among those that are left, and hears such a
+   * replica of each logical shard.
+   */
   boolean installs(Predicate<String> left) {
+    List<String> starved =
+        places.stream()
+            .filter(
+                place ->
+                    !place.unheard.isEmpty()
+                        && !staffed(left.and(node -> !place.unheard.contains(node))))
+            .map(Place::name)
+            .toList();
+    return staffed(left.and(node -> !starved.contains(node)));
+  }
+
+  private boolean staffed(Predicate<String> counts) {
     return shards.stream()
         .allMatch(
-            shard -> shard.replicas.stream().anyMatch(it -> it.serving && left.test(it.node)));
+            shard -> shard.replicas.stream().anyMatch(it -> it.serving && counts.test(it.node)));
   }
 }

@@ -76,6 +76,7 @@ public record StatusRoutes(
       @Nullable String zone,
       String state,
       boolean healthy,
+      boolean drained,
       @Nullable Long group,
       @Nullable Long lag,
       @Nullable String detail,
@@ -149,7 +150,8 @@ public record StatusRoutes(
         .forEach(it -> nodes.add(node(it, "input", spread, reports, from)));
     for (String voter : monitor.members()) {
       if (inputs.stream().noneMatch(input -> input.name().equals(voter))) {
-        nodes.add(new Node(voter, "input", null, "unreachable", false, null, null, null, null));
+        nodes.add(
+            new Node(voter, "input", null, "unreachable", false, false, null, null, null, null));
       }
     }
     return nodes;
@@ -216,7 +218,7 @@ public record StatusRoutes(
     boolean replaced = lacksShard && anotherTierWorks && !stranded;
     List<Lagging> lagging =
         switches.lagging(overdue, committed, Math.max(installed, heard.installed()));
-    Survival survival = Survival.of(spread);
+    Survival survival = replaced || roll.superseded(heard) ? Survival.UNKNOWN : Survival.of(spread);
     List<String> advice =
         new ArrayList<>(Advice.on(nodes, outage, lacksShard, replaced, monitor.unwitnessed()));
     Advice.onZones(spread, survival).ifPresent(advice::add);
@@ -237,9 +239,9 @@ public record StatusRoutes(
         advice,
         survival,
         ZoneStatus.of(
-            spread.places().stream(),
+            spread.places().stream().filter(it -> !roll.controllers().map().drained(it.name())),
             configuration.switches(),
-            lagging.stream().map(Lagging::name).collect(Collectors.toSet())),
+            lagging),
         spread.shards());
   }
 
@@ -256,18 +258,22 @@ public record StatusRoutes(
     JsonNode report = reports.get(member.name());
     String zone = spread.zoneOf(member.name());
     String page = role.equals("input") ? probes.address(member).resolve("/").toString() : null;
+    boolean drained = roll.controllers().map().drained(member.name());
     if (report == null) {
-      return new Node(member.name(), role, zone, "unreachable", false, null, null, null, page);
+      return new Node(
+          member.name(), role, zone, "unreachable", false, drained, null, null, null, page);
     }
     boolean ready = report.path("ready").asBoolean(false);
     long group = report.path("group").asLong(0);
-    boolean loaded = ready || group > 0;
+    boolean idle = report.has("shards") && report.path("shards").isEmpty();
+    boolean loaded = (ready && !idle) || group > 0;
     return new Node(
         member.name(),
         role,
         zone,
         stateIn(report),
         ready,
+        drained,
         loaded ? group : null,
         loaded ? SwitchListing.lag(configuration, newest, group) : null,
         report.path("detail").stringValue(null),

@@ -33,6 +33,16 @@ record Survival(
     String summary) {
   private static final int MOST_NAMED = 4;
 
+  /** Only the map's nodes are asked, so nothing is promised of another tier. */
+  static final Survival UNKNOWN =
+      new Survival(
+          false,
+          false,
+          false,
+          null,
+          List.of(),
+          "What it would survive is not known until the input controllers have the new tier's cluster file.");
+
   /** What can be lost. */
   enum Kind {
     CONTROLLER,

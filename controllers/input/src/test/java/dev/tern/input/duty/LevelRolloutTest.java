@@ -40,9 +40,10 @@ class LevelRolloutTest {
       Json.MAPPER.readTree("{\"ready\":true,\"group\":1,\"state\":\"follower\",\"commands\":2}");
 
   private final Map<String, JsonNode> statuses =
-      new HashMap<>(Map.of("b", NEW, "c", NEW, "logical", NEW, "chassis", NEW));
+      new HashMap<>(Map.of("b", NEW, "c", NEW, "logical", NEW, "chassis", NEW, "twin", NEW));
   private final List<String> known = new ArrayList<>(NAMES);
   private final List<Command> submitted = new ArrayList<>();
+  private long now;
   private final LevelRollout rollout =
       new LevelRollout(
           new ClusterHealth(
@@ -54,13 +55,13 @@ class LevelRolloutTest {
                       false,
                       List.of(member("a", 10)),
                       List.of(member("logical", 20)),
-                      List.of(member("chassis", 30)),
+                      List.of(member("chassis", 30), member("twin", 40)),
                       Tuning.DEFAULTS),
                   "a",
                   () -> known.stream().map(name -> member(name, 1)).toList(),
                   () -> "a"),
               member -> completedFuture(Optional.ofNullable(statuses.get(member.name()))),
-              () -> 0),
+              () -> now),
           command -> completedFuture(submitted.add(command)));
 
   @Test
@@ -77,6 +78,25 @@ class LevelRolloutTest {
 
     rollout.advance(LEADER, NAMES);
     assertThat(submitted).containsExactly(new Command.RaiseLevel(FeatureLevel.TOP));
+  }
+
+  private void advanceForAMinute() {
+    rollout.advance(LEADER, NAMES);
+    now += 60_000_000_000L;
+    rollout.advance(LEADER, NAMES);
+  }
+
+  @Test
+  void aLostNodeOfANewTierIsNotAwaitedButAMemberOrAWholeLayerIs() {
+    statuses.remove("chassis");
+    for (String node : List.of("c", "twin")) {
+      statuses.remove(node);
+      advanceForAMinute();
+      statuses.put(node, NEW);
+    }
+    assertThat(submitted).isEmpty();
+    advanceForAMinute();
+    assertThat(submitted).contains(new Command.RaiseLevel(FeatureLevel.TOP));
   }
 
   @Test

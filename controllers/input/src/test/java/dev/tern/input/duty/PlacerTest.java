@@ -9,6 +9,7 @@ import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.Controllers;
 import dev.tern.input.health.MapView;
+import dev.tern.input.http.Deadlines;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
 import dev.tern.node.Layers;
@@ -16,6 +17,7 @@ import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Tuning;
+import dev.tern.node.map.Copies;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapDesk;
 import dev.tern.node.map.MapLinks;
@@ -42,6 +44,7 @@ class PlacerTest {
   private final Map<String, MapDesk> desks = new HashMap<>();
   private final Map<String, MapPost> posts = new HashMap<>();
   private ShardMap logged;
+  private String unanswered;
   private String leader = "input-0";
 
   private static ClusterFile file(String tier, String zones) {
@@ -76,14 +79,18 @@ class PlacerTest {
     var health =
         new ClusterHealth(
             new Controllers(file, self.name(), file::inputs, () -> leader, maps),
-            peer -> completedFuture(Optional.of(status(peer))),
+            peer ->
+                completedFuture(
+                    Optional.of(status(peer)).filter(_ -> !self.name().equals(unanswered))),
             loop::nanoTime);
+    loop.execute(() -> loop.every(Deadlines.TICK, () -> health.tick(true, false)));
     new Placer(health, desk, () -> leader != null, map -> completedFuture(log(map)))
         .addTo(new Duties(loop));
   }
 
   private JsonNode status(Member input) {
-    return Json.MAPPER.valueToTree(Map.of(Placer.SILENCES, desks.get(input.name()).silences()));
+    return Attendances.tell(
+        desks.get(input.name()), Json.MAPPER.createObjectNode().put("ready", true));
   }
 
   private boolean log(ShardMap map) {
@@ -110,7 +117,11 @@ class PlacerTest {
               map ->
                   post.tell(
                       new Readiness(
-                          map.number(), map.wanted(layer, name), map.yielding(layer, name), 6)));
+                          map.number(),
+                          map.wanted(layer, name),
+                          map.yielding(layer, name),
+                          6,
+                          Work.DELIVERING)));
         });
   }
 
@@ -193,7 +204,8 @@ class PlacerTest {
 
     ShardMap.of(FILE).nodes().forEach(node -> kill(node.name()));
     world.run(ofSeconds(3));
-    assertThat(posts.get("new-chassis-0").map()).isEqualTo(ShardMap.of(next).numbered(2));
+    assertThat(posts.get("new-chassis-0").map())
+        .isEqualTo(ShardMap.of(next).replacing(ShardMap.of(FILE).numbered(1)));
   }
 
   @Test
@@ -274,5 +286,73 @@ class PlacerTest {
       world.run(ofMillis(10));
     }
     assertThat(desks.get("input-1").callers()).contains(new Member("logical-3", "logical-3", 1000));
+  }
+
+  @Test
+  void aMemberThatNoOtherAnswersEvictsNobody() {
+    unanswered = "input-0";
+    world.cut("input-0", "chassis-0");
+    world.cut("input-0", "chassis-1");
+    world.run(ofSeconds(40));
+    assertThat(logged.number()).isOne();
+  }
+
+  @Test
+  void aNodeThatOnlyTheFollowersHearIsAnHeir() {
+    world.cut("input-0", "logical-2");
+    kill("logical-0");
+    world.run(ofSeconds(35));
+    assertThat(logged.held(Layer.LOGICAL, "logical-0")).isEmpty();
+  }
+
+  @Test
+  void aMembersOwnCutsAreNoAbsencesOfTheNodes() {
+    for (int cut = 0; cut < 3; cut++) {
+      world.cut("input-0", "logical-2");
+      world.run(ofSeconds(2));
+      world.heal();
+      world.run(ofSeconds(2));
+    }
+    kill("logical-2");
+    world.run(ofSeconds(35));
+    assertThat(logged.held(Layer.LOGICAL, "logical-2")).isEmpty();
+    startNode(FILE, "logical-2");
+    world.run(ofSeconds(15));
+    assertThat(logged.held(Layer.LOGICAL, "logical-2")).isNotEmpty();
+  }
+
+  @Test
+  void aNodeThatCrashesInALoopIsReplaced() {
+    for (int crash = 0; crash < 5; crash++) {
+      kill("chassis-0");
+      world.run(ofSeconds(10));
+      startNode(FILE, "chassis-0");
+      world.run(ofSeconds(1));
+    }
+    assertThat(logged.wanted(Layer.CHASSIS, "chassis-0")).isEmpty();
+  }
+
+  @Test
+  void anOldDisksMapTakesInTheFilesNodesThatRun() {
+    ClusterFile later = FILE.with(FILE.inputs(), FILE.logical(), file("new-", "ab").chassis());
+    kill("chassis-0", "chassis-1", "chassis-2");
+    startInputs(later);
+    startTier(later);
+    world.run(ofSeconds(70));
+    assertThat(logged.chassis())
+        .flatMap(Copies::holders)
+        .containsOnly("new-chassis-0", "new-chassis-1");
+  }
+
+  @Test
+  void aMachineThatMissedAResizeDoesNotBringTheOldTierBack() {
+    aSecondTierGoesByItsFileUntilItHasReplacedTheFirst();
+    List<ShardMap.Node> present = logged.nodes();
+    startInput(FILE, FILE.member("input-0"), new MapView(FILE, () -> logged));
+    startNode(FILE, "logical-0");
+    startNode(FILE, "chassis-0");
+    kill("new-logical-0", "new-logical-1");
+    world.run(ofSeconds(5));
+    assertThat(logged.nodes()).isEqualTo(present);
   }
 }

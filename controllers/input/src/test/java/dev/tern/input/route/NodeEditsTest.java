@@ -64,11 +64,20 @@ class NodeEditsTest {
     String body = "{'role':' Chassis','host':'2001:db8::1 ','port':9,'zone':null}";
     ShardMap added = add(MAP, "new", body);
     assertThat(add(added, "new", body)).isEqualTo(added).isNotEqualTo(MAP);
-    ShardMap draining = on(added).drain("new");
-    assertThat(on(draining).drain("new")).isEqualTo(draining).isNotEqualTo(added);
+    ShardMap draining = on(added).drain("new", _ -> false);
+    assertThat(on(draining).drain("new", _ -> false)).isEqualTo(draining).isNotEqualTo(added);
     assertThat(add(draining, "new", body)).isEqualTo(added);
     assertThat(on(on(added).remove("new")).remove("new"))
         .isEqualTo(
             new ShardMap(MAP.number(), MAP.nodes(), MAP.logical(), MAP.chassis(), List.of("new")));
+  }
+
+  @Test
+  void theLastNodeThatRunsIsNotDrainedButALostOneIs() {
+    ApiException refusal =
+        catchThrowableOfType(
+            ApiException.class, () -> on(MAP).drain("chassis-0", "chassis-1"::equals));
+    assertThat(new String(refusal.response().body(), UTF_8)).contains("start or add one first");
+    assertThat(on(MAP).drain("chassis-1", _ -> true)).isNotEqualTo(MAP);
   }
 }

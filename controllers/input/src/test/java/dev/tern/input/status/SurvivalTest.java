@@ -146,4 +146,15 @@ class SurvivalTest {
                 .majorityZone())
         .isEqualTo("a");
   }
+
+  @Test
+  void aLogicalReplicaIsNoSpareForChassisControllersThatDoNotHearIt() {
+    ClusterFile cluster = cluster("abc", "ab", "ab");
+    report("chassis-1", "{'ready': true, 'unheard_logical': ['logical-1']}");
+    assertThat(Survival.of(spread(cluster)).fatal())
+        .containsExactly(new Fatal(Kind.ZONE, "a", "installing"));
+    report("chassis-0", "{'ready': true, 'unheard_logical': ['logical-1']}");
+    assertThat(Survival.of(spread(cluster)).summary())
+        .isEqualTo("It would not survive the loss of logical-0.");
+  }
 }

@@ -11,17 +11,23 @@ import java.util.Map;
  * @param busy see {@link MapPost#tellBusy}
  */
 record Beat(Readiness readiness, Map<Integer, Float> busy) {
+  @SuppressWarnings("EnumOrdinal")
   void write(ByteBuf out) {
     readiness.write(out);
     Wire.writeList(
         out, busy.entrySet(), (to, it) -> to.writeInt(it.getKey()).writeFloat(it.getValue()));
+    out.writeByte(readiness.work().ordinal());
   }
 
+  @SuppressWarnings("EnumOrdinal")
   static Beat read(ByteBuf in) {
     var beat = new Beat(Readiness.read(in), new HashMap<>());
     for (int left = Wire.readCount(in); left > 0; left--) {
       beat.busy.put(in.readInt(), in.readFloat());
     }
-    return beat;
+    // That of release 0.6.0 ends here.
+    return in.isReadable()
+        ? new Beat(beat.readiness.with(Work.values()[in.readByte()]), beat.busy)
+        : beat;
   }
 }

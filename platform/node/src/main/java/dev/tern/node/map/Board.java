@@ -31,6 +31,9 @@ final class Board {
     /** The part of the load that is of first replicas, which do more of the work. */
     double firsts;
 
+    /** How long it has been unable to do what another node of its layer does, or 0. */
+    long stalledNanos;
+
     /** It fell silent within a second of a node that has just been lost. */
     private boolean lostWithAnother;
 
@@ -51,6 +54,23 @@ final class Board {
     /** Nobody waits for the return of a node that is being drained. */
     boolean lost() {
       return seen.lost() || lostWithAnother || (node.draining() && seen.gone());
+    }
+
+    boolean stalled() {
+      return stalledNanos > 0;
+    }
+
+    /** Whether it is to give up its places, though it is heard. */
+    boolean leaves() {
+      return node.draining() || stalledNanos >= Attendance.LOST_NANOS;
+    }
+
+    long outdoneNanos(Hand by) {
+      return seen.heard()
+              && by.seen.heard()
+              && by.seen.readiness().work().outdoes(seen.readiness().work())
+          ? Math.max(1, Math.min(seen.workNanos(), by.seen.workNanos()))
+          : 0;
     }
 
     /** More is better: another zone counts for more than another host. */
@@ -89,6 +109,9 @@ final class Board {
     }
     if (hands().stream().anyMatch(hand -> hand.seen.lost() && hand.seen.nearLoss())) {
       hands().forEach(hand -> hand.lostWithAnother = hand.seen.nearLoss());
+    }
+    for (Hand hand : hands()) {
+      hand.stalledNanos = hands().stream().mapToLong(hand::outdoneNanos).max().orElse(0);
     }
     long staying = hands().stream().filter(hand -> !hand.node.draining()).count();
     fairShare = Math.ceilDiv(2 * shards.size(), (int) Math.max(1, staying));
@@ -145,6 +168,11 @@ final class Board {
     return fairShare;
   }
 
+  /** Whether the node may take a place whose twin serves. */
+  boolean hasRoom(Hand hand) {
+    return hand.places < Healing.MOST_FOR_TWINS * fairShare;
+  }
+
   void set(int shard, Copies copies) {
     count(shard, -1);
     shards.set(shard, copies);
@@ -161,8 +189,12 @@ final class Board {
     return (hand.seen.heard() && said.map() == number) ? said : Readiness.COLD;
   }
 
+  boolean loaded(Hand hand, int shard) {
+    return readiness(hand).loaded().contains(shard);
+  }
+
   boolean runs(@Nullable Hand hand, int shard) {
-    return hand != null && readiness(hand).loaded().contains(shard);
+    return hand != null && !hand.stalled() && loaded(hand, shard);
   }
 
   /** Whether every node that is heard has said that it has this map. */
@@ -189,20 +221,25 @@ final class Board {
 
   /**
    * The least loaded of the nodes that are furthest from the place's twin. If none of those can
-   * take it just now, the place waits for them.
+   * take it just now, the place waits for them, unless they are stalled or full.
    */
   Optional<Hand> heir(int shard, boolean first, Predicate<Hand> able) {
     Hand twin = at(shard, !first);
     int furthest =
         outsiders(shard)
-            .filter(hand -> !hand.seen.flaps())
+            .filter(
+                hand ->
+                    !hand.seen.flaps()
+                        && hand.stalledNanos < Healing.RETURNING_NANOS
+                        && hasRoom(hand))
             .mapToInt(hand -> hand.distanceTo(twin))
             .max()
             .orElse(0);
     return outsiders(shard)
         .filter(hand -> hand.seen.heard() && hand.distanceTo(twin) >= furthest && able.test(hand))
         .min(
-            Comparator.<Hand, Boolean>comparing(hand -> hand.seen.flaps())
+            Comparator.comparing(Hand::stalled)
+                .thenComparing(hand -> hand.seen.flaps())
                 .thenComparingInt(hand -> -hand.distanceTo(twin))
                 .thenComparing(byLoad(first)));
   }

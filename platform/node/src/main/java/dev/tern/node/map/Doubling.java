@@ -23,7 +23,7 @@ record Doubling(Board board) {
   }
 
   private boolean takesPart(Hand hand) {
-    return board.eligible(hand) && hand.seen.proven();
+    return board.eligible(hand) && !hand.stalled() && hand.seen.proven();
   }
 
   /** Both halves of a shard begin on its nodes. */

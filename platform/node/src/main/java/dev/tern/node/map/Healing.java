@@ -6,7 +6,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the places of silent nodes to others. There is nothing to hand over, so it takes one map.
+ * Gives the places of silent nodes to others, and one of a shard that has stopped. There is nothing
+ * to hand over, so it takes one map.
  */
 record Healing(Board board) {
   /** Of nodes that come back together, the first must not get the shards of all. */
@@ -31,27 +32,42 @@ record Healing(Board board) {
     return hand == null ? Long.MAX_VALUE : hand.seen.silentNanos();
   }
 
-  /** Replaces only one of two silent replicas, since the other may yet come back loaded. */
+  /** A node that has only just stalled may be dialing. */
+  private static long uselessNanos(@Nullable Hand hand) {
+    return hand != null && hand.stalled() ? hand.stalledNanos - RETURNING_NANOS : silence(hand);
+  }
+
+  /** Replaces only one of two useless replicas, since the other may yet come back loaded. */
   private void adopt(int shard) {
     long ofFirst = silence(board.at(shard, true));
     long ofSecond = silence(board.at(shard, false));
-    long orphaned = Math.min(ofFirst, ofSecond);
+    long orphaned =
+        Math.min(uselessNanos(board.at(shard, true)), uselessNanos(board.at(shard, false)));
     if (orphaned < Attendance.GONE_NANOS) {
       return;
     }
-    boolean first = ofFirst >= ofSecond - Attendance.GONE_NANOS;
+    boolean first = ofFirst >= Attendance.GONE_NANOS && ofFirst >= ofSecond - Attendance.GONE_NANOS;
     Hand twin = board.at(shard, !first);
     board
         .outsiders(shard)
         .filter(hand -> hand.seen.steadyNanos() >= Math.min(orphaned, RETURNING_NANOS))
+        .filter(hand -> outdoesStalledHolders(hand, shard))
         .filter(hand -> hand.places < MOST_FOR_ORPHANS * board.fairShare())
         .min(
-            Comparator.<Hand, Boolean>comparing(hand -> !board.runs(hand, shard))
-                .thenComparing(hand -> hand.seen.flaps())
+            Comparator.comparing(Hand::stalled)
+                .thenComparing(hand -> !board.runs(hand, shard))
+                .thenComparing(
+                    hand -> hand.seen.flaps() || (hand.places == 0 && !hand.seen.proven()))
                 .thenComparingInt(
                     hand -> (twin == null || twin.lost()) ? 0 : -hand.distanceTo(twin))
                 .thenComparing(Board.byLoad(first)))
         .ifPresent(heir -> board.give(shard, first, heir));
+  }
+
+  private boolean outdoesStalledHolders(Hand heir, int shard) {
+    return board.shards().get(shard).holders().stream()
+        .map(board::hand)
+        .allMatch(holder -> !holder.stalled() || holder.outdoneNanos(heir) > 0);
   }
 
   private void refill(int shard, boolean first) {
@@ -60,7 +76,9 @@ record Healing(Board board) {
     if (twin == null || (holder != null && !holder.lost())) {
       return;
     }
-    if (holder != null && holder.node.draining()) {
+    if (holder != null
+        && holder.node.draining()
+        && (twin.seen.heard() || silence(twin) <= silence(holder))) {
       board.give(shard, first, null);
     }
     if (twin.seen.heard()) {
@@ -71,7 +89,8 @@ record Healing(Board board) {
               hand ->
                   (hand.seen.absences() == 0 || hand.seen.steadyNanos() >= RETURNING_NANOS)
                       && (!hand.seen.flaps() || hand.seen.steadyNanos() >= Attendance.LOST_NANOS)
-                      && hand.places < MOST_FOR_TWINS * board.fairShare())
+                      && !hand.stalled()
+                      && board.hasRoom(hand))
           .ifPresent(heir -> board.give(shard, first, heir));
     }
   }

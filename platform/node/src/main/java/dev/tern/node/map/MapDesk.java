@@ -42,12 +42,15 @@ public final class MapDesk {
     @Nullable Line line;
     long heardAt;
     long steadyFrom;
+    long steadyAt;
+    long workFrom;
     int absences;
     Beat beat = new Beat(Readiness.COLD, Map.of());
 
     Caller(Door door) {
       this.door = door;
       heardAt = door.now;
+      steadyAt = door.now;
     }
   }
 
@@ -88,37 +91,28 @@ public final class MapDesk {
     }
   }
 
-  public Attendance attendance(String name) {
-    return attendance(name, null);
-  }
-
-  /**
-   * A node that has never called anybody gets as long to start as one that restarts.
-   *
-   * @param elsewhereNanos how long ago another input controller heard it, if any has
-   */
-  public synchronized Attendance attendance(String name, @Nullable Long elsewhereNanos) {
+  /** A node that has never called gets as long to start as one that restarts. */
+  public synchronized Attendance attendance(String name) {
     Caller known = callers.get(name);
     if (known == null) {
-      long overdue = Math.max(0, openNanos - Attendance.LOST_NANOS);
-      return new Attendance(
-          elsewhereNanos == null ? overdue : elsewhereNanos, 0, 0, Readiness.COLD);
+      return Attendance.silentFor(Math.max(0, openNanos - Attendance.LOST_NANOS));
     }
     long now = known.door.now;
     boolean heard = known.line != null && now - known.heardAt < HEARD_NANOS;
     return new Attendance(
-        Math.min(now - known.heardAt, elsewhereNanos == null ? Long.MAX_VALUE : elsewhereNanos),
+        now - known.heardAt,
         heard ? Math.max(1, now - known.steadyFrom) : 0,
+        now - known.steadyAt,
         known.absences,
-        known.beat.readiness());
+        known.beat.readiness(),
+        now - known.workFrom);
   }
 
-  /** For each node that has ever called, how many milliseconds ago it was last heard. */
-  public synchronized Map<String, Long> silences() {
-    Map<String, Long> millis = new TreeMap<>();
-    callers.forEach(
-        (name, known) -> millis.put(name, (known.door.now - known.heardAt) / 1_000_000));
-    return millis;
+  /** Of each node that has ever called. */
+  public synchronized Map<String, Attendance> attendances() {
+    Map<String, Attendance> all = new TreeMap<>();
+    callers.keySet().forEach(name -> all.put(name, attendance(name)));
+    return all;
   }
 
   /** The nodes that have a link here, where their own cluster files put them. */
@@ -140,6 +134,11 @@ public final class MapDesk {
   public synchronized double busy(String name, int shard) {
     Caller known = callers.get(name);
     return known == null ? 0 : known.beat.busy().getOrDefault(shard, 0f);
+  }
+
+  private boolean hasNoShard(String name) {
+    ShardMap map = offer.map();
+    return map != null && Stream.of(Layer.values()).allMatch(it -> map.wanted(it, name).isEmpty());
   }
 
   /** Its time stands still with its loop, so a process that was paused blames no node. */
@@ -241,13 +240,23 @@ public final class MapDesk {
       synchronized (MapDesk.this) {
         Caller known = callers.computeIfAbsent(caller, _ -> new Caller(door));
         long now = known.door.now;
-        boolean wasGone = now - known.heardAt >= Attendance.GONE_NANOS;
+        Work before = known.beat.readiness().work();
+        boolean changed = before != beat.readiness().work();
+        // With no shard it cannot tell whether it is still stalled, so it is tried ever less often.
+        boolean relieved = changed && Work.DELIVERING.outdoes(before) && hasNoShard(caller);
+        boolean wasGone = relieved || now - known.heardAt >= Attendance.GONE_NANOS;
         if (wasGone) {
           boolean forgiven = known.heardAt - known.steadyFrom > FORGIVEN_NANOS;
           known.absences = forgiven ? 1 : known.absences + 1;
         }
         if (wasGone || known.line == null) {
           known.steadyFrom = now;
+        }
+        if (now - known.steadyFrom >= Attendance.PROBATION_NANOS) {
+          known.steadyAt = now;
+        }
+        if (changed || wasGone) {
+          known.workFrom = now;
         }
         known.line = this;
         known.heardAt = now;

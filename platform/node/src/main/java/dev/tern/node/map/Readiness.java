@@ -12,14 +12,19 @@ import java.util.Set;
  * @param yielded the shards that it was asked to yield, and can now drop at no cost
  * @param rules the rules version of its release, or 0 until it has said
  */
-public record Readiness(long map, Set<Integer> loaded, Set<Integer> yielded, int rules) {
-  public static final Readiness COLD = new Readiness(-1, Set.of(), Set.of(), 0);
+public record Readiness(long map, Set<Integer> loaded, Set<Integer> yielded, int rules, Work work) {
+  public static final Readiness COLD = new Readiness(-1, Set.of(), Set.of(), 0, Work.UNKNOWN);
 
   public Readiness {
     loaded = Set.copyOf(loaded);
     yielded = Set.copyOf(yielded);
   }
 
+  Readiness with(Work said) {
+    return new Readiness(map, loaded, yielded, rules, said);
+  }
+
+  /** Leaves the work out, which ends the {@link Beat}. */
   void write(ByteBuf out) {
     out.writeLong(map);
     Wire.<Integer>writeList(out, loaded, Wire::writeVarLong);
@@ -28,7 +33,7 @@ public record Readiness(long map, Set<Integer> loaded, Set<Integer> yielded, int
   }
 
   static Readiness read(ByteBuf in) {
-    return new Readiness(in.readLong(), readShards(in), readShards(in), in.readInt());
+    return new Readiness(in.readLong(), readShards(in), readShards(in), in.readInt(), Work.UNKNOWN);
   }
 
   private static Set<Integer> readShards(ByteBuf in) {

@@ -139,6 +139,17 @@ public record ShardMap(
     return (int) shards(layer).stream().flatMap(it -> it.holders().stream()).distinct().count();
   }
 
+  /** Whether the node has given up all its shards, and gets none. */
+  public boolean drained(String name) {
+    return node(name).filter(it -> it.draining && wanted(it.layer, name).isEmpty()).isPresent();
+  }
+
+  /** Whether each layer has a node of such a name. */
+  public boolean inEachLayer(Predicate<String> some) {
+    return Stream.of(Layer.values())
+        .allMatch(layer -> nodes(layer).stream().map(Node::name).anyMatch(some));
+  }
+
   public boolean moving(Layer layer) {
     return shards(layer).stream().anyMatch(copies -> copies.move() != null);
   }
@@ -256,6 +267,17 @@ public record ShardMap(
         logical,
         chassis,
         gone.stream().limit(MOST_REMOVED).toList());
+  }
+
+  /** This tier's map as the successor of another's, whose nodes then count as removed. */
+  public ShardMap replacing(ShardMap former) {
+    List<String> gone =
+        Stream.concat(former.nodes.stream().map(Node::name), former.removed.stream())
+            .filter(name -> node(name).isEmpty())
+            .distinct()
+            .limit(MOST_REMOVED)
+            .toList();
+    return new ShardMap(former.number + 1, nodes, logical, chassis, gone);
   }
 
   public ShardMap numbered(long next) {

@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves replicas between nodes that run: to drain one, to part twins, or to even the load. The heir
- * loads first, so a shard never has fewer loaded copies than before.
+ * Moves replicas between nodes that run: to drain one, to relieve a stalled one, to part twins, or
+ * to even the load. The heir loads first, so a shard never has fewer loaded copies than before.
  */
 final class Shifts {
   /** Each heir costs the layer above a snapshot. */
@@ -54,14 +54,17 @@ final class Shifts {
     Copies done = copies.with(move.first(), move.heir());
     if (heir.seen.gone() || heir.node.draining()) {
       return copies.with(null);
-    } else if (!board.runs(heir, shard)) {
-      return copies;
+    } else if (!board.loaded(heir, shard)) {
+      return heir.stalledNanos >= Healing.RETURNING_NANOS ? copies.with(null) : copies;
     } else if (leaver == null || leaver.seen.gone()) {
       return done;
     }
     Hand twin = board.at(shard, !move.first());
     if (twin == null || twin.seen.gone()) {
       return copies.with(null);
+    } else if (twin.stalledNanos >= Healing.RETURNING_NANOS) {
+      // There is nobody to yield to.
+      return heir.stalled() ? copies.with(null) : done;
     } else if (!board.runs(twin, shard)) {
       return copies;
     } else if (board.layer == Layer.LOGICAL) {
@@ -113,7 +116,7 @@ final class Shifts {
 
   /** Of nodes that came back together, the first to be proven must not take the others' shares. */
   private static boolean expected(Hand hand) {
-    return hand.seen.provenIn(Healing.RETURNING_NANOS);
+    return !hand.stalled() && hand.seen.provenIn(Healing.RETURNING_NANOS);
   }
 
   /** The board shows the move as made, until all are chosen. */
@@ -127,16 +130,29 @@ final class Shifts {
     Hand twin = board.at(shard, !first);
     if (leaver == null
         || twin == null
-        || !leaver.node.draining()
-        || !board.runs(twin, shard)
+        || !leaver.leaves()
+        || !(board.runs(twin, shard) || twin.stalledNanos >= Healing.RETURNING_NANOS)
         || chosen.containsKey(shard)) {
       return;
     }
+    boolean dispensable = leaver.node.draining() && (!twin.stalled() || leaver.stalled());
     if (board.outsiders(shard).findAny().isPresent()) {
-      board.heir(shard, first, _ -> true).ifPresent(heir -> choose(shard, first, heir));
-    } else if (!twin.node.draining()) {
+      board
+          .heir(shard, first, hand -> mayInherit(hand, leaver, twin))
+          .ifPresent(heir -> choose(shard, first, heir));
+    } else if (dispensable && !twin.node.draining()) {
       board.give(shard, first, null);
     }
+  }
+
+  /**
+   * A node that reaches none of its switches may only have dead ones, so a drain falls back on it.
+   */
+  private static boolean mayInherit(Hand hand, Hand leaver, Hand twin) {
+    if (!leaver.node.draining()) {
+      return expected(hand);
+    }
+    return !hand.stalled() || (!twin.stalled() && hand.seen.readiness().work() == Work.BLOCKED);
   }
 
   /** Twins end up close together while the other zones are away. */
@@ -155,7 +171,7 @@ final class Shifts {
             hand ->
                 expected(hand)
                     && hand.distanceTo(stays) > one.distanceTo(other)
-                    && hand.places < Healing.MOST_FOR_TWINS * board.fairShare())
+                    && board.hasRoom(hand))
         .ifPresent(heir -> choose(shard, first, heir));
   }
 

@@ -15,9 +15,12 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PlannerTest {
   private static final long STEP_NANOS = 500_000_000;
@@ -29,6 +32,9 @@ class PlannerTest {
       long since = -1000 * STEP_NANOS;
       int absences;
       int rules = 6;
+      Work work = Work.DELIVERING;
+      Work said = work;
+      long saidSince = since;
 
       /** How long it takes to say that it has a new map. */
       long lateNanos;
@@ -97,17 +103,30 @@ class PlannerTest {
     private Attendance attendance(String name) {
       Life life = life(name);
       Layer layer = map.node(name).orElseThrow().layer();
+      Set<Integer> wanted = map.wanted(layer, name);
+      Work says = wanted.isEmpty() ? Work.UNKNOWN : life.work;
+      if (life.up && says != life.said) {
+        if (wanted.isEmpty() && life.said != Work.DELIVERING) {
+          life.absences++;
+          life.since = now - 1;
+        }
+        life.said = says;
+        life.saidSince = now;
+      }
       return life.up
           ? new Attendance(
               0,
               now - life.since,
+              0,
               life.absences,
               new Readiness(
                   map.number() - (now - changedAt < life.lateNanos ? 1 : 0),
-                  map.wanted(layer, name),
+                  says == Work.STARVED ? Set.of() : wanted,
                   map.yielding(layer, name),
-                  life.rules))
-          : new Attendance(now - life.since, 0, life.absences, Readiness.COLD);
+                  life.rules,
+                  says),
+              now - Math.max(life.since, life.saidSince))
+          : new Attendance(now - life.since, 0, now - life.since, life.absences, Readiness.COLD, 0);
     }
 
     void run(double seconds) {
@@ -149,7 +168,11 @@ class PlannerTest {
     }
 
     List<String> living(Copies copies) {
-      return copies.holders().stream().filter(name -> life(name).up).toList();
+      return copies.holders().stream().filter(this::works).toList();
+    }
+
+    boolean works(String name) {
+      return life(name).up && life(name).work == Work.DELIVERING;
     }
 
     List<List<String>> living() {
@@ -403,6 +426,108 @@ class PlannerTest {
               assertThat(copies.holders().stream().map(any::zoneOf).distinct())
                   .hasSize((int) spread);
             }
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STARVED", "BLOCKED"})
+  void stalledTwinsAreReplacedAndThenTriedEverLessOften(Work fault) {
+    farm.map.chassis().getFirst().holders().forEach(name -> farm.life(name).work = fault);
+    farm.run(38);
+    assertThat(farm.living()).allMatch(pair -> pair.size() == 2);
+    for (int second = 0; second < 1500; second++) {
+      farm.run(1);
+      assertThat(farm.living()).noneMatch(List::isEmpty);
+    }
+    assertThat(farm.map.number()).isLessThan(250);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STARVED", "BLOCKED"})
+  void aFaultOfAWholeLayerMovesNothingThoughItsNodesRecoverOneByOne(Work fault) {
+    farm.staying(Layer.CHASSIS).forEach(name -> farm.life(name).work = fault);
+    farm.run(100);
+    for (String name : farm.staying(Layer.CHASSIS)) {
+      farm.life(name).work = Work.DELIVERING;
+      farm.run(2);
+    }
+    assertThat(farm.map.number()).isZero();
+  }
+
+  @Test
+  void aStalledNodeGetsNoOrphanAndHoldsUpNoDrain() {
+    var five = new Farm("aa", "aaaaaa");
+    five.drain("chassis-0");
+    five.run(0.5);
+    String heir =
+        five.map.chassis().stream()
+            .flatMap(it -> Stream.ofNullable(it.move()))
+            .findAny()
+            .orElseThrow()
+            .heir();
+    five.life(heir).work = Work.STARVED;
+    five.run(20);
+    assertThat(five.map.wanted(Layer.CHASSIS, "chassis-0")).isEmpty();
+
+    var four = new Farm("aa", "aaaa");
+    four.life("chassis-2").work = Work.STARVED;
+    four.run(2);
+    var before = four.map.wanted(Layer.CHASSIS, "chassis-2");
+    four.set(false, "chassis-0", "chassis-1");
+    four.run(9);
+    assertThat(four.map.wanted(Layer.CHASSIS, "chassis-2")).isSubsetOf(before);
+    assertThat(four.living()).noneMatch(List::isEmpty);
+  }
+
+  @Test
+  void aDrainLeavesNoShardToAStalledOrDeadTwinAlone() {
+    var pair = new Farm("ab", "ab");
+    pair.life("chassis-1").work = Work.BLOCKED;
+    pair.set(false, "logical-1");
+    pair.run(1);
+    pair.drain("chassis-0");
+    pair.drain("logical-0");
+    pair.run(40);
+    pair.set(false, "logical-0");
+    pair.run(2);
+    pair.set(true, "logical-0");
+    assertThat(pair.living()).noneMatch(List::isEmpty);
+  }
+
+  @Test
+  void twinsShareAZoneIfTheOtherZonesLastNodeIsFull() {
+    var two = new Farm("ab", "abababab");
+    two.set(false, "chassis-0", "chassis-2", "chassis-4");
+    two.run(35);
+    assertThat(two.living()).allMatch(pair -> pair.size() == 2);
+  }
+
+  @Test
+  void besideAnyDeadAndStarvedNodesEachShardEndsWithTwoThatWork() {
+    Seeds.play(
+        40,
+        seed -> {
+          var random = new Random(seed * 7919);
+          String zones =
+              random
+                  .ints(4 + random.nextInt(3), 0, 3)
+                  .mapToObj(it -> "" + "abc".charAt(it))
+                  .reduce("", String::concat);
+          var any = new Farm("ab", zones);
+          for (int node = 2; node < zones.length(); node++) {
+            switch (random.nextInt(4)) {
+              case 0 -> any.set(false, "chassis-" + node);
+              case 1 -> any.life("chassis-" + node).work = Work.STARVED;
+              case 2 -> any.drain("chassis-" + node);
+              default -> {}
+            }
+            any.run(random.nextInt(20) / 2.0);
+          }
+          any.run(60);
+          for (int second = 0; second < 100; second++) {
+            assertThat(any.living()).allMatch(pair -> pair.size() == 2);
+            any.run(1);
           }
         });
   }
