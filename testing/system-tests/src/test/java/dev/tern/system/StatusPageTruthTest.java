@@ -266,6 +266,7 @@ class StatusPageTruthTest {
     browser.driver.executeCdpCommand("Network.enable", Map.of());
     browser.driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of("*/v1/*")));
     try {
+      browser.awaitText("#survives", "Not known");
       browser.driver.navigate().refresh();
       browser.awaitText("#verdict", "not answering");
     } finally {

@@ -24,6 +24,7 @@ import dev.tern.node.map.MapLinks;
 import dev.tern.node.map.MapPost;
 import dev.tern.node.map.Readiness;
 import dev.tern.node.map.ShardMap;
+import dev.tern.node.map.Work;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import dev.tern.stream.StreamPort;

@@ -348,6 +348,25 @@ class ApiTest {
         assertThat(refused.headers().firstValue("Retry-After")).isPresent();
       }
       last.get(group).expect(503);
+      // Only a majority can show that an answer lacks no acknowledged change.
+      assertThat(three.controller(0).routes().all())
+          .filteredOn(route -> route.method().equals("GET"))
+          .map(route -> route.path().replace("{n}", "1").replaceAll("\\{\\w+}", "b"))
+          .filteredOn(
+              path ->
+                  last.get(
+                              path
+                                  + (path.endsWith("trace")
+                                      ? "?to=10.0.0.1"
+                                      : path.endsWith("resources") ? "?kind=port" : ""))
+                          .status()
+                      != 503)
+          .containsOnly(
+              "/v1/members",
+              "/v1/status",
+              "/v1/status/switches",
+              "/v1/status/switches/b",
+              "/v1/status/timing");
       held.forEach(poll -> poll.orTimeout(10, TimeUnit.SECONDS).join().expect(503));
       assertThat(last.get("/healthz").status()).isEqualTo(200);
       assertThat(last.get("/v1/status").ok().get("nodes"))

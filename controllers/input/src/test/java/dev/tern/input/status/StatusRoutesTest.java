@@ -42,7 +42,8 @@ class StatusRoutesTest {
     JsonNode loading = Json.MAPPER.createObjectNode().put("ready", false);
     assertThat(lacksShard(cluster, Map.of("logical", ready, "chassis", loading))).isTrue();
     var node =
-        new StatusRoutes.Node("chassis", "chassis", null, "stalled", false, false, 7L, null, null, null);
+        new StatusRoutes.Node(
+            "chassis", "chassis", null, "stalled", false, false, 7L, null, null, null);
     assertThat(String.join(" ", Advice.on(List.of(node), false, true, false, false)))
         .contains("not being installed", "Check that chassis can reach");
   }

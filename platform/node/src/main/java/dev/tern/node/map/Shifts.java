@@ -135,12 +135,13 @@ final class Shifts {
         || chosen.containsKey(shard)) {
       return;
     }
-    boolean dispensable = leaver.node.draining() && (!twin.stalled() || leaver.stalled());
-    if (board.outsiders(shard).findAny().isPresent()) {
+    if (!leaver.node.draining()) {
+      relieve(shard, first, leaver, twin);
+    } else if (board.outsiders(shard).findAny().isPresent()) {
       board
-          .heir(shard, first, hand -> mayInherit(hand, leaver, twin))
+          .heir(shard, first, hand -> mayInherit(hand, twin))
           .ifPresent(heir -> choose(shard, first, heir));
-    } else if (dispensable && !twin.node.draining()) {
+    } else if (!twin.node.draining() && (!twin.stalled() || leaver.stalled())) {
       board.give(shard, first, null);
     }
   }
@@ -148,11 +149,20 @@ final class Shifts {
   /**
    * A node that reaches none of its switches may only have dead ones, so a drain falls back on it.
    */
-  private static boolean mayInherit(Hand hand, Hand leaver, Hand twin) {
-    if (!leaver.node.draining()) {
-      return expected(hand);
-    }
+  private static boolean mayInherit(Hand hand, Hand twin) {
     return !hand.stalled() || (!twin.stalled() && hand.seen.readiness().work() == Work.BLOCKED);
+  }
+
+  /** A node with no shard may be stalled too, so one that is seen to work comes first. */
+  private void relieve(int shard, boolean first, Hand stalled, Hand twin) {
+    board
+        .outsiders(shard)
+        .filter(hand -> expected(hand) && board.hasRoom(hand))
+        .min(
+            Comparator.<Hand, Boolean>comparing(hand -> stalled.outdoneNanos(hand) == 0)
+                .thenComparingInt(hand -> -hand.distanceTo(twin))
+                .thenComparing(Board.byLoad(first)))
+        .ifPresent(heir -> choose(shard, first, heir));
   }
 
   /** Twins end up close together while the other zones are away. */

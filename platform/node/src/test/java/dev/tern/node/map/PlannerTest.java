@@ -158,7 +158,14 @@ class PlannerTest {
           Copies before = map.shards(layer).get(shard);
           Copies after = next.shards(layer).get(shard);
           loads += (int) after.all().stream().filter(it -> !before.all().contains(it)).count();
-          if (!living(before).isEmpty()) {
+          if (before.holders().stream().anyMatch(name -> life(name).up && !works(name))) {
+            // Beside a stalled twin, only an heir can carry on.
+            assertThat(
+                    living(before).isEmpty()
+                        || living(after).stream().anyMatch(before.all()::contains))
+                .as("a loaded copy stays")
+                .isTrue();
+          } else if (!living(before).isEmpty()) {
             assertThat(living(after))
                 .as("a loaded replica stays")
                 .containsAnyElementsOf(living(before));
@@ -433,14 +440,21 @@ class PlannerTest {
   @ParameterizedTest
   @EnumSource(names = {"STARVED", "BLOCKED"})
   void stalledTwinsAreReplacedAndThenTriedEverLessOften(Work fault) {
-    farm.map.chassis().getFirst().holders().forEach(name -> farm.life(name).work = fault);
-    farm.run(38);
-    assertThat(farm.living()).allMatch(pair -> pair.size() == 2);
-    for (int second = 0; second < 1500; second++) {
-      farm.run(1);
-      assertThat(farm.living()).noneMatch(List::isEmpty);
+    var four = new Farm("aa", "aaaa");
+    four.life("chassis-0").work = fault;
+    four.life("chassis-1").work = fault;
+    four.run(8);
+    assertThat(four.living()).noneMatch(List::isEmpty);
+    four.run(28);
+    assertThat(four.living()).allMatch(pair -> pair.size() == 2);
+    int tries = 0;
+    for (int second = 0; second < 1400; second++) {
+      boolean idle = four.map.wanted(Layer.CHASSIS, "chassis-0").isEmpty();
+      four.run(1);
+      tries += idle && !four.map.wanted(Layer.CHASSIS, "chassis-0").isEmpty() ? 1 : 0;
+      assertThat(four.living()).noneMatch(List::isEmpty);
     }
-    assertThat(farm.map.number()).isLessThan(250);
+    assertThat(tries).isBetween(1, 7);
   }
 
   @ParameterizedTest
@@ -450,7 +464,7 @@ class PlannerTest {
     farm.run(100);
     for (String name : farm.staying(Layer.CHASSIS)) {
       farm.life(name).work = Work.DELIVERING;
-      farm.run(2);
+      farm.run(0.5);
     }
     assertThat(farm.map.number()).isZero();
   }
@@ -526,7 +540,9 @@ class PlannerTest {
           }
           any.run(60);
           for (int second = 0; second < 100; second++) {
-            assertThat(any.living()).allMatch(pair -> pair.size() == 2);
+            assertThat(any.living())
+                .as("%d s into %s", second, any.map)
+                .allMatch(pair -> pair.size() == 2);
             any.run(1);
           }
         });
