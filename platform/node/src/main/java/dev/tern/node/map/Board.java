@@ -60,9 +60,14 @@ final class Board {
       return stalledNanos > 0;
     }
 
-    /** Whether it is to give up its places, though it is heard. */
+    /**
+     * Whether it is to give up its places, though it is heard. One that has lately failed gets less
+     * time.
+     */
     boolean leaves() {
-      return node.draining() || stalledNanos >= Attendance.LOST_NANOS;
+      return node.draining()
+          || stalledNanos
+              >= (seen.absences() == 0 ? Attendance.LOST_NANOS : Healing.RETURNING_NANOS);
     }
 
     long outdoneNanos(Hand by) {
