@@ -83,8 +83,7 @@ public record RollCall(
   }
 
   /** Whether a release that the map lacks has the switches. The map's tier takes none back. */
-  boolean superseded(InstallStatus heard) {
-    ShardMap map = controllers.map();
+  static boolean superseded(ShardMap map, InstallStatus heard) {
     var newer = new ChassisProgress(heard.reporters()).newerRelease().reporters();
     return newer.isEmpty()
         ? heard.anyOrphaned()
@@ -105,7 +104,7 @@ public record RollCall(
                   Spread spread = spread(inputs, reports);
                   Survival survival = Survival.of(spread);
                   InputMetrics.ZONES.set(Survival.Kind.ZONE.divide(spread).size());
-                  if (superseded(heard)) {
+                  if (superseded(controllers.map(), heard)) {
                     InputMetrics.FATAL_LOSSES.clear();
                     return;
                   }

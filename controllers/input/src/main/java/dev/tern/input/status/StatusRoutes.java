@@ -218,7 +218,10 @@ public record StatusRoutes(
     boolean replaced = lacksShard && anotherTierWorks && !stranded;
     List<Lagging> lagging =
         switches.lagging(overdue, committed, Math.max(installed, heard.installed()));
-    Survival survival = replaced || roll.superseded(heard) ? Survival.UNKNOWN : Survival.of(spread);
+    Survival survival =
+        replaced || RollCall.superseded(roll.controllers().map(), heard)
+            ? Survival.UNKNOWN
+            : Survival.of(spread);
     List<String> advice =
         new ArrayList<>(Advice.on(nodes, outage, lacksShard, replaced, monitor.unwitnessed()));
     Advice.onZones(spread, survival).ifPresent(advice::add);
