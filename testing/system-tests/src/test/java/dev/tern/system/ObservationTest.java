@@ -189,6 +189,19 @@ class ObservationTest {
   @Order(4)
   void promtoolAcceptsTheMetricsAndAlertsAndTheManualNamesThem() throws Exception {
     assumeTrue(Browser.installed("promtool"), "needs promtool, from Debian's prometheus");
+    Node input = cluster.local().controllers().getFirst();
+    // That gauge has no value until the first roll call.
+    assertThat(
+            Waiting.until(
+                Duration.ofSeconds(60),
+                () ->
+                    cluster
+                        .local()
+                        .page(input, "/metrics")
+                        .orElseThrow()
+                        .text()
+                        .contains("tern_input_fatal_losses{")))
+        .isTrue();
     var served = new StringBuilder();
     for (Node node : cluster.local().controllers()) {
       String metrics = cluster.local().page(node, "/metrics").orElseThrow().text();

@@ -17,8 +17,20 @@ import org.junit.jupiter.api.Test;
 
 class RollCallTest {
   private static boolean superseded(Reporter... heard) {
-    var file = new ClusterFile(ClusterFile.FORMAT, "", null, true, Layers.inZones("input", "a"), Layers.inZones("logical", "ab"), Layers.inZones("chassis", "ab"), Tuning.DEFAULTS);
-    return RollCall.superseded(ShardMap.of(file), new InstallStatus(0, List.of(heard), Int2ObjectMaps.emptyMap(), List.of(), List.of(), null));
+    var file =
+        new ClusterFile(
+            ClusterFile.FORMAT,
+            "",
+            null,
+            true,
+            Layers.inZones("input", "a"),
+            Layers.inZones("logical", "ab"),
+            Layers.inZones("chassis", "ab"),
+            Tuning.DEFAULTS);
+    return RollCall.superseded(
+        ShardMap.of(file),
+        new InstallStatus(
+            0, List.of(heard), Int2ObjectMaps.emptyMap(), List.of(), List.of(), null));
   }
 
   private static Reporter of(String node, int rules) {
@@ -35,7 +47,8 @@ class RollCallTest {
   @Test
   void theGaugeOfFatalLossesHasNoValueUntilItIsMeasured() {
     InputMetrics.FATAL_LOSSES.clear();
-    new RollCall(null, null, null, null, Runnable::run).addTo(new Duties(new SimWorld(1).host("input").newLoop("installs")));
+    new RollCall(null, null, null, null, Runnable::run)
+        .addTo(new Duties(new SimWorld(1).host("input").newLoop("installs")));
     assertThat(InputMetrics.FATAL_LOSSES.collect().getDataPoints()).isEmpty();
   }
 }
