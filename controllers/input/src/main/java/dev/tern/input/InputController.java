@@ -231,7 +231,8 @@ public final class InputController implements AutoCloseable {
       new LevelRollout(health, configuration::submit).addTo(duties, monitor);
       new HeapReport(name, machine, configuration).addTo(duties, monitor);
       new VoterNews(controllers, installs, publisher).addTo(duties);
-      var placer = Placer.of(health, desk, configuration);
+      var attendances = new Attendances(health, desk, monitor::members);
+      var placer = Placer.of(attendances, configuration);
       placer.addTo(new Duties(host.newLoop("map")));
       new GatewayFailover(configuration, installs, health).addTo(duties);
       downMembers.start(configuration, health);
@@ -259,9 +260,7 @@ public final class InputController implements AutoCloseable {
       new LagRoutes(configuration, history, waits, workers).addTo(routes);
       new ForgetRoutes(configuration, workers).addTo(routes);
       new LogRoutes(log, configuration).addTo(routes);
-      new NodeRoutes(
-              configuration, controllers, new Attendances(health, desk), placer, workers.bulk())
-          .addTo(routes);
+      new NodeRoutes(configuration, controllers, attendances, placer, workers.bulk()).addTo(routes);
       new StatusRoutes(
               name,
               state,

@@ -104,13 +104,13 @@ public final class LogicalController {
       Host host, ClusterFile cluster, String name, MapPost maps, int promptRules) {
     var node = new LogicalController(host, cluster, name, promptRules);
     Loop loop = node.seconds.loop();
-    maps.follow(loop, node::follow);
+    maps.follow(loop, map -> node.follow(map, maps));
     loop.execute(() -> loop.every(TELLING_NANOS, () -> maps.tell(node.readiness())));
     loop.execute(() -> loop.every(TimeUnit.SECONDS.toNanos(1), () -> maps.tellBusy(node.busy())));
     return node;
   }
 
-  private void follow(ShardMap map) {
+  private void follow(ShardMap map, MapPost maps) {
     List<Replica> wanted =
         map.wanted(Layer.LOGICAL, name).stream()
             .map(shard -> map.replica(Layer.LOGICAL, shard, name, cluster))
@@ -131,7 +131,13 @@ public final class LogicalController {
         StreamPort port = replica.first() ? firsts : seconds;
         running =
             new LogicalReplica(
-                port, builders, cluster, replica.shard(), map.chassis().size(), promptRules);
+                port,
+                builders,
+                cluster,
+                maps.unfiledInputs(),
+                replica.shard(),
+                map.chassis().size(),
+                promptRules);
         running.start();
       }
       next.put(replica, running);

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.node.Json;
-import dev.tern.node.Member;
 import dev.tern.node.map.Attendance;
 import dev.tern.node.map.MapDesk;
 import dev.tern.node.map.ShardMap;
@@ -15,14 +14,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * What the input controllers together know of each logical and chassis controller. One member
  * cannot tell a node's absence from a cut of its own.
+ *
+ * @param members the names of all that vote, whether or not they are in touch
  */
-public record Attendances(ClusterHealth health, MapDesk desk) {
+public record Attendances(ClusterHealth health, MapDesk desk, Supplier<List<String>> members) {
   /** All that release 0.6.0 tells and reads. */
   private static final String SILENCES = "last_heard_ms";
 
@@ -46,11 +48,11 @@ public record Attendances(ClusterHealth health, MapDesk desk) {
     if (!inDoubt(map)) {
       return completedFuture(Optional.of(merged(map, List.of())));
     }
-    List<Member> voters = health.controllers().voters().get();
+    List<String> voters = members.get();
     var asked =
         voters.stream()
-            .filter(peer -> !peer.name().equals(health.controllers().self()))
-            .map(peer -> health.statusOf(peer.name()))
+            .filter(peer -> !peer.equals(health.controllers().self()))
+            .map(health::statusOf)
             .toList();
     return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
         .thenApply(

@@ -53,23 +53,21 @@ public final class Placer {
    * @param log says whether the map was taken
    */
   Placer(
-      ClusterHealth health,
-      MapDesk desk,
+      Attendances attendances,
       BooleanSupplier mayLog,
       Function<ShardMap, CompletableFuture<Boolean>> log) {
-    this.health = health;
-    this.desk = desk;
+    this.attendances = attendances;
+    health = attendances.health();
+    desk = attendances.desk();
     this.mayLog = mayLog;
     this.log = log;
-    attendances = new Attendances(health, desk);
     controllers = health.controllers();
     filed = ShardMap.of(controllers.file());
   }
 
-  public static Placer of(ClusterHealth health, MapDesk desk, Configuration log) {
+  public static Placer of(Attendances attendances, Configuration log) {
     return new Placer(
-        health,
-        desk,
+        attendances,
         () -> log.ready() && log.levels().current() >= FeatureLevel.REGION,
         map -> log.submit(new Command.Remap(map)).thenApply(Result.Done.class::isInstance));
   }

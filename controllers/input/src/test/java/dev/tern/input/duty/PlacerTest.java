@@ -85,7 +85,10 @@ class PlacerTest {
                     Optional.of(status(peer)).filter(_ -> !self.name().equals(unanswered))),
             loop::nanoTime);
     loop.execute(() -> loop.every(Deadlines.TICK, () -> health.tick(true, false)));
-    new Placer(health, desk, () -> leader != null, map -> completedFuture(log(map)))
+    new Placer(
+            new Attendances(health, desk, () -> file.inputs().stream().map(Member::name).toList()),
+            () -> leader != null,
+            map -> completedFuture(log(map)))
         .addTo(new Duties(loop));
   }
 
@@ -347,8 +350,12 @@ class PlacerTest {
 
   @Test
   void aMachineThatMissedAResizeDoesNotBringTheOldTierBack() {
-    aSecondTierGoesByItsFileUntilItHasReplacedTheFirst();
-    List<ShardMap.Node> present = logged.nodes();
+    ClusterFile next = file("new-", "ab");
+    ShardMap.of(FILE).nodes().forEach(node -> kill(node.name()));
+    startTier(next);
+    startInputs(next);
+    world.run(ofSeconds(5));
+    List<ShardMap.Node> present = ShardMap.of(next).nodes();
     startInput(FILE, FILE.member("input-0"), new MapView(FILE, () -> logged));
     startNode(FILE, "logical-0");
     startNode(FILE, "chassis-0");

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,14 +80,14 @@ public final class MapLinks {
   /** Keeps links to the file's input controllers, and to any other that one of them names. */
   private void dial() {
     List<Member> named = offers().flatMap(offer -> offer.inputs().stream()).toList();
-    List<Endpoint> wanted =
-        Stream.concat(file.inputs().stream(), named.stream()).map(this::deskOf).toList();
+    List<Member> inputs = Stream.concat(file.inputs().stream(), named.stream()).toList();
+    List<Endpoint> wanted = inputs.stream().map(this::deskOf).toList();
     for (Endpoint dialed : List.copyOf(lines.keySet())) {
       if (!wanted.contains(dialed) && !named.isEmpty()) {
         Objects.requireNonNull(lines.remove(dialed)).dialing.cancel();
       }
     }
-    wanted.forEach(endpoint -> lines.computeIfAbsent(endpoint, Line::new));
+    inputs.forEach(input -> lines.computeIfAbsent(deskOf(input), _ -> new Line(input)));
   }
 
   private Endpoint deskOf(Member input) {
@@ -124,10 +125,7 @@ public final class MapLinks {
   /** A former leader may not know that it is one, but the later maps of its peers show it. */
   private boolean leads(Offer offer) {
     List<Offer> ofVoters =
-        offer.inputs().stream()
-            .flatMap(input -> Stream.ofNullable(lines.get(deskOf(input))))
-            .flatMap(line -> Stream.ofNullable(line.offer))
-            .toList();
+        offer.inputs().stream().flatMap(input -> offerOf(input).stream()).toList();
     long ahead = ofVoters.stream().filter(it -> it.number() > offer.number()).count();
     return offer.leading() && (ahead == 0 || 2 * ahead < ofVoters.size());
   }
@@ -139,11 +137,27 @@ public final class MapLinks {
     }
     misfit = why;
     if (post != null && post.map().hasChassisShardsOf(map)) {
+      post.unfiledInputsAre(unfiledInputs());
       post.deliver(map);
     } else {
       post = new MapPost(map);
+      post.unfiledInputsAre(unfiledInputs());
       starter.accept(post);
     }
+  }
+
+  /** The file's address may be a proxy's, so it counts as long as something answers there. */
+  private List<Member> unfiledInputs() {
+    List<String> reached =
+        file.inputs().stream().filter(it -> offerOf(it).isPresent()).map(Member::name).toList();
+    return lines.values().stream()
+        .map(line -> line.input)
+        .filter(it -> !reached.contains(it.name()) && !file.inputs().contains(it))
+        .toList();
+  }
+
+  private Optional<Offer> offerOf(Member input) {
+    return Optional.ofNullable(lines.get(deskOf(input))).map(line -> line.offer);
   }
 
   private @Nullable String misfitIn(ShardMap map) {
@@ -158,14 +172,16 @@ public final class MapLinks {
   }
 
   private final class Line implements LinkHandler {
+    private final Member input;
     private final Loop.Handle dialing;
     private @Nullable Link link;
     private @Nullable Offer offer;
     private @Nullable Beat told;
     private boolean failed;
 
-    Line(Endpoint input) {
-      dialing = Links.dial(loop, input, () -> this);
+    Line(Member input) {
+      this.input = input;
+      dialing = Links.dial(loop, deskOf(input), () -> this);
     }
 
     @Override

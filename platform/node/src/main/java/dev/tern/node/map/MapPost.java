@@ -1,5 +1,6 @@
 package dev.tern.node.map;
 
+import dev.tern.node.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ public final class MapPost {
   private final List<Consumer<ShardMap>> followers = new ArrayList<>();
   private ShardMap map;
   private volatile Map<Integer, Float> busy = Map.of();
+  private volatile List<Member> unfiledInputs = List.of();
   private volatile Readiness readiness = Readiness.COLD;
 
   public MapPost(ShardMap first) {
@@ -38,6 +40,15 @@ public final class MapPost {
       map = next;
       followers.forEach(follower -> follower.accept(next));
     }
+  }
+
+  /** The input controllers that vote, and to which the node's cluster file does not lead. */
+  public List<Member> unfiledInputs() {
+    return unfiledInputs;
+  }
+
+  void unfiledInputsAre(List<Member> now) {
+    unfiledInputs = now;
   }
 
   public void tell(Readiness now) {
