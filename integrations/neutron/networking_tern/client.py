@@ -47,7 +47,7 @@ class Tern:
         self._token_file = pathlib.Path(token_file)
         self._timeout = timeout
         self._pool = urllib3.PoolManager(maxsize=16, retries=False, cert_reqs='CERT_REQUIRED', ca_certs=ca_file)
-        self._authorization()  # An unreadable file should stop Neutron as it starts.
+        self._token_file.read_bytes()  # An unreadable file should stop Neutron as it starts.
 
     def find(self, where: str) -> Fields | None:
         try:
@@ -79,7 +79,11 @@ class Tern:
         return self._call('POST', '/changes', json.dumps({'ops': ops}).encode())
 
     def _authorization(self) -> str:
-        return 'Bearer ' + self._token_file.read_text().strip()
+        try:
+            token, = self._token_file.read_text('utf-8-sig').encode('ascii').split()
+        except (OSError, ValueError) as error:
+            raise Unavailable(f'{self._token_file} holds no token: {error}') from None
+        return 'Bearer ' + token.decode()
 
     def _call(self, method: str, where: str, body: bytes | None = None, wait: float = 0) -> Fields:
         headers = {'Authorization': self._authorization()}

@@ -35,7 +35,7 @@ class TernMechanism(api.MechanismDriver):
             context.set_binding(segment[api.ID], portbindings.VIF_TYPE_OVS, {
                 portbindings.CAP_PORT_FILTER: True,
                 portbindings.OVS_HYBRID_PLUG: False,
-                portbindings.VIF_DETAILS_BRIDGE_NAME: 'br-int',
+                portbindings.OVS_DATAPATH_TYPE: config.datapath_type(context.host),  # Nova sets this on the bridge.
                 portbindings.VIF_DETAILS_CONNECTIVITY: self.connectivity})
 
     def _may_have_switch(self, host: str) -> bool:

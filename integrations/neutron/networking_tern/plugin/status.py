@@ -97,7 +97,7 @@ class Reporter:
                 return row.status
             return constants.ACTIVE if row.admin_state_up else constants.DOWN
         projects = scope.holders(db, key)
-        if any(marks.is_refused(db, project, key) for project in projects):
+        if any(_is_refused(db, project, key) for project in projects):
             return constants.ERROR
         if key.kind in (model.ROUTER, model.NETWORK):
             return constants.ACTIVE
@@ -110,9 +110,20 @@ class Reporter:
         return constants.ACTIVE if is_so else constants.DOWN
 
 
+def _is_refused(db: Snapshot, project: str, key: Key) -> bool:
+    """A network also answers for what has no status: its subnets, their stand-in routers, and its ports' groups."""
+    if key.kind != model.NETWORK:
+        return marks.is_refused(db, project, key)
+    names = {key.name, *(subnet.id for subnet in db.rows('subnets', network_id=key.name))}
+    return any(name in names or (kind == model.GROUP and scope.has_members_on(db, name, key.name))
+               for kind, name in (mark.key for mark in marks.oldest(db, Stage.REFUSED, project)))
+
+
 def _write(key: Key, row: Row, status: str) -> None:
-    """A port goes through ML2, which tells Nova. But ML2 sets no status on a distributed port, or without a binding."""
-    if key.kind == model.PORT and row.device_owner != constants.DEVICE_OWNER_DVR_INTERFACE:
+    """A port goes through ML2, which tells Nova. But ML2 sets no status on a distributed port, or without a binding.
+    And Nova would end a boot for an ERROR, which may pass."""
+    if (key.kind == model.PORT and status != constants.ERROR
+            and row.device_owner != constants.DEVICE_OWNER_DVR_INTERFACE):
         with contextlib.suppress(exceptions.PortBindingNotFound):
             directory.get_plugin().update_port_status(context.get_admin_context(), key.name, status)
             return

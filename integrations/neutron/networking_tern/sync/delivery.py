@@ -3,6 +3,7 @@ import contextlib
 
 from oslo_log import log
 
+from networking_tern import model
 from networking_tern.client import Tern
 from networking_tern.db import marks, snapshot
 from networking_tern.db.marks import Mark, Stage
@@ -63,11 +64,14 @@ class Pass:
         for key in turned & refusals.keys():
             LOG.warning('Tern does not hold %s of project %s: %s', key, self._project, refusals[key])
         postponed = self._reached - self._outcomes.keys()
+        reported = self._reached - postponed | turned
         with snapshot.transaction() as db:
+            if any(key.kind not in (model.PORT, model.FLOATING_IP) for key in turned):
+                reported |= {Key(model.NETWORK, row.id) for row in db.rows('networks', project_id=self._project)}
             marks.add(db, [*(Mark(Stage.REFUSED, self._project, key, reason) for key, reason in refusals.items()),
                            *(Mark(Stage.SEND, self._project, key, '' if key in self._changed else marks.SPARING)
                              for key in postponed),
-                           *(Mark(Stage.REPORT, self._project, key) for key in self._reached - postponed | turned)])
+                           *(Mark(Stage.REPORT, self._project, key) for key in reported)])
             marks.remove(db, self._taken + judged)
         return bool(turned)
 

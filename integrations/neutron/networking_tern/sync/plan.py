@@ -43,6 +43,8 @@ def _steps(kind: str, pair: Pair) -> Iterator[Step]:
     elif kind == model.PORT:
         if wanted:
             yield Step('put', {**wanted, 'migrating_to': None})
+        if held and wanted.get('hostname') and not held.get('hostname'):  # A name takes rules, and is worth no outage.
+            yield Step('put', {**wanted, 'migrating_to': None, 'hostname': None})
         if held:
             yield Step('patch', {'enabled': False, 'security_groups': []})
 

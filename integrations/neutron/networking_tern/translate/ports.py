@@ -2,12 +2,14 @@
 import json
 from typing import Iterable
 
+import netaddr
+
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, require, require_at_most
 from networking_tern.translate import addresses, ipv6, networks, policies, services
 
 _NOT_GUESTS = ('network:router', 'network:floatingip', 'network:dhcp', 'network:distributed')
-_RESERVED_MACS = ('02:74:72', '0e:74', '0e:8')
+_RESERVED_MACS = ('00:00:00:00:00:00', '02:74:72', '0e:74', '0e:8')
 DETAILS = ('ipallocations', 'ml2_port_bindings', 'portsecuritybindings', 'securitygroupportbindings',
            'allowedaddresspairs', 'extradhcpopts', 'portdnses', 'qos_port_policy_bindings')
 
@@ -38,11 +40,11 @@ def port(db: Snapshot, name: str) -> Fields | None:
     require_at_most(16, groups, 'security groups')
     dual = bool(ipv6.in_use(db, row.network_id))
     ip6 = {'ip6': each.ip_address for each in fixed(db, name, 6) if dual}
-    return {'subnet': address.subnet_id, 'ip': address.ip_address, 'mac': row.mac_address.lower(), **ip6,
+    return {'subnet': address.subnet_id, 'ip': address.ip_address, 'mac': _mac(row.mac_address), **ip6,
             'security_groups': groups, 'filtered': True, 'allowed_address_pairs': _pairs(db, row, dual),
             'enabled': bool(row.admin_state_up and db.row('networks', id=row.network_id).admin_state_up),
             'iface_id': name, 'switch': switch, 'migrating_to': destination, 'limits': policies.of_port(db, row),
-            **services.of_port(db, row)}
+            **services.of_port(db, row, address.ip_address)}
 
 
 def fixed(db: Snapshot, name: str, version: int) -> list[Row]:
@@ -83,12 +85,14 @@ def _check(db: Snapshot, row: Row) -> None:
     require(not db.rows('extradhcpopts', port_id=row.id), 'extra DHCP options are not supported')
     for binding in db.rows('ml2_port_bindings', port_id=row.id):
         require(binding.vnic_type == 'normal', f'the vNIC type {binding.vnic_type} is not supported')
-    _check_mac(row.mac_address)
 
 
-def _check_mac(mac: str) -> None:
+def _mac(text: str) -> str:
+    """Neutron keeps some as they were typed, such as 0000.5e00.0101."""
+    mac = str(netaddr.EUI(text, dialect=netaddr.mac_unix_expanded))
     require(not int(mac[:2], 16) & 1, f'the MAC {mac} is not unicast')
-    require(not mac.lower().startswith(_RESERVED_MACS), f'the MAC {mac} is reserved')
+    require(not mac.startswith(_RESERVED_MACS), f'the MAC {mac} is reserved')
+    return mac
 
 
 def _pairs(db: Snapshot, row: Row, dual: bool) -> list[Fields]:
@@ -99,8 +103,8 @@ def _pairs(db: Snapshot, row: Row, dual: bool) -> list[Fields]:
         ip = str(cidr[0] if cidr.num_addresses == 1 else cidr)
         if '/' not in ip:
             addresses.require_unicast(ip, 'the address pair')
-        _check_mac(pair.mac_address)
+        mac = _mac(pair.mac_address)
         if dual or cidr.version == 4:
-            pairs.add((ip, pair.mac_address.lower()))
+            pairs.add((ip, mac))
     require_at_most(10, pairs, 'address pairs')
-    return [{'ip': ip} if mac == row.mac_address.lower() else {'ip': ip, 'mac': mac} for ip, mac in sorted(pairs)]
+    return [{'ip': ip} if mac == _mac(row.mac_address) else {'ip': ip, 'mac': mac} for ip, mac in sorted(pairs)]

@@ -36,6 +36,10 @@ def holds(db: Snapshot, project: str, key: Key) -> bool:
     return project in holders(db, key)
 
 
+def has_members_on(db: Snapshot, group: str, network: str) -> bool:
+    return bool(db.query(f'SELECT 1 {_MEMBERS} AND n.id = :network LIMIT 1', name=group, network=network))
+
+
 def _with_referrers(db: Snapshot, group: str) -> Iterator[str]:
     """A tenant has a copy of each group of its ports, and of each group that a copy's rules name."""
     found = [group]

@@ -1,6 +1,7 @@
 """Metadata and names."""
 import re
 
+from neutron_lib import constants
 from oslo_config import cfg
 
 from networking_tern import config
@@ -14,25 +15,30 @@ _ID = re.compile('[A-Za-z0-9_][A-Za-z0-9_.:-]{0,127}')
 def of_subnet(db: Snapshot, row: Row) -> Fields:
     """As under Neutron's DHCP agent, a subnet that lists name servers gets only those, and so no internal names."""
     metadata, address = cfg.CONF.tern.metadata, cfg.CONF.tern.service_ip
-    domain = None if db.rows('dnsnameservers', subnet_id=row.id) else config.dns_domain()
+    is_clear = not addresses.prefix(row.cidr).overlaps(addresses.prefix(address))
+    # Tern offers its name server only with a domain.
+    domain = config.dns_domain() or (constants.DNS_DOMAIN_DEFAULT.removesuffix('.') if is_clear else None)
+    if db.rows('dnsnameservers', subnet_id=row.id):
+        domain = None
     if not metadata and not domain:
         return {'metadata': None, 'dns_domain': None, 'service_ip': None}
-    require(not addresses.prefix(row.cidr).overlaps(addresses.prefix(address)),
-            f'{row.cidr} holds {address}, where guests ask for metadata and names')
+    require(is_clear, f'{row.cidr} holds {address}, where guests ask for metadata and names')
     return {'metadata': metadata, 'dns_domain': domain, 'service_ip': address}
 
 
-def of_port(db: Snapshot, row: Row) -> Fields:
+def of_port(db: Snapshot, row: Row, ip: str) -> Fields:
     is_instance = row.device_owner.startswith('compute:') and all(
         _ID.fullmatch(text or '') for text in (row.device_id, row.project_id))
-    return {'hostname': _hostname(db, row), 'instance_id': row.device_id if is_instance else None,
+    return {'hostname': _hostname(db, row, ip), 'instance_id': row.device_id if is_instance else None,
             'project_id': row.project_id if is_instance else None}
 
 
-def _hostname(db: Snapshot, row: Row) -> str | None:
+def _hostname(db: Snapshot, row: Row, ip: str) -> str | None:
     record, domain = db.row('portdnses', port_id=row.id), config.dns_domain()
-    if not record or not domain:
+    if not domain:
         return None
+    if not record or not record.dns_name:
+        return 'host-' + ip.replace('.', '-')  # as in Neutron's dns_assignment
     name: str = record.dns_name.lower().removesuffix('.').removesuffix('.' + domain)
     require('.' not in name, f'its name {record.dns_name} must lie directly under {domain}')
-    return name or None
+    return name

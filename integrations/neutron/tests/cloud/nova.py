@@ -11,7 +11,7 @@ URL = 'http://127.0.0.1:8774'
 class Nova(http.server.ThreadingHTTPServer):
     def __init__(self):
         super().__init__(('', 8774), _Handler)
-        self.plugged = collections.Counter()
+        self.plugged, self.failed = collections.Counter(), collections.Counter()
         self.compute = None
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -20,8 +20,9 @@ class Nova(http.server.ThreadingHTTPServer):
             return 200, [headers['X-Instance-ID'], headers['X-Tenant-ID']]
         if path != ['os-server-external-events']:
             return self.compute.answer(headers['X-Auth-Token'], method, path, body)
-        self.plugged.update(event['tag'] for event in body['events']
-                            if event['name'] == 'network-vif-plugged' and event['status'] == 'completed')
+        for event in body['events']:
+            if event['name'] == 'network-vif-plugged':
+                (self.plugged if event['status'] == 'completed' else self.failed)[event['tag']] += 1
         return 200, {'events': [{**event, 'code': 200} for event in body['events']]}
 
 

@@ -97,6 +97,7 @@ class ConsistencyTest(CloudTest):
             delivery.deliver(client, project.id)
             refused = database.sql("SELECT name FROM tern_marks WHERE stage = 'refused' AND project = %s", project.id)
             is_open, port = self.is_open(), self.tern.get(project, 'ports', self.port)
+        project.await_status('network', {'id': self.subnet['network_id']}, 'ERROR')
         for number in range(12):
             self.tern.call('DELETE', f'tenants/{project.id}/security-groups/wide-{number}')
         self.assertEqual((False, True, ((large['id'],),)), (is_open, port['enabled'], refused))

@@ -23,6 +23,19 @@ class NovaTest(CloudTest):
             Machine('hv-1').plug(port['id'], port['mac_address'])
         self.assertEqual('hv-1', self.tern.get(self.project, 'ports', port)['switch'])
 
+    def test_a_binding_names_the_datapath_and_leaves_the_bridge_to_nova(self):
+        details = self.project.port(self.project.subnet(), 'hv-0')['binding:vif_details']
+        self.assertEqual(('netdev', None), (details.get('datapath_type'), details.get('bridge_name')))
+
+    def test_a_refusal_that_passes_ends_no_boot(self):
+        subnet = self.project.subnet()
+        with self.quota(ports=0):
+            port = self.project.port(subnet, 'hv-0')
+            self.project.await_status('port', port, 'ERROR')
+        with self.nova_waiting_for(port):
+            Machine('hv-0').plug(port['id'], port['mac_address'])
+        self.assertFalse(self.stack.nova.failed[port['id']])
+
     def test_a_migration_is_abandoned_and_the_next_ends_after_the_source_is_down(self):
         guest = self.announced_guest()
         migration = Migration(self.tern, self.project, guest, 'hv-1')

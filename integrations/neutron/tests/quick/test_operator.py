@@ -1,7 +1,6 @@
 """What an operator sets in Tern holds, and what Neutron has revoked goes all the same."""
 from networking_tern.sync import delivery
 from tests.cloud import database
-from tests.cloud.processes import until
 from tests.cloud.stack import CloudTest, await_delivery
 
 QUARANTINE = {'locked': True, 'enabled': False}
@@ -62,7 +61,16 @@ class OperatorTest(CloudTest):
             self.project.detach(router, subnet_id=leaving['id'])
             await_delivery()
             self.assertNotIn('router', self.tern.get(self.project, 'subnets', leaving))
-        until(lambda: self.tern.get(self.project, 'subnets', leaving).get('router') == leaving['id'], 'it has its own')
+            self.project.await_status('network', {'id': leaving['network_id']}, 'ERROR')
+        self.project.await_status('network', {'id': leaving['network_id']}, 'ACTIVE')
+        self.assertEqual(leaving['id'], self.tern.get(self.project, 'subnets', leaving)['router'])
+
+    def test_an_external_network_whose_gateway_tern_lacks_is_in_error(self):
+        network = self.project.create('network', **{
+            'router:external': True, 'provider:network_type': 'flat', 'provider:physical_network': 'unserved'})
+        self.addCleanup(self.project.delete, 'network', network)
+        self.project.create('subnet', network_id=network['id'], ip_version=4, cidr='198.51.100.0/24')
+        self.project.await_status('network', network, 'ERROR')
 
     def test_a_repair_deletes_nothing_unasked_and_misses_nothing_when_asked(self):
         port, path = self.delivered_port()

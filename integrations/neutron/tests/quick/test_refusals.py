@@ -96,6 +96,15 @@ class RefusalTest(CloudTest):
             project.port(tiny)
         self.assert_in_step()
 
+    def test_every_spelling_of_a_mac_is_one_value(self):
+        port = self.project.port(self.project.subnet(), mac_address='FA16.3E00.0001')
+        spellings = '0000.5e00.0101', '0:0:5e:0:1:1', '00-00-5E-00-01-01', '00005e000101', 'fa-16-3e-0-0-1'
+        self.project.update('port', port, allowed_address_pairs=[
+            {'ip_address': f'10.1.0.{host}', 'mac_address': mac} for host, mac in enumerate(spellings, 1)])
+        self.assert_in_step()
+        self.assertEqual(['00:00:5e:00:01:01'] * 4 + [None], [
+            pair.get('mac') for pair in self.tern.get(self.project, 'ports', port)['allowed_address_pairs']])
+
     def test_addresses_are_added_all_or_none(self):
         project = self.project
         group, offices = project.group(), project.create('address_group', name='offices')

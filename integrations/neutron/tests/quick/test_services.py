@@ -1,6 +1,10 @@
 """What a guest is told of itself and of its neighbours."""
 import json
 
+from oslo_config import cfg
+
+from networking_tern.db import snapshot
+from networking_tern.translate import networks
 from tests.cloud.machines import Guest
 from tests.cloud.processes import until
 from tests.cloud.stack import CloudTest
@@ -20,3 +24,14 @@ class ServiceTest(CloudTest):
         until(lambda: guest.ip in output('nslookup', 'web-1.openstackgate.local', SERVICE_IP), 'it has a name')
         self.project.update('port', guest.port, dns_name='db.openstackgate.local.')
         until(lambda: guest.ip in output('nslookup', 'db.openstackgate.local', SERVICE_IP), 'it has a new name')
+        assignment, = self.project.update('port', guest.port, dns_name='')['dns_assignment']
+        until(lambda: guest.ip in output('nslookup', assignment['fqdn'], SERVICE_IP), "it has Neutron's own name")
+
+    def test_a_subnet_has_a_name_server_though_neutron_keeps_no_names(self):
+        subnets = self.project.subnet(), self.project.subnet(dns_nameservers=['0.0.0.0'])
+        self.stack.driver_client()
+        cfg.CONF.set_override('dns_domain', 'openstacklocal')
+        self.addCleanup(cfg.CONF.clear_override, 'dns_domain')
+        with snapshot.transaction() as db:
+            domains = [networks.subnet(db, subnet['id'])['dns_domain'] for subnet in subnets]
+        self.assertEqual(['openstacklocal', None], domains)

@@ -74,6 +74,14 @@ class ClientTest(unittest.TestCase):
             tern.change([])
         self.assertEqual(2, caught.exception.op)
 
+    def test_a_token_file_that_is_being_replaced_is_no_verdict(self):
+        tern = self.cluster([(200, {})])
+        self.token.unlink()
+        self.assertRaises(Unavailable, tern.find, '/a')
+        for content in b'', b'old\nnew\n', b'\xff':
+            self.token.write_bytes(content)
+            self.assertRaisesRegex(Unavailable, 'holds no token', tern.find, '/a')
+
     def test_a_new_token_is_taken_up_and_a_url_may_end_in_the_version(self):
         tern = self.cluster([(200, {})], suffix='/v1/')
         self.token.write_text(' second\r\n')

@@ -58,6 +58,11 @@ class PlanTest(unittest.TestCase):
         plan.refuse(PORT, 'no such switch')
         self.assertEqual({}, plan.operations())
 
+    def test_a_port_runs_on_if_only_its_first_name_is_refused(self):
+        plan = plan_of({PORT: Pair({'enabled': True, 'migrating_to': None, 'hostname': 'web'}, {'enabled': True})})
+        plan.refuse(PORT, 'too many rules')
+        self.assertEqual({}, plan.operations())
+
     def test_a_router_whose_address_is_refused_still_routes(self):
         routes = [{'destination': 'a', 'nexthop': 'b'}]
         plan = plan_of({ROUTER: Pair({'routes': routes, 'external_network': 'out', 'external_ip': 'held'}, None)})
