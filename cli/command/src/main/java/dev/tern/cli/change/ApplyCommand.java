@@ -30,7 +30,8 @@ import tools.jackson.databind.node.ObjectNode;
     name = "apply",
     description = {
       "Save the resources in YAML or JSON files, as one change.",
-      "All of it is applied or none. Resources may come in any order, and each is a put unless its 'op' says patch or delete."
+      "All of it is applied or none, unless it is too large for one change. An export then goes in parts, as does any file with --in-parts, and the parts before a failed one stay saved.",
+      "Resources may come in any order, and each is a put unless its 'op' says patch or delete."
     },
     footerHeading = "%nExamples:%n",
     footer = {

@@ -4,13 +4,19 @@ import dev.tern.cli.common.OutputOptions;
 import dev.tern.cli.common.ResourceFinder;
 import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
+import dev.tern.config.field.Limits;
 import dev.tern.config.field.ResourceName;
 import dev.tern.daemon.ExitCode;
 import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The wait of a command that finds its work saved already. It may be the repeat of one whose wait
@@ -54,10 +60,54 @@ record EarlierChanges(TernClient client, ChangeOptions change, OutputOptions out
     }
     client.get("/v1/switches?limit=1"); // After a read, that node's status is current.
     long saved = client.get("/v1/status").path("committed").asLong(Long.MAX_VALUE);
-    return Waiting.until(
-            change.timeout, () -> client.get("/v1/status").path("installed").asLong(-1) >= saved)
+    Set<String> away = new HashSet<>();
+    if (change.awaitReachable && !isInstalled(saved, away)) {
+      for (JsonNode answer : touchEverything()) {
+        JsonNode pending = answer.path("pending_switches");
+        if (change.exitCode(answer) != 0) {
+          return stillWaiting(" for " + ChangeOptions.pending(pending));
+        }
+        pending.forEach(name -> away.add(name.asString()));
+      }
+    }
+    return Waiting.until(change.timeout, () -> isInstalled(saved, away))
         ? 0
         : stillWaiting("; 'tern status' says for which switches");
+  }
+
+  /** The status also speaks for deleted tenants and switches, which no write can name. */
+  private boolean isInstalled(long group, Set<String> except) {
+    JsonNode status = client.get("/v1/status");
+    return status.path("installed").asLong(-1) >= group
+        || (!except.isEmpty()
+            && status
+                .path("lagging_switches")
+                .valueStream()
+                .filter(each -> each.path("lag").asLong(1) > 0)
+                .allMatch(each -> except.contains(each.path("name").asString())));
+  }
+
+  /** Only the answer to a write tells which switches are out of reach. These change nothing. */
+  private List<JsonNode> touchEverything() {
+    var finder = new ResourceFinder(client);
+    while (true) {
+      List<ObjectNode> unchanged =
+          Stream.of(Kind.SWITCH, Kind.TENANT)
+              .flatMap(
+                  kind -> finder.names(kind).stream().map(name -> new ResourceName(kind, "", name)))
+              .map(name -> ResourceFinder.op("patch", name))
+              .toList();
+      try {
+        return unchanged.stream()
+            .gather(Gatherers.windowFixed(Limits.OPERATIONS_PER_CHANGE))
+            .map(some -> change.submit(client, some))
+            .toList();
+      } catch (RefusedException refused) {
+        if (refused.status() != 404 || !refused.problem().has("op")) {
+          throw refused;
+        }
+      }
+    }
   }
 
   private int stillWaiting(String detail) {

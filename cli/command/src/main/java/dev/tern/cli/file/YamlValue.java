@@ -255,6 +255,11 @@ public record YamlValue(String file, int line, Node node, int depth) {
     }
     String word = text().strip().toLowerCase(Locale.ROOT);
     String type = schema.path("type").asString("");
+    if (type.equals("integer") && word.matches("[1-9][0-9]{0,2}\\.000")) {
+      throw error(
+          "%s may mean %s or %s; write it without the dot"
+              .formatted(word, word.replace(".000", ""), word.replace(".", "")));
+    }
     if (type.equals("integer") && word.matches("[-+]?[0-9]{1,18}(\\.0+)?")) {
       return JSON.numberNode(Long.parseLong(word.replaceFirst("\\..*", "")));
     }

@@ -123,7 +123,6 @@ public final class Parts {
     return ResourceFinder.nameOf(op).owner();
   }
 
-  /** A kind refers only to earlier kinds, except that security groups name each other. */
   private void arrange(Map<ResourceName, List<ObjectNode>> stretch) {
     Comparator<ResourceName> order =
         Comparator.comparing(ResourceName::owner).thenComparing(ResourceName::kind);
@@ -133,7 +132,7 @@ public final class Parts {
     Set<ResourceName> seen = new HashSet<>();
     Consumer<ResourceName> add =
         name -> {
-          for (ResourceName next : afterItsGroups(name, written, seen)) {
+          for (ResourceName next : afterItsNeeds(name, written, seen)) {
             starts.put(next, ops.size());
             addTogether(stretch.getOrDefault(next, List.of()));
           }
@@ -162,6 +161,8 @@ public final class Parts {
     }
     names.stream().filter(name -> !heldBack.contains(name.owner())).forEach(add);
     int from = ops.size();
+    Set<ResourceName> foremost = withReferents(shared.namingPrefixes(), written);
+    names.stream().filter(foremost::contains).forEach(add);
     names.stream().filter(together::contains).forEach(add);
     if (ops.size() > from && fitOnePart(ops.subList(from, ops.size()))) {
       amid.set(from + 1, ops.size());
@@ -171,13 +172,17 @@ public final class Parts {
     names.forEach(add);
     starts.forEach(
         (name, start) ->
-            groupsNamed(name, written).stream()
-                .map(group -> starts.getOrDefault(group, start))
+            neededOutOfOrder(name, written).stream()
+                .map(needed -> starts.getOrDefault(needed, start))
                 .filter(later -> later > start)
                 .forEach(later -> tied.set(start + 1, later + 1)));
     stretch.keySet().stream()
         .filter(name -> !written.containsKey(name))
-        .sorted(order.reversed())
+        .sorted(
+            Comparator.comparing((ResourceName name) -> name.kind().inTenant())
+                .thenComparing(ResourceName::tenant)
+                .thenComparing(ResourceName::kind)
+                .reversed())
         .forEach(name -> addTogether(stretch.getOrDefault(name, List.of())));
   }
 
@@ -298,13 +303,13 @@ public final class Parts {
   }
 
   /** The names not yet seen that this one leads to, each after its own, and then itself. */
-  private static List<ResourceName> afterItsGroups(
+  private static List<ResourceName> afterItsNeeds(
       ResourceName first, Map<ResourceName, List<ObjectNode>> written, Set<ResourceName> seen) {
     record Visit(ResourceName name, Iterator<ResourceName> left) {}
     List<ResourceName> done = new ArrayList<>();
     var path = new ArrayDeque<Visit>();
     if (seen.add(first)) {
-      path.push(new Visit(first, groupsNamed(first, written).iterator()));
+      path.push(new Visit(first, neededOutOfOrder(first, written).iterator()));
     }
     while (!path.isEmpty()) {
       Iterator<ResourceName> left = path.getFirst().left;
@@ -314,21 +319,22 @@ public final class Parts {
       }
       ResourceName next = left.next();
       if (seen.add(next)) {
-        path.push(new Visit(next, groupsNamed(next, written).iterator()));
+        path.push(new Visit(next, neededOutOfOrder(next, written).iterator()));
       }
     }
     return done;
   }
 
-  private static List<ResourceName> groupsNamed(
+  /**
+   * What sorting by owner and kind does not put first: the groups that a group names, and the
+   * tenants that an external network lists.
+   */
+  private static List<ResourceName> neededOutOfOrder(
       ResourceName name, Map<ResourceName, List<ObjectNode>> written) {
     return written.getOrDefault(name, List.of()).stream()
-        .filter(_ -> name.kind() == Kind.SECURITY_GROUP)
-        .flatMap(op -> op.findValues("remote_group").stream())
-        .map(
-            group ->
-                new ResourceName(
-                    Kind.SECURITY_GROUP, name.tenant(), ResourceFinder.composed(group)))
+        .filter(_ -> name.kind() == Kind.SECURITY_GROUP || name.kind() == Kind.EXTERNAL_NETWORK)
+        .flatMap(Parts::referents)
+        .filter(other -> other.kind() == (name.kind().inTenant() ? name.kind() : Kind.TENANT))
         .filter(written::containsKey)
         .toList();
   }

@@ -3,6 +3,8 @@ package dev.tern.cli.parts;
 import dev.tern.config.field.Allocation.Pool;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Schema;
+import dev.tern.config.schema.SubnetSchema;
+import dev.tern.model.Kind;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -20,6 +22,7 @@ final class SharedValues {
 
   private final Set<ResourceName> naming = new HashSet<>();
   private final Set<ResourceName> leaving = new HashSet<>();
+  private final Set<ResourceName> namingPrefixes = new HashSet<>();
 
   SharedValues(Map<ResourceName, List<ObjectNode>> written) {
     Map<Pool, Set<ResourceName>> named = new EnumMap<>(Pool.class);
@@ -41,6 +44,27 @@ final class SharedValues {
             leaving.addAll(names);
           }
         });
+    notePrefixes(written);
+  }
+
+  /** An IPv6 prefix is left out by writing {@code auto}. */
+  private void notePrefixes(Map<ResourceName, List<ObjectNode>> written) {
+    Set<ResourceName> named = new HashSet<>();
+    Set<ResourceName> leftOut = new HashSet<>();
+    written.forEach(
+        (name, ops) -> {
+          for (ObjectNode op : ops) {
+            String prefix = op.path(SubnetSchema.CIDR6.name()).asString("").strip();
+            if (name.kind() == Kind.SUBNET && !prefix.isEmpty()) {
+              (prefix.equalsIgnoreCase("auto") ? leftOut : named).add(name);
+            }
+          }
+        });
+    if (!named.isEmpty() && !leftOut.isEmpty()) {
+      namingPrefixes.addAll(named);
+      naming.addAll(named);
+      leaving.addAll(leftOut);
+    }
   }
 
   static boolean give(Collection<ObjectNode> ops, String... fields) {
@@ -52,7 +76,12 @@ final class SharedValues {
     return naming;
   }
 
-  /** Those others. Such a one may also be giving up the value that is named. */
+  /** Those of them that must go first, since no part can be told to avoid a prefix. */
+  Set<ResourceName> namingPrefixes() {
+    return namingPrefixes;
+  }
+
+  /** Those that leave one out. Such a one may also be giving up the value that is named. */
   Set<ResourceName> leaving() {
     return leaving;
   }

@@ -77,6 +77,12 @@ class OperationFilesTest {
   }
 
   @Test
+  void aDotThatMayPartThousandsIsRefused() {
+    String file = "{kind: port, tenant: t, name: p, limits: {egress_kbps: 500.000}}";
+    assertThatThrownBy(() -> read(file.getBytes(UTF_8))).hasMessageContaining("500 or 500000");
+  }
+
+  @Test
   void whatAnOperationAvoidsHasTheTypeOfItsKind() throws IOException {
     String file =
         """

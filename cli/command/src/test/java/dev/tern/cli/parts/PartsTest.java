@@ -3,17 +3,11 @@ package dev.tern.cli.parts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.cli.common.ResourceFinder;
-import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Caller;
-import dev.tern.config.command.Change;
-import dev.tern.config.command.Command;
-import dev.tern.config.command.Result;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.ResourceName;
-import dev.tern.config.parse.OperationParser;
 import dev.tern.model.Addresses;
 import dev.tern.model.Kind;
-import dev.tern.node.Json;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
 class PartsTest {
   private final List<ObjectNode> ops = new ArrayList<>();
   private final Map<ResourceName, Integer> partOf = new HashMap<>();
+  private final PartwiseCluster cluster = PartwiseCluster.empty();
 
   private ObjectNode put(Kind kind, String tenant, String name) {
     ops.add(ResourceFinder.op("put", new ResourceName(kind, tenant, name)));
@@ -80,13 +75,7 @@ class PartsTest {
   /** Each floating IP names its address, and needs a router that does not. No order can do. */
   @Test
   void whatMustGoAheadAndFillsMoreThanOneChangeKeepsClearOfTheRest() {
-    var machine = new ConfigMachine();
-    machine.found(1);
-    put(Kind.SWITCH, "", "hv")
-        .put("address", "tcp:h:1")
-        .put("datapath_id", "00000000000000aa")
-        .put("tunnel_ip", "192.0.2.1");
-    put(Kind.EXTERNAL_NETWORK, "", "x").put("cidr", "100.64.0.0/18").putArray("switches").add("hv");
+    externalNetwork();
     for (int i = 1; i <= 4000; i++) {
       String tenant = "t%04d".formatted(i);
       put(Kind.TENANT, "", tenant);
@@ -103,19 +92,51 @@ class PartsTest {
           .put("ip", Addresses.ip(0x6440_0001 + i))
           .put("port", "p");
     }
-    var parts = new Parts(ops);
-    for (int from = 0, to; from < ops.size(); from = to) {
-      to = parts.end(from, Limits.OPERATIONS_PER_CHANGE);
-      var part =
-          LaterValues.avoidedIn(parts.ops().subList(from, to), parts.ops().subList(to, ops.size()));
-      var change =
-          new Change(
-              OperationParser.change(Json.MAPPER.writeValueAsBytes(Map.of("ops", part))), null);
-      byte[] command = new Command.Submit(Caller.OPERATOR, change).encode();
-      assertThat(machine.apply(0, List.of(command)).results().getFirst())
-          .isInstanceOf(Result.Accepted.class);
+    cluster.apply(Caller.OPERATOR, ops, Limits.OPERATIONS_PER_CHANGE);
+    assertThat(cluster.machine().count(Kind.FLOATING_IP)).isEqualTo(4000);
+  }
+
+  @Test
+  void anExternalNetworkComesAfterTheTenantsThatItListsAndGoesBeforeThem() {
+    externalNetwork().putArray("tenants").add("bank");
+    put(Kind.TENANT, "", "bank");
+    put(Kind.ROUTER, "bank", "r").put("external_network", "x");
+    cluster.apply(Caller.OPERATOR, ops, 1);
+    ops.replaceAll(op -> ResourceFinder.op("delete", ResourceFinder.nameOf(op)));
+    cluster.apply(Caller.OPERATOR, ops, 1);
+    assertThat(cluster.machine().count(Kind.TENANT)).isZero();
+  }
+
+  /** The subnets need all of the pool. */
+  @ParameterizedTest
+  @CsvSource({"1", "7", "20"})
+  void noPartIsGivenAPrefixThatALaterOneNames(int mostInAPart) {
+    externalNetwork().put("cidr6", "2001:db8::/64").put("pool6", "2001:db8:1::/59");
+    for (int i = 0; i < 32; i++) {
+      String tenant = "t" + i / 8;
+      if (i % 8 == 0) {
+        put(Kind.TENANT, "", tenant);
+        put(Kind.NETWORK, tenant, "n");
+        put(Kind.ROUTER, tenant, "r").put("external_network", "x");
+      }
+      put(Kind.SUBNET, tenant, "s" + i)
+          .put("network", "n")
+          .put("router", "r")
+          .put("cidr", "10.0." + i + ".0/24")
+          .put("cidr6", i < 8 || i % 3 == 0 ? "auto" : "2001:db8:1:%x::/64".formatted(i));
     }
-    assertThat(machine.count(Kind.FLOATING_IP)).isEqualTo(4000);
+    cluster.apply(Caller.OPERATOR, ops, mostInAPart);
+    assertThat(cluster.machine().count(Kind.SUBNET)).isEqualTo(32);
+  }
+
+  private ObjectNode externalNetwork() {
+    put(Kind.SWITCH, "", "hv")
+        .put("address", "tcp:h:1")
+        .put("datapath_id", "00000000000000aa")
+        .put("tunnel_ip", "192.0.2.1");
+    ObjectNode network = put(Kind.EXTERNAL_NETWORK, "", "x").put("cidr", "100.64.0.0/18");
+    network.putArray("switches").add("hv");
+    return network;
   }
 
   /** The first may be giving up the very address that the second names. */
