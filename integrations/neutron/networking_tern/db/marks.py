@@ -50,7 +50,7 @@ def remove(db: Snapshot, marks: Iterable[Mark]) -> None:
 def oldest(db: Snapshot, stage: Stage, project: str | None = None, limit: int | None = None) -> list[Mark]:
     query = _TABLE.select().where(_TABLE.c.stage == stage.value).order_by(_TABLE.c.id).limit(limit)
     if project is not None:
-        query = query.where(_TABLE.c.project == project)
+        query = query.where(_TABLE.c.project == project, sa.func.binary(_TABLE.c.project) == project)
     return [Mark(stage, row.project, Key(row.kind, row.name), row.reason, row.id)
             for row in db.connection.execute(query)]
 
@@ -58,7 +58,7 @@ def oldest(db: Snapshot, stage: Stage, project: str | None = None, limit: int | 
 def projects(db: Snapshot) -> dict[Stage, dict[str, tuple[int, int]]]:
     """Those with a mark at each stage, the longest waiting first, with the ids of their first and last."""
     rows = db.query('SELECT stage, project, MIN(id) AS oldest, MAX(id) AS newest FROM tern_marks '
-                    'GROUP BY stage, project ORDER BY oldest')
+                    'GROUP BY stage, project, BINARY project ORDER BY oldest')
     return {stage: {row.project: (row.oldest, row.newest) for row in rows if row.stage == stage.value}
             for stage in Stage}
 

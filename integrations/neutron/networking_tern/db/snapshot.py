@@ -15,10 +15,23 @@ _ISOLATION = 'REPEATABLE READ'
 
 
 @functools.cache
-def _select(sql: str, locking: bool) -> Any:
-    text = sa.text(sql.removeprefix('SELECT '))
-    query = sa.select(text.bindparams(sa.bindparam('keys', expanding=True)) if ':keys' in sql else text)
-    return query.with_for_update(read=True) if locking else query
+def _statement(sql: str) -> Any:
+    return sa.text(sql).bindparams(sa.bindparam('keys', expanding=True)) if ':keys' in sql else sa.text(sql)
+
+
+@functools.cache
+def _row_type(columns: tuple[str, ...]) -> Any:
+    return collections.namedtuple('Row', columns, rename=True)
+
+
+@functools.cache
+def _is_reference(column: str) -> bool:
+    return column.endswith('_id') and column not in ('project_id', 'device_id')
+
+
+def _canonical(column: str, value: Any) -> Any:
+    """Neutron saves a reference as it was typed, and the database lets an id in capitals pass."""
+    return value.lower() if isinstance(value, str) and _is_reference(column) else value
 
 
 class Snapshot:
@@ -53,20 +66,22 @@ class Snapshot:
         return next(iter(self.rows(table, **where)), None)
 
     def execute(self, sql: str, **parameters: object) -> Any:
-        return self.connection.execute(sa.text(sql), parameters)
+        return self.connection.execute(_statement(sql), parameters)
 
     def query(self, sql: str, **parameters: object) -> list[Row]:
-        return list(self.connection.execute(_select(sql, self._locking), parameters))
+        result = self.execute(sql + ' LOCK IN SHARE MODE' if self._locking else sql, **parameters)
+        columns = tuple(result.keys())
+        return [_row_type(columns)(*map(_canonical, columns, row)) for row in result]
 
     def column(self, sql: str, **parameters: object) -> list[str]:
         return [row[0] for row in self.query(sql, **parameters)]
 
     def projects(self) -> set[str]:
         """Those that own a network, and so have a tenant."""
-        return set(self.column('SELECT DISTINCT project_id FROM networks'))
+        return set(self.column('SELECT project_id FROM networks'))
 
     def has_networks(self, project: str) -> bool:
-        return bool(self.query('SELECT 1 FROM networks WHERE project_id = :project LIMIT 1', project=project))
+        return bool(self.query('SELECT 1 FROM networks WHERE project_id = BINARY :project LIMIT 1', project=project))
 
     @functools.cached_property
     def cloud(self) -> str:

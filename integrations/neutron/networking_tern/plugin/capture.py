@@ -141,12 +141,12 @@ def _claim(connection: Any, table: Any, condition: Any) -> list[Row]:
 def _keys(db: Snapshot, table: str, row: Any) -> Iterator[Key]:
     for kind, column in _WATCHED[table].items():
         if name := getattr(row, column):
-            yield Key(kind, name)
-    if table == 'subnets' and ipv6.subnets(db, row.network_id):
-        yield from (Key(kind, row.network_id) for kind in (model.NETWORK, model.NETWORK_PORTS))
+            yield Key(kind, name.lower())
+    if table == 'subnets' and ipv6.subnets(db, row.network_id.lower()):
+        yield from (Key(kind, row.network_id.lower()) for kind in (model.NETWORK, model.NETWORK_PORTS))
     if table == 'routerports' and row.port_type != 'network:router_gateway':
         # Once the interface has gone, nothing else leads from the router to its subnet.
-        for port in db.rows('ports', id=row.port_id):
+        for port in db.rows('ports', id=row.port_id.lower()):
             yield Key(model.NETWORK, port.network_id)
 
 

@@ -12,7 +12,7 @@ from networking_tern.db import marks, snapshot
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Key
-from networking_tern.translate import ports, scope
+from networking_tern.translate import ports, routers, scope
 
 _TABLES = {model.PORT: 'ports', model.FLOATING_IP: 'floatingips', model.ROUTER: 'routers', model.NETWORK: 'networks'}
 _BATCH = 50
@@ -36,7 +36,7 @@ def _tell_nova(port: Row) -> None:
     """Sends network-vif-plugged. Neutron does so by itself only when a port goes from DOWN to ACTIVE."""
     notifier: Any = getattr(directory.get_plugin(), 'nova_notifier', None)
     if notifier:
-        notifier.notify_port_active_direct(_Record(port._mapping))
+        notifier.notify_port_active_direct(_Record(port._asdict()))
 
 
 class Reporter:
@@ -95,7 +95,7 @@ class Reporter:
         if key.kind == model.PORT and not ports.is_guests(row):
             if not row.device_owner.startswith('network:router'):
                 return row.status
-            return constants.ACTIVE if row.admin_state_up else constants.DOWN
+            return constants.ACTIVE if row.admin_state_up and db.rows('routerports', port_id=row.id) else constants.DOWN
         projects = scope.holders(db, key)
         if any(_is_refused(db, project, key) for project in projects):
             return constants.ERROR
@@ -104,7 +104,7 @@ class Reporter:
         if key.kind == model.PORT:
             working = {'switch': ports.placement(db, key.name)[0], 'up': bool(row.admin_state_up)}
         else:
-            working = {'port': row.fixed_port_id}
+            working = {'port': row.fixed_port_id if routers.leads_to_port(db, row) else None}
         is_so = all(working.values()) and any(
             working.items() <= (self._tern.resource(project, key) or {}).items() for project in projects)
         return constants.ACTIVE if is_so else constants.DOWN

@@ -15,6 +15,8 @@ LOG = log.getLogger(__name__)
 _POLL_SECONDS = 0.05
 _MAX_PASSES = 8
 _MAX_RETRY_SECONDS = 30
+# Tern may ask one change to wait for minutes, and still let a later one pass that takes access away.
+_MAX_PAUSE_SECONDS = 2
 
 
 class _Retries:
@@ -71,7 +73,7 @@ class Dispatcher:
             LOG.debug('Someone else wrote project %s first', project)
         except Unavailable as error:
             LOG.warning('Changes of project %s wait for Tern: %s', project, error)
-            self._paused_until[project] = time.monotonic() + error.retry_after
+            self._paused_until[project] = time.monotonic() + min(error.retry_after, _MAX_PAUSE_SECONDS)
         except Exception:
             LOG.exception('Changes of project %s were not delivered, and will be tried again', project)
             self._paused_until[project] = time.monotonic() + 1

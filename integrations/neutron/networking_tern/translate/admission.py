@@ -2,7 +2,7 @@
 from networking_tern import model, translate
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Fields, Key, require, require_at_most
-from networking_tern.translate import addresses, ipv6, networks, policies, ports, scope
+from networking_tern.translate import addresses, ipv6, networks, policies, ports, routers, scope
 
 
 def check(db: Snapshot, key: Key) -> None:
@@ -19,6 +19,9 @@ def _check_resource(db: Snapshot, key: Key) -> None:
     fields = translate.fields(db, key)
     if key.kind == model.PORT and fields:
         _check_port(db, fields)
+    elif key.kind == model.FLOATING_IP and fields:
+        require(routers.leads_to_port(db, db.row('floatingips', id=key.name), only_working=False),
+                "its port's subnet must be on its router")
     elif key.kind == model.SUBNET and fields:
         for holder in db.column('SELECT port_id FROM ipallocations WHERE ip_address = :ip AND subnet_id = :subnet',
                                 ip=fields['gateway_ip'], subnet=key.name):

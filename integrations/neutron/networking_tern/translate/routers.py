@@ -42,6 +42,13 @@ def floating_ip(db: Snapshot, name: str) -> Fields | None:
     return {'external_network': row.floating_network_id, 'ip': row.floating_ip_address, 'port': row.fixed_port_id}
 
 
+def leads_to_port(db: Snapshot, floating: Row, only_working: bool = True) -> bool:
+    """Whether a floating IP's router has an interface in its port's subnet."""
+    return bool(floating.fixed_port_id) and any(
+        floating.router_id in ipv6.routers_at(db, db.row('subnets', id=address.subnet_id), only_working)
+        for address in ports.fixed(db, floating.fixed_port_id, 4))
+
+
 def _subnets(db: Snapshot, name: str) -> list[Row]:
     require(len(projects(db, name)) <= 1, 'a router cannot join the networks of several projects')
     inside = interfaces(db, name)

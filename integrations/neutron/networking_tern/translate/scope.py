@@ -25,14 +25,14 @@ def holders(db: Snapshot, key: Key) -> set[str]:
         return routers.projects(db, key.name) or holders(db, Key(model.SUBNET, key.name))
     if key.kind == model.GROUP:
         return {project for name in _with_referrers(db, key.name)
-                for project in db.column(f'SELECT DISTINCT n.project_id {_MEMBERS}', name=name)}
+                for project in db.column(f'SELECT DISTINCT n.project_id, BINARY n.project_id {_MEMBERS}', name=name)}
     return {network.project_id for network in db.rows('networks', id=key.name)}
 
 
 def holds(db: Snapshot, project: str, key: Key) -> bool:
     if key.kind == model.GROUP:
-        return any(db.query(f'SELECT 1 {_MEMBERS} AND n.project_id = :project LIMIT 1', name=name, project=project)
-                   for name in _with_referrers(db, key.name))
+        return any(db.query(f'SELECT 1 {_MEMBERS} AND n.project_id = BINARY :project LIMIT 1',
+                            name=name, project=project) for name in _with_referrers(db, key.name))
     return project in holders(db, key)
 
 

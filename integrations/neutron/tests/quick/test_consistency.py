@@ -130,6 +130,23 @@ class ConsistencyTest(CloudTest):
         self.tern.call('DELETE', tenant + '?cascade=true')
         until(lambda: self.tern.get(self.project, 'ports', self.port), 'the tenant is back')
 
+    def test_a_floating_ip_is_down_while_its_routers_interface_is(self):
+        router = self.router_with_gateway()
+        interface = self.project.port(self.subnet, fixed_ips=[{'ip_address': '10.0.0.1'}])
+        self.project.attach(router, port_id=interface['id'])
+        floating = self.floating_ip(self.port)
+        for up, status in (False, 'DOWN'), (True, 'ACTIVE'):
+            self.project.update('port', interface, admin_state_up=up)
+            await_delivery()
+            self.assertEqual(status, self.project.show('floatingip', floating)['status'])
+            self.assertEqual(status, self.project.show('port', interface)['status'])
+
+    def test_an_interface_that_neutron_never_finished_is_down(self):
+        halfway = self.project.port(self.subnet, fixed_ips=[{'ip_address': '10.0.0.1'}],
+                                    device_owner='network:router_interface')
+        await_delivery()
+        self.assertEqual('DOWN', self.project.show('port', halfway)['status'])
+
     def test_a_floating_ip_moves_between_tenants(self):
         other = Project()
         self.project.attach(self.router_with_gateway(), subnet_id=self.subnet['id'])

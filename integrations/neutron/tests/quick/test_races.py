@@ -6,7 +6,6 @@ class RaceTest(RaceCase):
     def test_a_request_that_began_before_another_committed(self):
         self.race('make association', 'delete floating')
         self.race('allow offices', 'delete offices')
-        self.race('allow peers', 'delete peers')
-        self.race('limit port', 'delete policy')
+        self.race('detach', 'make association')
         self.race('make port', 'delete subnet')
         self.race('make port', 'make subnet6')

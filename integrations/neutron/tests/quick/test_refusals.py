@@ -105,6 +105,24 @@ class RefusalTest(CloudTest):
         self.assertEqual(['00:00:5e:00:01:01'] * 4 + [None], [
             pair.get('mac') for pair in self.tern.get(self.project, 'ports', port)['allowed_address_pairs']])
 
+    def test_an_id_in_capitals_is_the_same_id(self):
+        project = self.project
+        network, group, peers = project.create('network'), project.group(), project.group()
+        shouted = {'network_id': network['id'].upper()}
+        project.create('subnet', ip_version=4, cidr='10.0.0.0/24', **shouted)
+        project.port(shouted, security_groups=[group['id']])
+        project.allow({'id': group['id'].upper()}, remote_group_id=peers['id'].upper())
+        self.assert_in_step()
+        self.assertIn({'direction': 'ingress', 'remote_group': peers['id']},
+                      self.tern.get(project, 'security-groups', group)['rules'])
+
+    def test_projects_that_differ_only_in_case_are_two_tenants(self):
+        twins = self.project, Project(self.project.id.upper(), self.project.token)
+        with self.stack.driver_locked_out():
+            networks = [self.project.create('network', project_id=twin.id) for twin in twins]
+        self.assert_in_step()
+        self.assertTrue(all(self.tern.get(twin, 'networks', network) for twin, network in zip(twins, networks)))
+
     def test_addresses_are_added_all_or_none(self):
         project = self.project
         group, offices = project.group(), project.create('address_group', name='offices')

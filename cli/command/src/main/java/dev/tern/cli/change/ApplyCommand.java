@@ -90,6 +90,7 @@ public final class ApplyCommand implements Callable<Integer> {
     OperationFiles manifest = OperationFiles.read(files, tenant.name);
     if (prune != null) {
       OperationFiles.requireNoneSkipped(files);
+      manifest.requireNoneBlank();
     }
     change.dryRun |= diff;
     change.asksByName(manifest.ops());

@@ -44,8 +44,11 @@ public final class OperationFiles {
    */
   private final Map<List<String>, Integer> latest = new HashMap<>();
 
-  /** Whether a document said that its list is empty, as an export of nothing does. */
-  private boolean listsNothing;
+  /** How many documents said that their list is empty, as an export of nothing does. */
+  private int emptyLists;
+
+  /** The files that have neither such a list nor a resource. */
+  private final List<String> blankFiles = new ArrayList<>();
 
   /** The tenants that documents name for their lists, which may be empty. */
   private final Set<String> tenants = new HashSet<>();
@@ -66,7 +69,7 @@ public final class OperationFiles {
         }
       }
     }
-    if (manifest.ops.isEmpty() && !manifest.listsNothing) {
+    if (manifest.ops.isEmpty() && manifest.emptyLists == 0) {
       throw new IllegalArgumentException(
           "found no resources in "
               + String.join(", ", paths.stream().map(Path::toString).toList()));
@@ -80,6 +83,15 @@ public final class OperationFiles {
 
   public Set<String> tenants() {
     return tenants;
+  }
+
+  /** A template or a download that fails leaves a blank file, which is no reason to prune. */
+  public void requireNoneBlank() {
+    if (!blankFiles.isEmpty()) {
+      throw new IllegalArgumentException(
+          blankFiles.getFirst()
+              + " has no resources, so --prune would delete what it described; if you mean that, remove it or write []");
+    }
   }
 
   /** A folder's subfolders are not read, so pruning would delete what their files describe. */
@@ -215,14 +227,18 @@ public final class OperationFiles {
   }
 
   private void read(String file, InputStream in, @Nullable String tenant) throws IOException {
+    int before = ops.size() + emptyLists;
     for (YamlValue document : YamlValue.documents(file, in)) {
       add(document, tenant);
+    }
+    if (ops.size() + emptyLists == before) {
+      blankFiles.add(file);
     }
   }
 
   private void add(YamlValue value, @Nullable String tenant) {
     if (value.isList()) {
-      listsNothing |= value.items().isEmpty();
+      emptyLists += value.items().isEmpty() ? 1 : 0;
       value.items().forEach(item -> add(item, tenant));
     } else if (value.members().keySet().stream().anyMatch(LISTS::contains)
         && !value.members().containsKey("name")) {

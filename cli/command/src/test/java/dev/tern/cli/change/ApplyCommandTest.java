@@ -74,6 +74,18 @@ class ApplyCommandTest {
   }
 
   @Test
+  void aBlankFileBesideOthersIsNoReasonToPrune() throws IOException {
+    for (String blank : List.of("", "tenant: t\nresources:\n")) {
+      Files.writeString(dir.resolve("rendered.yaml"), blank);
+      assertThat(apply(ports(1), "--prune=owner=git")).isEqualTo(2);
+      assertThat(err).contains("rendered.yaml has no resources");
+    }
+    assertThat(saved).isEmpty();
+    Files.writeString(dir.resolve("rendered.yaml"), "[]");
+    assertThat(apply(ports(1), "--prune=owner=git")).isZero();
+  }
+
+  @Test
   void partsKeepEachNamesOrderAndPassNoCascade() throws IOException {
     String file =
         """
