@@ -27,17 +27,17 @@ class PipelineSimulationTest {
 
   @Test
   void changesAreInstalledWithinTwoSecondsOfLosingAZone() {
-    Seeds.play(SEEDS / 6, seed -> Story.inZones(seed, 1024).withEachZoneLost());
+    Seeds.play(SEEDS / 3, seed -> Story.inZones(seed, 1024).withEachZoneLost());
   }
 
   @Test
   void unevenZonesBreakNoPromiseAmongAnyFaults() {
-    Seeds.play(SEEDS / 6, seed -> Story.inZones(seed, seed % 2 == 0 ? 8 : 1024).withAnyFaults());
+    Seeds.play(SEEDS / 3, seed -> Story.inZones(seed, seed % 2 == 0 ? 8 : 1024).withAnyFaults());
   }
 
   @Test
   void noChassisNodeReloadsWhenBothReplicasOfALogicalShardRestart() {
-    Seeds.play(SEEDS / 6, seed -> Story.inZones(seed, 1024).withLogicalShardsRestarted());
+    Seeds.play(SEEDS / 3, seed -> Story.inZones(seed, 1024).withLogicalShardsRestarted());
   }
 
   @Test
