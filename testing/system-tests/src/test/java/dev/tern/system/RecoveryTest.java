@@ -101,7 +101,7 @@ class RecoveryTest {
     ledger.writeDuring(
         () -> {
           cluster.chaos().inflict(Fault.WIPE, cluster.select("input-2"));
-          inputs.set(2, newMachine(3));
+          Member lost = inputs.set(2, newMachine(3));
           ClusterFile replaced = addInputs(inputs, 1);
           cluster.cli("members", "set", "input-0", "input-1", "input-3").ok();
           assertInstallsAreHeardAt(replaced, 2);
@@ -110,6 +110,8 @@ class RecoveryTest {
                 .filteredOn(node -> node.path("role").asString().equals("input"))
                 .map(node -> node.path("name").asString() + " " + node.has("group"))
                 .containsExactly("input-0 true", "input-1 true", "input-3 true");
+            // Its file still gives that address to the removed member.
+            old.call("PUT", "/v1/nodes/heir", Map.of("role", "logical", "host", lost.host(), "port", lost.port()));
           }
 
           inputs.addAll(List.of(newMachine(4), newMachine(5)));

@@ -82,8 +82,13 @@ public final class NodeProbes implements AutoCloseable {
         .thenApply(
             response ->
                 Optional.of(withWarning(member, response))
-                    .filter(_ -> response.statusCode() == 200))
+                    .filter(status -> response.statusCode() == 200 && isOf(member, status)))
         .exceptionally(failure -> Tls.outOfDate(failure).map(NodeProbes::unreachable));
+  }
+
+  /** Another node may have taken the address. Input controllers of older releases give no name. */
+  private static boolean isOf(Member member, JsonNode status) {
+    return status.path("name").stringValue(member.name()).equals(member.name());
   }
 
   /** Stands in for the status of a node that gave none, for a known reason. */

@@ -113,12 +113,18 @@ public record NodeRoutes(
         .thenComposeAsync(seen -> edit(call, edit, seen), worker);
   }
 
+  /** The cluster file may list one that was removed, and whose address is free. */
+  private List<Member> voters() {
+    List<String> names = attendances.members().get();
+    return controllers.inputs().stream().filter(it -> names.contains(it.name())).toList();
+  }
+
   /** If another map gets into the log first, this node has applied it by then, and edits that. */
   private CompletableFuture<Response> edit(
       Call call, Edit edit, Function<String, Attendance> seen) {
     configuration.levels().require(FeatureLevel.REGION);
     ShardMap map = controllers.map();
-    ShardMap next = edit.apply(new NodeEdits(map, controllers.file(), controllers.inputs()), seen);
+    ShardMap next = edit.apply(new NodeEdits(map, controllers.file(), voters()), seen);
     if (next.equals(map)) {
       return list();
     }
