@@ -1,5 +1,6 @@
 package dev.tern.chassis;
 
+import java.util.function.Predicate;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
@@ -60,8 +61,8 @@ final class TwinPort {
     return cluster.endpoint(node, Service.FIRST_REPLICA);
   }
 
-  void open() {
-    Links.serve(loop, portOf(cluster.member(name)), () -> new Line(null, null));
+  void open(Predicate<String> removed) {
+    Links.serveExcept(loop, portOf(cluster.member(name)), removed, () -> new Line(null, null));
   }
 
   /** Keeps a link up between a shard's two replicas. Once cancelled, the twin hears no more. */

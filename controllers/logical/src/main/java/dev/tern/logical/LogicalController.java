@@ -70,18 +70,16 @@ public final class LogicalController {
   private volatile Map<Replica, LogicalReplica> replicas = Map.of();
   private volatile long mapNumber = Readiness.COLD.map();
 
-  private LogicalController(Host host, ClusterFile cluster, String name, int promptRules) {
+  private LogicalController(Host host, ClusterFile cluster, String name, MapPost maps, int promptRules) {
     this.name = name;
     this.cluster = cluster;
     this.promptRules = promptRules;
     Member self = cluster.member(name);
     builders =
         IntStream.range(0, BUILDERS).mapToObj(i -> host.newLoop("logical-bulk-" + i)).toList();
-    firsts =
-        new StreamPort(
+    firsts = StreamPort.closedTo(maps::hasRemoved,
             host.newLoop("logical-firsts"), cluster.endpoint(self, Service.FIRST_REPLICA));
-    seconds =
-        new StreamPort(
+    seconds = StreamPort.closedTo(maps::hasRemoved,
             host.newLoop("logical-seconds"), cluster.endpoint(self, Service.SECOND_REPLICA));
   }
 
@@ -102,7 +100,7 @@ public final class LogicalController {
   /** For simulations, whose changes are small. Every node of a layer must get the same number. */
   public static LogicalController start(
       Host host, ClusterFile cluster, String name, MapPost maps, int promptRules) {
-    var node = new LogicalController(host, cluster, name, promptRules);
+    var node = new LogicalController(host, cluster, name, maps, promptRules);
     Loop loop = node.seconds.loop();
     maps.follow(loop, map -> node.follow(map, maps));
     loop.execute(() -> loop.every(TELLING_NANOS, () -> maps.tell(node.readiness())));

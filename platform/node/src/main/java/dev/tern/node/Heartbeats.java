@@ -19,6 +19,7 @@ final class Heartbeats implements LinkHandler, Loop.Handle {
   private final Predicate<Identity> welcome;
   private final Consumer<String> afterClose;
   private @Nullable Link link;
+  private @Nullable Identity holder;
   private Loop.@Nullable Handle timer;
   private int silentTicks;
   private boolean cancelled;
@@ -39,19 +40,26 @@ final class Heartbeats implements LinkHandler, Loop.Handle {
       cancel();
       return;
     }
-    Identity holder = link.peer();
-    if (holder != null && !welcome.test(holder)) {
-      link.close("the certificate of " + holder.name() + " is not for this port");
+    holder = link.peer();
+    if (turnsAway(link)) {
       return;
     }
     timer = loop.every(TICK_NANOS, () -> tick(link));
     handler.opened(link);
   }
 
+  private boolean turnsAway(Link link) {
+    if (holder == null || welcome.test(holder)) {
+      return false;
+    }
+    link.close("the certificate of " + holder.name() + " is not for this port");
+    return true;
+  }
+
   private void tick(Link link) {
     if (++silentTicks > SILENT_TICKS) {
       link.close("the peer is silent");
-    } else if (link.writable()) {
+    } else if (!turnsAway(link) && link.writable()) {
       link.send(link.buffer(Integer.BYTES).writeInt(Integer.BYTES));
     }
   }

@@ -24,10 +24,15 @@ public final class Links {
    * removed one's certificate opens nothing here. Call on the loop.
    */
   public static Loop.Handle serve(Loop loop, Endpoint local, Supplier<LinkHandler> handlers) {
-    return serve(loop, local, holder -> !holder.input(), handlers);
+    return serveExcept(loop, local, _ -> false, handlers);
   }
 
-  /** Accepts links whose certificate, if there is TLS, passes the test. Call on the loop. */
+  /** The same, but not from nodes of these names. */
+  public static Loop.Handle serveExcept(Loop loop, Endpoint local, Predicate<String> removed, Supplier<LinkHandler> handlers) {
+    return serve(loop, local, holder -> !holder.input() && !removed.test(holder.name()), handlers);
+  }
+
+  /** Keeps links for as long as their certificate, if there is TLS, passes the test. Call on the loop. */
   public static Loop.Handle serve(
       Loop loop, Endpoint local, Predicate<Identity> welcome, Supplier<LinkHandler> handlers) {
     return loop.listen(

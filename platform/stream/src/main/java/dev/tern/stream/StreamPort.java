@@ -1,5 +1,6 @@
 package dev.tern.stream;
 
+import java.util.function.Predicate;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
@@ -32,8 +33,17 @@ public final class StreamPort {
 
   /** Opens a port that has other uses too. The door passes on the links of receivers. */
   public StreamPort(Loop loop, Endpoint local, UnaryOperator<LinkHandler> door) {
+    this(loop, local, door, _ -> false);
+  }
+
+  /** Opens a port that is closed to the certificates of these names. */
+  public static StreamPort closedTo(Predicate<String> removed, Loop loop, Endpoint local) {
+    return new StreamPort(loop, local, UnaryOperator.identity(), removed);
+  }
+
+  private StreamPort(Loop loop, Endpoint local, UnaryOperator<LinkHandler> door, Predicate<String> removed) {
     this.loop = loop;
-    loop.execute(() -> Links.serve(loop, local, () -> door.apply(new Caller())));
+    loop.execute(() -> Links.serveExcept(loop, local, removed, () -> door.apply(new Caller())));
   }
 
   public Loop loop() {

@@ -24,6 +24,11 @@ public record NodeCalls(TernClient api, Consumer<String> progress) {
     return api.get(PATH).path("items").valueStream();
   }
 
+  /** The names of former nodes. A new node of such a name would make their certificates work again. */
+  public Stream<String> removed() {
+    return api.get(PATH).path("removed").valueStream().map(JsonNode::asString);
+  }
+
   public Optional<JsonNode> find(String name) {
     return all().filter(node -> node.path("name").asString().equals(name)).findAny();
   }

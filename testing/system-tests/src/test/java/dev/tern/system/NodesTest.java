@@ -1,5 +1,12 @@
 package dev.tern.system;
 
+import dev.tern.node.NettyHost;
+import dev.tern.node.Loop;
+import dev.tern.node.Links;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Link;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Deployment;
@@ -68,6 +75,9 @@ class NodesTest {
                 .isEqualTo(409);
             assertThat(lostKey).doesNotExist();
             copy(machines, dir.resolve("tls"));
+            for (String node : List.of("input-0", "logical-3", "chassis-0")) {
+              assertRefusesLogical0(ClusterFile.read(file).member(node));
+            }
             cluster.local().start(cluster.local().controllers());
             for (Node removed : cluster.select("logical-0", "logical-1")) {
               assertThat(
@@ -110,6 +120,36 @@ class NodesTest {
       return to;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** It only keeps its heartbeats going, for which a node of the cluster would be left alone. */
+  private void assertRefusesLogical0(Member node) {
+    ClusterFile old = ClusterFile.read(dir.resolve(Deployment.FILE));
+    var closed = new CompletableFuture<Boolean>();
+    var caller =
+        new LinkHandler() {
+          private boolean opened;
+
+          @Override
+          public void opened(Link link) {
+            opened = true;
+          }
+
+          @Override
+          public void frame(ByteBuf frame) {}
+
+          @Override
+          public void closed(String reason) {
+            if (opened) {
+              closed.complete(true);
+            }
+          }
+        };
+    try (var thief = new NettyHost(old, "logical-0")) {
+      Loop loop = thief.newLoop("thief");
+      loop.execute(() -> Links.dial(loop, old.endpoint(node, Member.Service.FIRST_REPLICA), () -> caller));
+      assertThat(closed).as(node.name()).succeedsWithin(LoadedCluster.EVENTUALLY);
     }
   }
 

@@ -111,7 +111,10 @@ class RecoveryTest {
                 .map(node -> node.path("name").asString() + " " + node.has("group"))
                 .containsExactly("input-0 true", "input-1 true", "input-3 true");
             // Its file still gives that address to the removed member.
-            old.call("PUT", "/v1/nodes/heir", Map.of("role", "logical", "host", lost.host(), "port", lost.port()));
+            old.call(
+                "PUT",
+                "/v1/nodes/heir",
+                Map.of("role", "logical", "host", lost.host(), "port", lost.port()));
           }
 
           inputs.addAll(List.of(newMachine(4), newMachine(5)));

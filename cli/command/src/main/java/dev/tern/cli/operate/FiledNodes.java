@@ -93,8 +93,7 @@ final class FiledNodes {
   private String nextName(Role role) {
     return role
         + "-"
-        + present.stream()
-            .map(Member::name)
+        + Stream.concat(present.stream().map(Member::name), calls.removed())
             .filter(name -> name.matches(role + "-[0-9]{1,9}"))
             .mapToInt(name -> Integer.parseInt(name.substring(name.indexOf('-') + 1)) + 1)
             .max()
@@ -140,6 +139,6 @@ final class FiledNodes {
         Authority.discard(Path.of(tls), name);
       }
     }
-    return "Now stop and disable " + String.join(", ", names) + ".";
+    return "Now stop and disable " + String.join(", ", names) + "." + (file.tls() == null ? "" : " Switches still take a removed chassis controller's certificate, and controllers would if its name were used again. If a key may be in other hands, run 'tern certs --replace-authority'.");
   }
 }

@@ -32,7 +32,7 @@ public record NodeRoutes(
     Placer placer,
     Executor worker) {
   /** What every call answers. */
-  record Listing(long map, boolean settled, List<Item> items) {}
+  record Listing(long map, boolean settled, List<Item> items, List<String> removed) {}
 
   record Item(
       String name,
@@ -89,7 +89,12 @@ public record NodeRoutes(
             .sorted(Comparator.comparing(ShardMap.Node::layer))
             .map(node -> item(map, node, seen.apply(node.name())))
             .toList();
-    return Response.json(new Listing(map.number(), placer.settled(map, seen), items));
+    return Response.json(
+        new Listing(
+            map.number(),
+            placer.settled(map, seen),
+            items,
+            map.removed().stream().filter(map::hasRemoved).toList()));
   }
 
   private Item item(ShardMap map, ShardMap.Node node, Attendance seen) {

@@ -38,7 +38,8 @@ public record RollCall(
   /** This controller's own answer, as {@code /status} gives it. */
   public ObjectNode answer(Monitor.Own own) {
     return Json.MAPPER
-        .<ObjectNode>valueToTree(own).put("name", controllers.self())
+        .<ObjectNode>valueToTree(own)
+        .put("name", controllers.self())
         .put(Spread.ZONE, controllers.file().member(controllers.self()).zoneOrHost());
   }
 

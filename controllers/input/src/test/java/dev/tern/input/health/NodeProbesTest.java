@@ -19,7 +19,9 @@ class NodeProbesTest {
     try (var inputs = new Inputs(dir, 1, Map.of());
         var probes = new NodeProbes(inputs.cluster(), null, Stream::empty)) {
       Member present = inputs.cluster().inputs().getFirst();
-      assertThat(Waiting.until(Duration.ofSeconds(60), () -> probes.ask(present).join().isPresent())).isTrue();
+      assertThat(
+              Waiting.until(Duration.ofSeconds(60), () -> probes.ask(present).join().isPresent()))
+          .isTrue();
       assertThat(probes.ask(new Member("former", present.host(), present.port())).join()).isEmpty();
     }
   }

@@ -1,5 +1,6 @@
 package dev.tern.node.map;
 
+import java.util.stream.Collectors;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -57,6 +58,7 @@ public final class MapDesk {
   private final Map<String, Caller> callers = new HashMap<>();
   private final Set<Line> lines = new LinkedHashSet<>();
   private Offer offer = new Offer(null, false, List.of());
+  private volatile Set<String> removed = Set.of();
   private long openNanos;
 
   /** The same loop, but each port that is opened on it also takes map links. */
@@ -86,6 +88,7 @@ public final class MapDesk {
                       && before != null
                       && before.node(it.getKey()).isEmpty());
       offer = next;
+      removed = map == null ? Set.of() : map.removed().stream().filter(map::hasRemoved).collect(Collectors.toSet());
       byte[] bytes = Wire.toBytes(next::write);
       lines.forEach(line -> line.send(bytes));
     }
@@ -187,6 +190,7 @@ public final class MapDesk {
   private final class Line implements LinkHandler {
     private final Door door;
     private final LinkHandler others;
+    private @Nullable Identity holder;
     private @Nullable String name;
 
     /** A node of release 0.6.0 gives none. */
@@ -203,14 +207,20 @@ public final class MapDesk {
     @Override
     public void opened(Link opened) {
       link = opened;
+      holder = opened.peer();
       others.opened(opened);
     }
 
     @Override
     public void frame(ByteBuf frame) {
-      if (frame.readableBytes() <= Integer.BYTES
-          || frame.getByte(frame.readerIndex() + Integer.BYTES) != MapLinks.TYPE) {
-        others.frame(frame);
+      boolean heartbeat = frame.readableBytes() <= Integer.BYTES;
+      if (heartbeat || frame.getByte(frame.readerIndex() + Integer.BYTES) != MapLinks.TYPE) {
+        // A removed node may only learn that it is one.
+        if (holder != null && removed.contains(holder.name()) && !(heartbeat && name != null)) {
+          link.close(holder.name() + " has been removed from the cluster");
+        } else {
+          others.frame(frame);
+        }
       } else if (name == null) {
         String caller = Wire.readString(frame.skipBytes(Integer.BYTES + 1));
         address = frame.isReadable() ? Member.read(frame) : null;
@@ -221,7 +231,6 @@ public final class MapDesk {
     }
 
     private void greeted(String caller) {
-      Identity holder = link.peer();
       if (holder != null && !holder.name().equals(caller)) {
         throw new ProtocolException(caller + " shows the certificate of " + holder.name());
       }

@@ -51,6 +51,10 @@ public final class MapPost {
     unfiledInputs = now;
   }
 
+  public boolean hasRemoved(String name) {
+    return map().hasRemoved(name);
+  }
+
   public void tell(Readiness now) {
     readiness = now;
   }

@@ -139,6 +139,11 @@ public record ShardMap(
     return (int) shards(layer).stream().flatMap(it -> it.holders().stream()).distinct().count();
   }
 
+  /** Whether a node of this name was removed, and none has been added since. */
+  public boolean hasRemoved(String name) {
+    return removed.contains(name) && node(name).isEmpty();
+  }
+
   /** Whether the node has given up all its shards, and gets none. */
   public boolean drained(String name) {
     return node(name).filter(it -> it.draining && wanted(it.layer, name).isEmpty()).isPresent();
