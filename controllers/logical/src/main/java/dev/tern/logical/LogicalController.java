@@ -70,17 +70,24 @@ public final class LogicalController {
   private volatile Map<Replica, LogicalReplica> replicas = Map.of();
   private volatile long mapNumber = Readiness.COLD.map();
 
-  private LogicalController(Host host, ClusterFile cluster, String name, MapPost maps, int promptRules) {
+  private LogicalController(
+      Host host, ClusterFile cluster, String name, MapPost maps, int promptRules) {
     this.name = name;
     this.cluster = cluster;
     this.promptRules = promptRules;
     Member self = cluster.member(name);
     builders =
         IntStream.range(0, BUILDERS).mapToObj(i -> host.newLoop("logical-bulk-" + i)).toList();
-    firsts = StreamPort.closedTo(maps::hasRemoved,
-            host.newLoop("logical-firsts"), cluster.endpoint(self, Service.FIRST_REPLICA));
-    seconds = StreamPort.closedTo(maps::hasRemoved,
-            host.newLoop("logical-seconds"), cluster.endpoint(self, Service.SECOND_REPLICA));
+    firsts =
+        StreamPort.closedTo(
+            maps::hasRemoved,
+            host.newLoop("logical-firsts"),
+            cluster.endpoint(self, Service.FIRST_REPLICA));
+    seconds =
+        StreamPort.closedTo(
+            maps::hasRemoved,
+            host.newLoop("logical-seconds"),
+            cluster.endpoint(self, Service.SECOND_REPLICA));
   }
 
   /** Starts a node that keeps to the map of its cluster file. */

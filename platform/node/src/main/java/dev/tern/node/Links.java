@@ -28,11 +28,15 @@ public final class Links {
   }
 
   /** The same, but not from nodes of these names. */
-  public static Loop.Handle serveExcept(Loop loop, Endpoint local, Predicate<String> removed, Supplier<LinkHandler> handlers) {
+  public static Loop.Handle serveExcept(
+      Loop loop, Endpoint local, Predicate<String> removed, Supplier<LinkHandler> handlers) {
     return serve(loop, local, holder -> !holder.input() && !removed.test(holder.name()), handlers);
   }
 
-  /** Keeps links for as long as their certificate, if there is TLS, passes the test. Call on the loop. */
+  /**
+   * Keeps links for as long as their certificate, if there is TLS, passes the test. Call on the
+   * loop.
+   */
   public static Loop.Handle serve(
       Loop loop, Endpoint local, Predicate<Identity> welcome, Supplier<LinkHandler> handlers) {
     return loop.listen(

@@ -1,6 +1,5 @@
 package dev.tern.stream;
 
-import java.util.function.Predicate;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
@@ -11,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,8 @@ public final class StreamPort {
     return new StreamPort(loop, local, UnaryOperator.identity(), removed);
   }
 
-  private StreamPort(Loop loop, Endpoint local, UnaryOperator<LinkHandler> door, Predicate<String> removed) {
+  private StreamPort(
+      Loop loop, Endpoint local, UnaryOperator<LinkHandler> door, Predicate<String> removed) {
     this.loop = loop;
     loop.execute(() -> Links.serveExcept(loop, local, removed, () -> door.apply(new Caller())));
   }

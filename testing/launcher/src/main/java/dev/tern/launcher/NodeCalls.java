@@ -24,7 +24,9 @@ public record NodeCalls(TernClient api, Consumer<String> progress) {
     return api.get(PATH).path("items").valueStream();
   }
 
-  /** The names of former nodes. A new node of such a name would make their certificates work again. */
+  /**
+   * The names of former nodes. A new node of such a name would make their certificates work again.
+   */
   public Stream<String> removed() {
     return api.get(PATH).path("removed").valueStream().map(JsonNode::asString);
   }

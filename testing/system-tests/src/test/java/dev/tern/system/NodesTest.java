@@ -1,12 +1,5 @@
 package dev.tern.system;
 
-import dev.tern.node.NettyHost;
-import dev.tern.node.Loop;
-import dev.tern.node.Links;
-import dev.tern.node.LinkHandler;
-import dev.tern.node.Link;
-import io.netty.buffer.ByteBuf;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Deployment;
@@ -16,13 +9,20 @@ import dev.tern.launcher.Processes;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Links;
+import dev.tern.node.Loop;
 import dev.tern.node.Member;
+import dev.tern.node.NettyHost;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -148,7 +148,8 @@ class NodesTest {
         };
     try (var thief = new NettyHost(old, "logical-0")) {
       Loop loop = thief.newLoop("thief");
-      loop.execute(() -> Links.dial(loop, old.endpoint(node, Member.Service.FIRST_REPLICA), () -> caller));
+      loop.execute(
+          () -> Links.dial(loop, old.endpoint(node, Member.Service.FIRST_REPLICA), () -> caller));
       assertThat(closed).as(node.name()).succeedsWithin(LoadedCluster.EVENTUALLY);
     }
   }

@@ -139,6 +139,11 @@ final class FiledNodes {
         Authority.discard(Path.of(tls), name);
       }
     }
-    return "Now stop and disable " + String.join(", ", names) + "." + (file.tls() == null ? "" : " Switches still take a removed chassis controller's certificate, and controllers would if its name were used again. If a key may be in other hands, run 'tern certs --replace-authority'.");
+    return "Now stop and disable "
+        + String.join(", ", names)
+        + "."
+        + (file.tls() == null
+            ? ""
+            : " Switches still take a removed chassis controller's certificate, and controllers would if its name were used again. If a key may be in other hands, run 'tern certs --replace-authority'.");
   }
 }

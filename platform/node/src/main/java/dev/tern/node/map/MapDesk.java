@@ -1,6 +1,5 @@
 package dev.tern.node.map;
 
-import java.util.stream.Collectors;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,10 @@ public final class MapDesk {
                       && before != null
                       && before.node(it.getKey()).isEmpty());
       offer = next;
-      removed = map == null ? Set.of() : map.removed().stream().filter(map::hasRemoved).collect(Collectors.toSet());
+      removed =
+          map == null
+              ? Set.of()
+              : map.removed().stream().filter(map::hasRemoved).collect(Collectors.toSet());
       byte[] bytes = Wire.toBytes(next::write);
       lines.forEach(line -> line.send(bytes));
     }
