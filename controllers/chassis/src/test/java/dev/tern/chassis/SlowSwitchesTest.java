@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.chassis.model.ModelSwitch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -90,7 +91,7 @@ class SlowSwitchesTest {
 
   /** Tenant 1 is on every switch. Gives the switches whose tables have not been read since. */
   private static Predicate<Integer> restartBothReplicas(Bed bed) {
-    for (int key = 1; key <= 20; key++) {
+    for (int key = 1; key <= bed.machines.size(); key++) {
       bed.cloud.ports.put(new Cloud.Slot(key, 1), 1);
     }
     bed.cloud.policies.put(1, 1000);
@@ -139,6 +140,26 @@ class SlowSwitchesTest {
     }
     bed.converge();
     assertThat(bed.cloud.liveSwitches()).noneMatch(unread);
+  }
+
+  @Test
+  void tablesThatWereOnlyOutOfSightStayBehindOneThatAChangeWaitsFor() {
+    var tuning = new HashMap<>(LITTLE_MEMORY);
+    tuning.put("chassis_resync_bytes", 500_000L);
+    var bed = new Bed(1, 150, tuning);
+    Predicate<Integer> unread = restartBothReplicas(bed);
+    bed.hosts.get("chassis-1").kill();
+    bed.world.run(Duration.ofSeconds(1));
+    bed.machines.forEach(each -> each.host().pause());
+    bed.world.run(Duration.ofSeconds(10));
+    bed.machines.forEach(each -> each.host().resume());
+    bed.world.run(Duration.ofSeconds(1));
+    List<Integer> left = bed.cloud.liveSwitches().stream().filter(unread).toList();
+    for (int i = 0; i < 6; i++) {
+      bed.cloud.ports.put(new Cloud.Slot(left.get(i * left.size() / 6), 2), 2);
+    }
+    assertThat(bed.install(bed.commit(), 2)).isLessThan(Duration.ofSeconds(3));
+    assertThat(left).filteredOn(unread).hasSizeGreaterThan(left.size() / 2);
   }
 
   @Test
