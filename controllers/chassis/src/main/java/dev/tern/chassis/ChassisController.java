@@ -38,6 +38,7 @@ public final class ChassisController {
    *
    * @param group the last group computed
    * @param served the switches that it writes to
+   * @param missed those that it has lost, and that its twin reaches
    */
   public record ShardStatus(
       int shard,
@@ -48,9 +49,10 @@ public final class ChassisController {
       int switches,
       int connected,
       int served,
-      int lagging) {
+      int lagging,
+      int missed) {
     static ShardStatus cold(int shard, boolean first) {
-      return new ShardStatus(shard, first, false, 0, false, 0, 0, 0, 0);
+      return new ShardStatus(shard, first, false, 0, false, 0, 0, 0, 0, 0);
     }
   }
 

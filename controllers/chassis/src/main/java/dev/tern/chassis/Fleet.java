@@ -21,6 +21,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +52,7 @@ final class Fleet {
   private final Twin twin;
 
   private final long cluster;
+  private final IntSet missed = new IntOpenHashSet(0);
   private final List<Post> posts = new ArrayList<>();
   private final int firstPost;
   private final Int2ObjectMap<DesiredTable> tables = new Int2ObjectLinkedOpenHashMap<>();
@@ -111,7 +114,7 @@ final class Fleet {
 
   void put(SwitchPut record, DesiredTable table) {
     Post post = postOf(record.key());
-    post.sector.put(record, table, loading ? head : -1);
+    post.sector.put(record, table, head, loading);
     post.sector.hurry();
     if (tables.put(record.key(), table) == null) {
       tellOfTwin(record.key());
@@ -292,6 +295,8 @@ final class Fleet {
     LaggingSwitch old =
         entry == null ? context.lagging.remove(switchKey) : context.lagging.put(switchKey, entry);
     if (!Objects.equals(entry, old)) {
+      boolean byTwin = entry != null && entry.contact() == LaggingSwitch.Contact.BY_TWIN;
+      var _ = byTwin ? missed.add(switchKey) : missed.remove(switchKey);
       context.laggingChanged.accept(switchKey);
     }
   }
@@ -317,7 +322,8 @@ final class Fleet {
         tables.size(),
         posts.stream().mapToInt(post -> post.survey == null ? 0 : post.survey.connected()).sum(),
         twin.ownDriven(),
-        context.lagging.size());
+        context.lagging.size(),
+        missed.size());
   }
 
   /** This end of one driver's sector. */

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.tier.Pending;
+import dev.tern.confirm.tier.Presence;
 import dev.tern.confirm.tier.Shortfalls;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -194,5 +196,61 @@ class AwaySwitchesTest {
     bed.machine(2).restart();
     bed.world.run(ofSeconds(2));
     assertThat(bed.waitFor(installed, 1, ZERO).installed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"chassis-0", "chassis-1"})
+  void aReplicaThatIsCutOffDoesNotShortenItsTwinsPatience(String cut) {
+    bed.world.cut(cut, "machine-2");
+    bed.world.run(ofSeconds(20));
+    assertThat(bed.status().presence(2)).isEqualTo(Presence.REACHED);
+    bed.machine(2).host().pause();
+    bed.world.after(ofMillis(900), bed.machine(2).host()::resume);
+    assertThat(reachable(bed.plug(1, 1, 2), ofSeconds(10)).installed()).isTrue();
+    bed.machine(2).host().pause();
+    expectReachedBut(2, 3, ofSeconds(2));
+  }
+
+  @Test
+  void aStalledReplicaHasNoSayOnASwitchThatItHasNotHeardOf() {
+    bed.world.cut("chassis-1", "logical-0");
+    bed.world.cut("chassis-1", "logical-1");
+    bed.cloud.register(bed.newMachine(), bed.group() + 1, 0);
+    bed.commit();
+    bed.install(bed.plug(1, 5, 1), 1);
+    bed.world.run(ofSeconds(2));
+    bed.machine(5).kill();
+    expectReachedBut(5, 2, ofSeconds(1));
+    assertThat(bed.status().presence(5)).isEqualTo(Presence.AWAY);
+    assertThat(bed.status().lagging()).extracting(LaggingSwitch::key).containsExactly(5);
+  }
+
+  @Test
+  void aSwitchThatOnlyANewTierMissesIsReached() {
+    bed.world.cut("resized-0", "machine-2");
+    bed.world.cut("resized-1", "machine-2");
+    bed.startTier("resized", 2);
+    bed.world.run(ofSeconds(20));
+    assertThat(bed.status().presence(2)).isEqualTo(Presence.REACHED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600, 800})
+  void anIdleSwitchThatHangsIsAwayInTimeForAFailover(int phaseMillis) {
+    bed.world.run(ofMillis(phaseMillis));
+    bed.machine(2).host().pause();
+    bed.world.run(ofMillis(2400));
+    assertThat(bed.status().presence(2)).isEqualTo(Presence.AWAY);
+  }
+
+  @Test
+  void aReplicaCountsTheSwitchesThatOnlyItsTwinReaches() {
+    bed.world.cut("chassis-0", "machine-2");
+    bed.world.cut("chassis-1", "machine-4");
+    bed.machine(1).kill();
+    bed.world.run(ofSeconds(20));
+    assertThat(List.of(bed.missed("chassis-0"), bed.missed("chassis-1"))).containsExactly(1, 1);
+    bed.world.heal();
+    bed.until(() -> bed.missed("chassis-0") + bed.missed("chassis-1") == 0);
   }
 }

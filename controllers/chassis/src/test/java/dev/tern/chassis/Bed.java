@@ -191,6 +191,12 @@ final class Bed {
         .sum();
   }
 
+  int missed(String name) {
+    return controllers.get(name).status().shards().stream()
+        .mapToInt(ChassisController.ShardStatus::missed)
+        .sum();
+  }
+
   boolean ready(String name) {
     return controllers.get(name).ready();
   }

@@ -7,7 +7,10 @@ import dev.tern.model.LoadBalancer;
 import dev.tern.model.LoadBalancer.Member;
 import dev.tern.model.Port;
 import dev.tern.node.FeatureLevel;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,5 +186,23 @@ class BalancersTest {
 
     assertThat(driver.refuse(put)).contains("2 load balancers, and its quota is 1");
     assertThat(Driver.atLevel(FeatureLevel.MENDED).addTenants().refuse(put)).contains("level");
+  }
+
+  @Test
+  void aMembersCheckHasANewRoundEachTimeThatItStartsAfresh() {
+    Set<Integer> rounds = new HashSet<>();
+    BooleanSupplier isNew = () -> rounds.add(saved().members().getLast().round());
+    patch("health_check: {}");
+    assertThat(isNew.getAsBoolean()).isTrue();
+    patch("found_down: ['b'], draining_members: ['b']");
+    assertThat(isNew.getAsBoolean()).isFalse();
+    patch("draining_members: []");
+    assertThat(isNew.getAsBoolean()).isTrue();
+    patch("remove_members: ['b']");
+    patch("add_members: ['b']");
+    assertThat(isNew.getAsBoolean()).isTrue();
+    driver.accept("patch port acme/b {enabled: false}");
+    driver.accept("patch port acme/b {enabled: true}");
+    assertThat(isNew.getAsBoolean()).isTrue();
   }
 }

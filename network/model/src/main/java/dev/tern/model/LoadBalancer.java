@@ -95,9 +95,17 @@ public record LoadBalancer(
    *     is unbound or disabled, and is then down
    * @param down it keeps its connections, and gets no new ones while another member is up
    * @param draining its tenant holds it down
+   * @param round from 1 to 255, and drawn anew whenever its check starts afresh, so that an earlier
+   *     result does not count. It is 0 with no check, and below level 8
    */
   public record Member(
-      End end, int slot, List<Port.Binding> seats, boolean down, boolean draining) {
+      End end, int slot, List<Port.Binding> seats, boolean down, boolean draining, int round) {
+    private static final int HAS_ROUND = 2;
+
+    public Member(End end, int slot, List<Port.Binding> seats, boolean down, boolean draining) {
+      this(end, slot, seats, down, draining, 0);
+    }
+
     public boolean isArrivingAt(Port.Binding seat) {
       return !seat.equals(seats.getFirst());
     }
@@ -105,16 +113,20 @@ public record LoadBalancer(
     private static void write(ByteBuf out, Member it) {
       it.end.writeTo(out);
       Wire.writeList(out.writeByte(it.slot), it.seats, (to, seat) -> seat.writeTo(to));
-      out.writeBoolean(it.down).writeBoolean(it.draining);
+      out.writeBoolean(it.down).writeByte((it.draining ? 1 : 0) | (it.round == 0 ? 0 : HAS_ROUND));
+      if (it.round != 0) {
+        out.writeByte(it.round);
+      }
     }
 
     private static Member read(ByteBuf in) {
-      return new Member(
-          End.read(in),
-          in.readByte(),
-          List.copyOf(Wire.readList(in, Port.Binding::read)),
-          in.readBoolean(),
-          in.readBoolean());
+      End end = End.read(in);
+      int slot = in.readByte();
+      List<Port.Binding> seats = List.copyOf(Wire.readList(in, Port.Binding::read));
+      boolean down = in.readBoolean();
+      int flags = in.readByte();
+      int round = (flags & HAS_ROUND) == 0 ? 0 : in.readUnsignedByte();
+      return new Member(end, slot, seats, down, (flags & 1) != 0, round);
     }
   }
 

@@ -59,6 +59,7 @@ final class HealthChecks {
                 member.place(),
                 member.port(),
                 balancer.key(),
+                checked.round(),
                 checked.isArrivingAt(here)),
             balancer.tenant(),
             (int) alias,

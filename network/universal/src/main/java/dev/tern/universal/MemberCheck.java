@@ -23,13 +23,14 @@ public record MemberCheck(int id, int tenant, int alias, int ip, int port, Strin
   public static final int DEVICE_IP = ServedPort.DEVICE_IP - 1;
 
   /**
-   * It has 31 bits. Takes the member's seat and place, and the keys of its port and balancer.
+   * It has 31 bits. Takes the member's seat, place and round, and the keys of its port and
+   * balancer.
    *
    * @param arriving whether the port is migrating here. What failed before the guest came must not
    *     count afterwards
    */
-  public static int id(int seat, int place, int port, int balancer, boolean arriving) {
-    return ((31 * port + balancer) & 0xff) << 23
+  public static int id(int seat, int place, int port, int balancer, int round, boolean arriving) {
+    return ((31 * port + balancer + round) & 0xff) << 23
         | (arriving ? 1 << 22 : 0)
         | place << Short.SIZE
         | seat;

@@ -411,6 +411,7 @@ public final class Installs {
                   installedOnLive,
                   overview.reporters(),
                   lagging,
+                  absences.disputed(),
                   overview.covered(due),
                   overview.arrears(due, lagging.keySet()),
                   waits.frontiers.shortfalls(installedOnLive)));

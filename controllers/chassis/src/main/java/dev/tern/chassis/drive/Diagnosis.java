@@ -147,6 +147,7 @@ final class Diagnosis {
         reported.spoiled,
         twins != null ? twins.condition : reported.trouble.condition(),
         reported.contact,
-        record.datapathId());
+        record.datapathId(),
+        control.addressedAt);
   }
 }

@@ -84,9 +84,9 @@ public final class Sector {
   /**
    * The switch is new, or has a new record.
    *
-   * @param loadedAt the group of the snapshot that named it, or -1
+   * @param loaded whether the group is that of a snapshot
    */
-  public void put(SwitchPut record, DesiredTable table, long loadedAt) {
+  public void put(SwitchPut record, DesiredTable table, long group, boolean loaded) {
     var start = new SwitchTable(table);
     outlet.post(
         () -> {
@@ -96,9 +96,9 @@ public final class Sector {
             switches.put(record.key(), control);
             driver.rounds.add(control);
           }
-          control.put(record);
-          if (loadedAt >= 0) {
-            control.startCold(loadedAt);
+          control.put(record, group);
+          if (loaded) {
+            control.startCold(group);
           }
         });
   }

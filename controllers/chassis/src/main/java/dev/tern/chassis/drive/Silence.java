@@ -49,18 +49,27 @@ record Silence(SwitchControl control) {
     if (session != null && !silent()) {
       return Contact.REACHED;
     }
-    boolean lost = session == null ? control.dialer.failed() : outOfReach(session);
+    if (session != null && !outOfReach(session)) {
+      return Contact.LATE;
+    }
+    if (session == null && !control.dialer.failed()) {
+      return Contact.UNSURE;
+    }
     TwinWord twin = control.sector.twin;
-    if (!lost || twin.absent()) {
-      return lost ? Contact.LOST : Contact.UNSURE;
+    if (twin.absent() || twin.head() < control.addressedAt) {
+      return Contact.LOST;
     }
     LaggingSwitch twins = control.duty.twinsEntry();
     if (twins == null
         || twins.contact() == Contact.REACHED
         || control.duty.twinsCover(twin).serves()) {
-      return Contact.UNSURE;
+      return Contact.BY_TWIN;
     }
-    return twins.contact().lost() ? Contact.LOST_BY_BOTH : Contact.LOST;
+    return switch (twins.contact()) {
+      case LATE -> Contact.BY_TWIN;
+      case LOST, LOST_BY_BOTH -> Contact.LOST_BY_BOTH;
+      default -> Contact.LOST;
+    };
   }
 
   /** A switch is also silent while it gathers a dump, or commits a large bundle. */

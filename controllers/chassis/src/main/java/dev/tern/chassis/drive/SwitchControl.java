@@ -64,6 +64,9 @@ final class SwitchControl implements Session.Listener {
 
   SwitchPut record;
 
+  /** The last group that is known to have given it another address or datapath. */
+  long addressedAt;
+
   /** Null unless the switch is connected. */
   @Nullable Session session;
 
@@ -90,6 +93,7 @@ final class SwitchControl implements Session.Listener {
     this.sector = sector;
     this.driver = sector.driver;
     this.record = record;
+    this.addressedAt = record.createdGroup();
     this.table = table;
     jobs = new Jobs(this);
     dialer = new Dialer(this);
@@ -163,11 +167,12 @@ final class SwitchControl implements Session.Listener {
 
   // From the compute loop.
 
-  void put(SwitchPut next) {
+  void put(SwitchPut next, long group) {
     boolean moved =
         !next.address().equals(record.address()) || next.datapathId() != record.datapathId();
     record = next;
     if (moved) {
+      addressedAt = group;
       hangUp();
     } else if (author != Author.UNKNOWN) {
       author = Author.of(version, driver.writer, record.adoptFrom());

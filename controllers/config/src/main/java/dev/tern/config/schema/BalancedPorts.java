@@ -9,6 +9,7 @@ import dev.tern.model.LoadBalancer.End;
 import dev.tern.model.LoadBalancer.Member;
 import dev.tern.model.Port;
 import dev.tern.model.Subnet;
+import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the ports that a written balancer names, and gives them their places and slots. */
 public final class BalancedPorts {
+  private static final int ROUNDS = 255;
+
   final Port holder;
   private final Written it;
   private final @Nullable Set<String> found;
@@ -64,7 +67,7 @@ public final class BalancedPorts {
     return end(holder, LoadBalancerSchema.PORT);
   }
 
-  List<Member> members(boolean checked) {
+  List<Member> members(LoadBalancer.@Nullable HealthCheck wanted) {
     List<Integer> keys = it.keysOf(LoadBalancerSchema.MEMBERS);
     Set<String> draining =
         Set.copyOf(it.fields().getOr(LoadBalancerSchema.DRAINING_MEMBERS, List.of()));
@@ -81,10 +84,32 @@ public final class BalancedPorts {
               end(port, LoadBalancerSchema.MEMBERS),
               old == null ? free.nextInt() : old.slot(),
               seats,
-              drains || seats.isEmpty() || isDown(port, old, checked),
-              drains));
+              drains || seats.isEmpty() || isDown(port, old, wanted != null),
+              drains,
+              round(old, seats, drains, wanted)));
     }
     return List.copyOf(members);
+  }
+
+  /** A hypervisor's results stay in its switch while its agent is down. */
+  private int round(
+      @Nullable Member old,
+      List<Port.Binding> seats,
+      boolean drains,
+      LoadBalancer.@Nullable HealthCheck check) {
+    if (check == null || it.level() < FeatureLevel.SOUND) {
+      return 0;
+    }
+    if (old == null) {
+      return 1 + Math.floorMod(it.revision(), ROUNDS);
+    }
+    boolean sameCheck =
+        it.continued() instanceof LoadBalancer before && check.equals(before.check());
+    if (sameCheck && old.seats().containsAll(seats) && (drains || !old.draining())) {
+      return old.round();
+    }
+    // A balancer that only follows its ports may keep its revision.
+    return 1 + Math.floorMod(old.round() == 0 ? it.revision() : old.round(), ROUNDS);
   }
 
   private static List<Port.Binding> seats(Port port) {

@@ -178,7 +178,7 @@ public final class LoadBalancerSchema extends Schema<LoadBalancer> {
         ports.holder.securityGroups(),
         ports.holder.enabled(),
         listeners,
-        ports.members(check != null),
+        ports.members(check),
         check);
   }
 

@@ -12,6 +12,7 @@ import dev.tern.config.schema.Operation;
 import dev.tern.config.store.Catalog;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.input.clock.Duties;
+import dev.tern.input.health.Fitness;
 import dev.tern.input.history.Reach;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.OwnChanges;
@@ -141,7 +142,7 @@ public final class FinishedMigrations implements Consumer<Group> {
     }
     var status = new CompletableFuture<InstallStatus>();
     waits.installs().status(status::complete);
-    return status.thenApply(now -> now.sound().negate());
+    return status.thenApply(now -> key -> Fitness.of(key, now) == Fitness.LOST);
   }
 
   private List<Moved> nextInTurn() {

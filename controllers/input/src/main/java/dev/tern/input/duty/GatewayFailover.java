@@ -10,6 +10,7 @@ import dev.tern.confirm.Installs;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
+import dev.tern.input.health.Fitness;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.OwnChanges;
 import dev.tern.model.ExternalNetwork;
@@ -81,13 +82,17 @@ public final class GatewayFailover {
 
   private CompletableFuture<?> record(ExternalNetwork network, InstallStatus now) {
     GatewayHealth health = healthByUplink.computeIfAbsent(network.label(), GatewayHealth::new);
-    health.review(Set.copyOf(network.switches()), now::knows, key -> now.laggingByKey().get(key));
+    health.review(
+        Set.copyOf(network.switches()),
+        key -> Fitness.of(key, now),
+        key -> Fitness.seenOn(key, now));
     List<Integer> down = health.down(network.switches(), network.downSwitches());
     String task = "the failover of external network " + network.name();
     if (Set.copyOf(down).equals(Set.copyOf(network.downSwitches())) || changes.resting(task)) {
       return CompletableFuture.completedFuture(true);
     }
     return cluster.ifOnDuty(
+        installs.absences.heardHere(),
         () ->
             configuration
                 .peek(machine -> patch(machine, network, down))

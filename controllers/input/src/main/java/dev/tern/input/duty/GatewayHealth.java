@@ -1,13 +1,13 @@
 package dev.tern.input.duty;
 
 import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.input.health.Fitness;
 import dev.tern.universal.AgentReport;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * comes and goes stays out, unless no other is left.
  */
 final class GatewayHealth {
-  static final int REVIEWS_UNTIL_DOWN = 5;
   static final int REVIEWS_UNTIL_BACK = 50;
 
   /** What the last reviews have shown of one switch. */
   private static final class Course {
-    int lostFor;
+    boolean lost;
+    int missedFor;
     int wellFor;
     boolean agentless;
 
@@ -32,20 +32,17 @@ final class GatewayHealth {
 
     /** It forwards without an agent, but only the agent finds its uplink after a restart. */
     boolean down() {
-      return lostFor >= REVIEWS_UNTIL_DOWN || (agentless && shaken > 0);
+      return (lost && missedFor == Fitness.REVIEWS) || (agentless && shaken > 0);
     }
 
-    /** Another cluster's switch says nothing: it runs as before, until it is adopted. */
-    void review(boolean heard, @Nullable LaggingSwitch entry, Predicate<String> noLink) {
-      boolean known = heard && (entry == null || entry.foreignCluster() == 0);
-      LaggingSwitch listed = known ? entry : null;
+    void review(Fitness fitness, @Nullable LaggingSwitch entry, Predicate<String> noLink) {
+      LaggingSwitch listed = fitness == Fitness.UNKNOWN ? null : entry;
       String reason = listed == null ? "" : listed.reason();
-      boolean lost =
-          listed != null
-              && (listed.condition() == LaggingSwitch.Condition.DOUBTFUL || noLink.test(reason));
+      Fitness now = noLink.test(reason) ? Fitness.LOST : fitness;
+      lost = now == Fitness.LOST;
       agentless = reason.endsWith(AgentReport.MISSING);
-      boolean well = known && !lost && !agentless && !reason.contains(AgentReport.NO_TUNNEL);
-      lostFor = lost ? Math.min(lostFor + 1, REVIEWS_UNTIL_DOWN) : 0;
+      boolean well = now == Fitness.FIT && !agentless && !reason.contains(AgentReport.NO_TUNNEL);
+      missedFor = now.missedFor(missedFor);
       wellFor = well ? Math.min(wellFor + 1, REVIEWS_UNTIL_BACK) : 0;
       boolean mayHaveRestarted = lost || (listed != null && !listed.spoiled().isEmpty());
       shaken = mayHaveRestarted ? REVIEWS_UNTIL_BACK : Math.max(0, shaken - 1);
@@ -63,14 +60,16 @@ final class GatewayHealth {
   }
 
   /**
-   * @param heard whether a switch would have an entry if something were wrong with it
+   * @param entries see {@link Fitness#seenOn}
    */
   void review(
-      Set<Integer> switches, IntPredicate heard, IntFunction<@Nullable LaggingSwitch> entries) {
+      Set<Integer> switches,
+      IntFunction<Fitness> fitness,
+      IntFunction<@Nullable LaggingSwitch> entries) {
     Int2ObjectMap<Course> next = new Int2ObjectOpenHashMap<>();
     for (int key : switches) {
       Course course = courses.getOrDefault(key, new Course());
-      course.review(heard.test(key), entries.apply(key), noLink);
+      course.review(fitness.apply(key), entries.apply(key), noLink);
       next.put(key, course);
     }
     courses = next;

@@ -4,13 +4,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.input.http.Deadlines;
 import dev.tern.node.Member;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -19,15 +25,29 @@ import tools.jackson.databind.JsonNode;
  * through its probe. One thread calls {@link #tick}, and any may call the rest.
  */
 public final class ClusterHealth {
+  /** The member of {@code /status} that names the chassis controllers which are heard. */
+  public static final String HEARS_CHASSIS = "hears_chassis";
+
   private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** When a shard fails, the other members take up to two reviews to say that they are deaf too. */
   private static final int DEAF_REVIEWS = 3;
 
+  /** For so long, a follower goes by the leader's last answer. */
+  private static final long WORD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
+   * @param leaves whether it leaves a duty to others that rests on these chassis nodes' reports
+   */
+  private record LeadersWord(String leader, long heardNanos, Predicate<Set<String>> leaves) {}
+
+  private final AtomicBoolean askingLeader = new AtomicBoolean();
+  private volatile @Nullable LeadersWord leadersWord;
   private final Controllers controllers;
   private final Function<Member, CompletableFuture<Optional<JsonNode>>> probe;
   private final LongSupplier clockNanos;
 
+  private volatile int voters;
   private long reviewedNanos;
   private int deafReviews;
   private volatile boolean deafAlone;
@@ -85,6 +105,11 @@ public final class ClusterHealth {
     }
   }
 
+  /** Says how many input controllers vote, in touch or not. */
+  void votersAre(int count) {
+    voters = count;
+  }
+
   private boolean standsStill(long now) {
     return now - tickedNanos > Deadlines.VERDICT;
   }
@@ -124,9 +149,15 @@ public final class ClusterHealth {
 
   /** Whether another input controller is ready, and passes the test. A dead one delays no yes. */
   public CompletableFuture<Boolean> anotherIsReady(Predicate<JsonNode> test) {
+    return othersAreReady(controllers.inputs(), 1, test);
+  }
+
+  private CompletableFuture<Boolean> othersAreReady(
+      List<Member> among, int needed, Predicate<JsonNode> test) {
     var yes = new CompletableFuture<Boolean>();
+    var found = new AtomicInteger();
     CompletableFuture<?>[] answers =
-        controllers.inputs().stream()
+        among.stream()
             .filter(peer -> !peer.name().equals(controllers.self()))
             .map(probe)
             .map(
@@ -135,6 +166,7 @@ public final class ClusterHealth {
                         own ->
                             own.filter(it -> it.path("ready").asBoolean(false))
                                 .filter(test)
+                                .filter(_ -> found.incrementAndGet() == needed)
                                 .ifPresent(_ -> yes.complete(true))))
             .toArray(CompletableFuture[]::new);
     var _ = CompletableFuture.allOf(answers).whenComplete((_, _) -> yes.complete(false));
@@ -142,22 +174,60 @@ public final class ClusterHealth {
   }
 
   /**
-   * Does a duty that rests on the chassis controllers' reports, if it falls to this member. Those
-   * are the leader's, unless that does not hear every shard. Each is conditional or can be
-   * repeated, so any number of members may step in. A follower asks the leader, so call it only
-   * when there is something to do.
+   * Does a duty at once, if it falls to this member, which must be in touch. Duties are the
+   * leader's, unless that is deaf or not ready, or is silent while a majority answers. Each is
+   * conditional or can be repeated, so any number of members may step in.
+   *
+   * <p>A follower asks the leader, and goes by the answer in its next calls: what it had found
+   * before the answer came may be outdated. So call this only while there is something to do.
    */
   public CompletableFuture<?> ifOnDuty(Supplier<CompletableFuture<?>> duty) {
-    return onDuty()
+    return ifOnDuty(Set.of(), duty);
+  }
+
+  /** The same, and a follower also steps in if the leader misses one of these chassis nodes. */
+  public CompletableFuture<?> ifOnDuty(Set<String> witnesses, Supplier<CompletableFuture<?>> duty) {
+    return completedFuture(onDuty(witnesses))
         .thenCompose(ours -> ours ? duty.get().thenApply(_ -> true) : completedFuture(false));
   }
 
-  private CompletableFuture<Boolean> onDuty() {
+  private boolean onDuty(Set<String> witnesses) {
     String leader = controllers.leader().get();
-    if (leader == null || leader.equals(controllers.self())) {
-      return completedFuture(leader != null);
+    if (leader == null || outOfTouch()) {
+      return false;
     }
-    return statusOf(leader)
-        .thenApply(status -> status.map(own -> own.path("deaf").asBoolean(false)).orElse(true));
+    if (leader.equals(controllers.self())) {
+      return true;
+    }
+    askLeader(leader);
+    LeadersWord word = leadersWord;
+    return word != null
+        && word.leader.equals(leader)
+        && nanoTime() - word.heardNanos < WORD_NANOS
+        && word.leaves.test(witnesses);
+  }
+
+  private void askLeader(String leader) {
+    if (askingLeader.compareAndSet(false, true)) {
+      var _ =
+          statusOf(leader)
+              .thenCompose(
+                  said -> said.isPresent() ? completedFuture(leftBy(said.get())) : leftBySilence())
+              .thenAccept(leaves -> leadersWord = new LeadersWord(leader, nanoTime(), leaves))
+              .whenComplete((_, _) -> askingLeader.set(false));
+    }
+  }
+
+  private static Predicate<Set<String>> leftBy(JsonNode leader) {
+    boolean unable = leader.path("deaf").asBoolean(false) || !leader.path("ready").asBoolean(true);
+    JsonNode heard = leader.path(HEARS_CHASSIS);
+    Set<String> names = heard.valueStream().map(JsonNode::asString).collect(Collectors.toSet());
+    return witnesses -> unable || (heard.isArray() && !names.containsAll(witnesses));
+  }
+
+  /** A member that is slow or cut off itself finds everybody silent. */
+  private CompletableFuture<Predicate<Set<String>>> leftBySilence() {
+    return othersAreReady(controllers.voters().get(), Math.max(1, voters / 2), _ -> true)
+        .thenApply(most -> _ -> most);
   }
 }

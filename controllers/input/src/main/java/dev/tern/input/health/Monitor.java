@@ -42,7 +42,8 @@ public final class Monitor {
   /**
    * What {@code /status} shows of this node. It is public, so it names no resource.
    *
-   * @param deaf for some chassis shard, it hears no replica that keeps up with the log
+   * @param deaf for some chassis shard, it hears no replica that keeps up with the log, or it is
+   *     {@linkplain ClusterHealth#outOfTouch out of touch}
    * @param hearsPorts see {@link UnheardSwitches#hearsAll}
    * @param trustedHistory see {@link Installs#trustedHistory}
    * @param due the last group that it had a second ago. It is null unless the node has served for
@@ -219,7 +220,7 @@ public final class Monitor {
         detail,
         configuration.levels().current(),
         configuration.rulesPerChange(),
-        deaf,
+        deaf || cluster.outOfTouch(),
         hearsPorts.getAsBoolean(),
         trustedHistory.getAsLong(),
         due(),
@@ -278,6 +279,7 @@ public final class Monitor {
   }
 
   private void pulse(Loop loop) {
+    cluster.votersAre(members().size());
     if (!pulseUnderWay) {
       pulseUnderWay = true;
       configuration

@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
  * cut off takes a member with it, so one that has just been silent is not waited for again.
  */
 public final class ChassisInquiry implements Absences.Inquiry {
-  public static final String FIELD = "hears_chassis";
+  public static final String FIELD = ClusterHealth.HEARS_CHASSIS;
 
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 

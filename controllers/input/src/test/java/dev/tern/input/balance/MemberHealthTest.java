@@ -2,8 +2,8 @@ package dev.tern.input.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.input.balance.HostHealth.Contact;
 import dev.tern.input.balance.MemberHealth.Finding;
+import dev.tern.input.health.Fitness;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.LoadBalancer;
 import dev.tern.model.LoadBalancer.End;
@@ -31,14 +31,16 @@ class MemberHealthTest {
   private static final LoadBalancer.HealthCheck CHECK = new LoadBalancer.HealthCheck(80, "");
 
   private final MemberHealth health = new MemberHealth();
-  private final Map<Integer, Contact> contacts = new HashMap<>();
+  private final Map<Integer, Fitness> contacts = new HashMap<>();
   private final Int2ObjectMap<IntSet> results = new Int2ObjectOpenHashMap<>();
   private final Set<Integer> down = new HashSet<>();
+
+  private int round;
 
   private void put(int tenant, int key, boolean isDown, int... switches) {
     var end = new End(key, 0, 1, key, null, key);
     var seats = IntStream.of(switches).mapToObj(at -> new Port.Binding(at, at, key)).toList();
-    var members = List.of(new Member(end, 0, seats, isDown, false));
+    var members = List.of(new Member(end, 0, seats, isDown, false, round));
     health.apply(
         new ConfigRecord.Put(
             new LoadBalancer(tenant, key, "", 1, end, List.of(), true, List.of(), members, CHECK)));
@@ -46,15 +48,15 @@ class MemberHealthTest {
   }
 
   private static int result(int key, boolean passes) {
-    return CheckResults.of(MemberCheck.id(key, 0, key, key, false), passes);
+    return CheckResults.of(MemberCheck.id(key, 0, key, key, 0, false), passes);
   }
 
   private static int arriving(int key, boolean passes) {
-    return CheckResults.of(MemberCheck.id(key, 0, key, key, true), passes);
+    return CheckResults.of(MemberCheck.id(key, 0, key, key, 0, true), passes);
   }
 
   private List<Finding> findings() {
-    return health.review(key -> contacts.getOrDefault(key, Contact.REACHED), results)
+    return health.review(key -> contacts.getOrDefault(key, Fitness.FIT), results)
         ? health.take()
         : List.of();
   }
@@ -88,21 +90,21 @@ class MemberHealthTest {
 
     results.clear();
     assertThat(review(20)).isZero();
-    contacts.put(HOST, Contact.UNKNOWN);
+    contacts.put(HOST, Fitness.UNKNOWN);
     assertThat(review(20)).isZero();
   }
 
   @Test
   void aLostSwitchTakesItsMembersDownUnlessItIsSoonBack() {
     put(1, 1, false, SIMULATED);
-    contacts.put(SIMULATED, Contact.LOST);
-    review(HostHealth.REVIEWS - 1);
+    contacts.put(SIMULATED, Fitness.LOST);
+    review(Fitness.REVIEWS - 1);
     assertThat(down).isEmpty();
     review(1);
     assertThat(down).containsExactly(1);
 
     contacts.clear();
-    review(HostHealth.REVIEWS);
+    review(Fitness.REVIEWS);
     assertThat(down).isEmpty();
   }
 
@@ -110,7 +112,7 @@ class MemberHealthTest {
   void aHypervisorWithoutChecksHoldsNobodyDown() {
     put(1, 1, true, HOST);
     results.put(HOST, IntSet.of(CheckResults.OFF));
-    review(HostHealth.REVIEWS);
+    review(Fitness.REVIEWS);
     assertThat(down).isEmpty();
   }
 
@@ -134,7 +136,7 @@ class MemberHealthTest {
     IntStream.rangeClosed(1, 10_000).forEach(key -> put(key % 10, key, true, HOST));
     results.put(HOST, IntSet.of());
     put(99, quiet, false, OTHER);
-    review(HostHealth.REVIEWS);
+    review(Fitness.REVIEWS);
 
     int changes = 0;
     for (int i = 0; i < 100; i++) {
@@ -146,13 +148,13 @@ class MemberHealthTest {
       changes += review(1);
       assertThat(down.contains(quiet)).isNotEqualTo(passes);
     }
-    assertThat(changes).isBetween(1000, 2 * MemberHealth.RETURNS * (100 + HostHealth.REVIEWS) + 1);
+    assertThat(changes).isBetween(1000, 2 * MemberHealth.RETURNS * (100 + Fitness.REVIEWS) + 1);
   }
 
   @Test
   void aWideTenantWaitsForItsOwnReturnsOnly() {
     put(1, 1, true, SIMULATED);
-    review(HostHealth.REVIEWS - 1);
+    review(Fitness.REVIEWS - 1);
     health.charge(findings().getFirst(), 50_000);
     put(2, 2, true, SIMULATED);
 
@@ -160,5 +162,13 @@ class MemberHealthTest {
     assertThat(down).containsExactly(1);
     review(1);
     assertThat(down).isEmpty();
+  }
+
+  @Test
+  void aPassOfAnEarlierRoundBringsNoMemberBack() {
+    results.put(HOST, IntSet.of(result(1, true)));
+    round = 1;
+    put(1, 1, true, HOST);
+    assertThat(review(20)).isZero();
   }
 }

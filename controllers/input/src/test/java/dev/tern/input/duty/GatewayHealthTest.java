@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.LaggingSwitch.Condition;
+import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.confirm.tier.Presence;
+import dev.tern.input.health.Fitness;
+import dev.tern.node.Shards;
 import dev.tern.universal.AgentReport;
 import dev.tern.universal.Seat;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +26,12 @@ class GatewayHealthTest {
   private final GatewayHealth health = new GatewayHealth("uplink/out");
   private final Map<Integer, LaggingSwitch> entries = new HashMap<>();
   private List<Integer> down = List.of();
+  private Presence verdict = Presence.AWAY;
 
   private static LaggingSwitch entry(String reason, Condition condition, long foreign) {
-    return new LaggingSwitch(0, "", reason, List.of(), foreign, false, true, List.of(), condition);
+    boolean driven = !reason.equals("not connected");
+    return new LaggingSwitch(
+        0, "", reason, List.of(), foreign, false, driven, List.of(), condition);
   }
 
   private static LaggingSwitch without(String uplink) {
@@ -31,9 +39,24 @@ class GatewayHealthTest {
     return entry(AgentReport.reasonFor(note), Condition.SOUND, 0);
   }
 
+  private InstallStatus status() {
+    var disputed = new Int2ObjectOpenHashMap<Presence>();
+    entries.forEach(
+        (key, entry) -> disputed.put((int) key, entry.driven() ? Presence.REACHED : verdict));
+    return new InstallStatus(
+        0,
+        List.of(),
+        new Int2ObjectOpenHashMap<>(entries),
+        disputed,
+        List.of(Shards.where(1, _ -> true)),
+        List.of(),
+        null);
+  }
+
   private List<Integer> downAfter(int millis) {
     for (int review = 0; review < millis / 200; review++) {
-      health.review(Set.of(1, 2), _ -> true, entries::get);
+      InstallStatus now = status();
+      health.review(Set.of(1, 2), key -> Fitness.of(key, now), key -> Fitness.seenOn(key, now));
       down = health.down(List.of(1, 2), down);
     }
     return down;
@@ -103,5 +126,27 @@ class GatewayHealthTest {
   void aGatewayThatWaitsToBeAdoptedKeepsItsTenants() {
     entries.put(1, FOREIGN);
     assertThat(downAfter(60_000)).isEmpty();
+  }
+
+  @Test
+  void aListedGatewayMovesOnlyOnceItIsKnownToBeAwayAndThenAtOnce() {
+    entries.put(1, DEAD);
+    verdict = Presence.REACHED;
+    assertThat(downAfter(20_000)).isEmpty();
+    verdict = Presence.UNKNOWN;
+    assertThat(downAfter(20_000)).isEmpty();
+    verdict = Presence.AWAY;
+    assertThat(downAfter(200)).containsExactly(1);
+    verdict = Presence.UNKNOWN;
+    assertThat(downAfter(20_000)).containsExactly(1);
+  }
+
+  @Test
+  void aGatewayThatRefusesABundleServesUnlessItsTableIsWrong() {
+    entries.put(1, entry("refused a bundle", Condition.DOUBTFUL, 0));
+    assertThat(downAfter(20_000)).isEmpty();
+    entries.put(
+        1, new LaggingSwitch(0, "", "", List.of(), 0, false, true, List.of(7), Condition.DOUBTFUL));
+    assertThat(downAfter(1000)).containsExactly(1);
   }
 }

@@ -445,6 +445,7 @@ class DutiesTest {
               List.of(),
               LaggingSwitch.Condition.DOUBTFUL,
               contact,
+              0,
               0));
     }
 

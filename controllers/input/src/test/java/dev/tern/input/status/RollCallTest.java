@@ -30,7 +30,13 @@ class RollCallTest {
     return RollCall.superseded(
         ShardMap.of(file),
         new InstallStatus(
-            0, List.of(heard), Int2ObjectMaps.emptyMap(), List.of(), List.of(), null));
+            0,
+            List.of(heard),
+            Int2ObjectMaps.emptyMap(),
+            Int2ObjectMaps.emptyMap(),
+            List.of(),
+            List.of(),
+            null));
   }
 
   private static Reporter of(String node, int rules) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param spoiled the tenants that it carries or has gone back to, if its table is known to be
  *     wrong. Their changes are not installed, whatever it once confirmed
  * @param datapathId 0 if the reporter is of release 0.5.0
+ * @param addressedAt a replica that lacks this group does not know where the switch is
  */
 public record LaggingSwitch(
     int key,
@@ -32,7 +33,8 @@ public record LaggingSwitch(
     List<Integer> spoiled,
     Condition condition,
     Contact contact,
-    long datapathId) {
+    long datapathId,
+    long addressedAt) {
   /** Every release gives this reason, and writes nothing to such a switch. */
   public static final String NEWER_RULES = "holds the rules of a newer release";
 
@@ -43,12 +45,21 @@ public record LaggingSwitch(
   public enum Contact {
     /** The switch answers it, or the reporter is of release 0.5.0, which does not say. */
     REACHED,
-    /** It is dialing, or an answer is late, or only its twin reaches the switch. */
+    /** It is dialing. Release 0.6.0 also says this, and reads this, for the last two. */
     UNSURE,
     /** A dial has failed, or the switch has been silent for longer than any work explains. */
     LOST,
     /** It hears its twin, which has lost the switch too. */
-    LOST_BY_BOTH;
+    LOST_BY_BOTH,
+    /** An answer is late but may still come. */
+    LATE,
+    /** It has lost the switch, but its twin has not. */
+    BY_TWIN;
+
+    /** Whether some replica has a connection whose time has not run out. */
+    public boolean open() {
+      return this == REACHED || this == LATE || this == BY_TWIN;
+    }
 
     public boolean lost() {
       return this == LOST || this == LOST_BY_BOTH;
@@ -114,7 +125,14 @@ public record LaggingSwitch(
         spoiled,
         condition,
         Contact.REACHED,
+        0,
         0);
+  }
+
+  /** As {@link #contact}, with a guess for a reporter of release 0.5.0. */
+  public Contact presumedContact() {
+    boolean untold = datapathId == 0 && contact == Contact.REACHED;
+    return untold && !driven && condition == Condition.DOUBTFUL ? Contact.LOST : contact;
   }
 
   public boolean gone() {
@@ -192,6 +210,7 @@ public record LaggingSwitch(
     boolean mending = condition == Condition.MENDING;
     out.writeBoolean(mending || condition == Condition.DOUBTFUL).writeBoolean(gone());
     out.writeBoolean(mending).writeByte(CONTACTS.indexOf(contact)).writeLong(datapathId);
+    Wire.writeVarLong(out, addressedAt);
   }
 
   /** Older releases write and read fewer fields. */
@@ -208,7 +227,8 @@ public record LaggingSwitch(
         in.isReadable() ? Wire.readList(in, Wire::readVarInt) : List.of(),
         in.isReadable() ? readCondition(in) : Condition.DOUBTFUL,
         in.isReadable() ? readContact(in) : Contact.REACHED,
-        in.isReadable() ? in.readLong() : 0);
+        in.isReadable() ? in.readLong() : 0,
+        in.isReadable() ? Wire.readVarLong(in) : 0);
   }
 
   private static Contact readContact(ByteBuf in) {

@@ -8,16 +8,18 @@ import dev.tern.confirm.report.LaggingSwitch.Contact;
 import dev.tern.confirm.tier.Tier.Replicas;
 import dev.tern.confirm.tier.Tier.Voice;
 import dev.tern.node.Loop;
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Tells which switches are known to be out of reach. A replica that has lost both a switch and its
- * twin may be cut off itself, and so may this member. Its word then counts only while a majority
- * says that no chassis controller is at work which this member does not hear.
+ * Gives the one verdict on whether a switch is out of reach. A replica that has lost both a switch
+ * and its twin may be cut off itself, and so may this member. Its word then counts only while a
+ * majority says that no chassis controller is at work which this member does not hear.
  */
 public final class Absences {
   /** Asks the other controllers which chassis controllers they hear. */
@@ -55,25 +57,55 @@ public final class Absences {
     return heardHere;
   }
 
-  /** Whether a replica has lost the switch, and it is known that none reaches it. */
+  /** Whether a wait may leave the switch out. */
   boolean away(int switchKey) {
-    boolean away = false;
-    for (Tier tier : tiers.each()) {
-      boolean lost = false;
-      int witnesses = 0;
-      for (Voice voice : tier.owner(switchKey).plausible) {
-        if (voice.view().fresh()) {
-          LaggingSwitch entry = voice.view().lagging(switchKey);
-          if (entry == null || entry.contact() == Contact.REACHED) {
-            return false;
-          }
-          lost |= entry.contact().lost();
-          witnesses += entry.contact() == Contact.LOST_BY_BOTH ? 2 : 1;
-        }
+    return verdict(switchKey, LaggingSwitch::contact) == Presence.AWAY;
+  }
+
+  /** The verdicts on the switches that some replica does not reach. */
+  public Int2ObjectMap<Presence> disputed() {
+    var verdicts = new Int2ObjectOpenHashMap<Presence>();
+    tiers
+        .all()
+        .flatMap(Tiers::heard)
+        .flatMap(voice -> voice.view().lagging().stream())
+        .filter(entry -> entry.presumedContact() != Contact.REACHED)
+        .forEach(
+            entry ->
+                verdicts.computeIfAbsent(
+                    entry.key(), (int key) -> verdict(key, LaggingSwitch::presumedContact)));
+    return verdicts;
+  }
+
+  /** A replica that is behind still has its connections, if it knows where the switch is. */
+  private Presence verdict(int switchKey, Function<LaggingSwitch, Contact> contactOf) {
+    boolean open = false;
+    boolean lost = false;
+    for (Voice voice : tiers.informed(switchKey)) {
+      LaggingSwitch entry = voice.view().lagging(switchKey);
+      Contact contact = entry == null ? Contact.REACHED : contactOf.apply(entry);
+      if (contact == Contact.REACHED) {
+        return Presence.REACHED;
       }
-      away |= lost && (witnesses > 1 || missesNobody);
+      open |= contact.open();
+      lost |= contact.lost();
     }
-    return away;
+    boolean alone = false;
+    for (Tier tier : tiers.each()) {
+      alone |= mayMissTwin(tier.owner(switchKey), switchKey);
+    }
+    return lost && !open && (!alone || missesNobody) ? Presence.AWAY : Presence.UNKNOWN;
+  }
+
+  private static boolean mayMissTwin(Replicas replicas, int switchKey) {
+    int witnesses = 0;
+    for (Voice voice : replicas.plausible) {
+      if (voice.view().fresh()) {
+        LaggingSwitch entry = voice.view().lagging(switchKey);
+        witnesses += entry != null && entry.contact() == Contact.LOST_BY_BOTH ? 2 : 1;
+      }
+    }
+    return witnesses < 2;
   }
 
   public void tick(Loop loop) {
@@ -83,7 +115,7 @@ public final class Absences {
     }
     review(now);
     boolean due = !missesNobody || now - askedAt >= ASK_AGAIN_NANOS;
-    if (!asking && due && tiers.all().anyMatch(Absences::hasLoneWitness)) {
+    if (!asking && due && hasLoneWitness()) {
       asking = true;
       inquiry.ask(
           answer ->
@@ -109,10 +141,18 @@ public final class Absences {
   }
 
   /** The question is asked before the twin is given up, since a silent member delays the answer. */
-  private static boolean hasLoneWitness(Replicas replicas) {
-    List<Voice> heard = Tiers.heard(replicas).filter(voice -> voice.view().prompt()).toList();
-    return heard.size() == 1
-        && heard.getFirst().view().lagging().stream()
-            .anyMatch(entry -> entry.contact() != Contact.REACHED);
+  private boolean hasLoneWitness() {
+    boolean mixed = tiers.each().size() > 1;
+    return tiers.all().anyMatch(Absences::thin)
+        && tiers
+            .all()
+            .filter(replicas -> mixed || thin(replicas))
+            .flatMap(Tiers::heard)
+            .flatMap(voice -> voice.view().lagging().stream())
+            .anyMatch(entry -> entry.presumedContact() != Contact.REACHED);
+  }
+
+  private static boolean thin(Replicas replicas) {
+    return Tiers.heard(replicas).filter(voice -> voice.view().prompt()).count() < 2;
   }
 }

@@ -15,6 +15,7 @@ import java.util.function.IntPredicate;
  *
  * @param installed every switch has confirmed every group through this one, leaving out deleted
  *     switches that cannot be reached
+ * @param disputed see {@link Absences#disputed}
  * @param covered the shards of which some replica is heard just now, and keeps up with the log
  * @param arrears those of each such replica, or none if they confirm all that is a second old
  */
@@ -22,6 +23,7 @@ public record InstallStatus(
     long installed,
     List<Reporter> reporters,
     Int2ObjectMap<LaggingSwitch> laggingByKey,
+    Int2ObjectMap<Presence> disputed,
     List<Shards> covered,
     List<Arrears> arrears,
     Shortfalls shortfalls) {
@@ -43,7 +45,12 @@ public record InstallStatus(
     return covered.stream().anyMatch(shards -> shards.own(switchKey));
   }
 
-  /** Whether that holds of every switch. */
+  /** What Tern's own changes go by. */
+  public Presence presence(int switchKey) {
+    return knows(switchKey) ? disputed.getOrDefault(switchKey, Presence.REACHED) : Presence.UNKNOWN;
+  }
+
+  /** Whether it {@link #knows} every switch. */
   public boolean knowsAll() {
     return covered.stream().anyMatch(Shards::isAll);
   }

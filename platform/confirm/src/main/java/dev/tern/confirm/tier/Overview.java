@@ -39,7 +39,7 @@ public record Overview(Tiers tiers) {
               }
               if (entry.driven()) {
                 lagging.put(key, entry);
-              } else if (!lagging.containsKey(key) && peersAgree(voice, heard, key)) {
+              } else if (!lagging.containsKey(key) && peersAgree(voice, heard, entry)) {
                 lagging.put(key, entry);
               }
             }
@@ -49,13 +49,14 @@ public record Overview(Tiers tiers) {
   }
 
   /** Only twins can stand in for each other: the other tier of a resize is about to be stopped. */
-  private static boolean peersAgree(Voice voice, List<Voice> heard, int switchKey) {
+  private static boolean peersAgree(Voice voice, List<Voice> heard, LaggingSwitch entry) {
     return heard.stream()
         .allMatch(
             peer ->
                 Tiers.rulesVersion(peer) != Tiers.rulesVersion(voice)
                     || peer.link().peers() != voice.link().peers()
-                    || peer.view().lagging(switchKey) != null);
+                    || peer.view().head() < entry.addressedAt()
+                    || peer.view().lagging(entry.key()) != null);
   }
 
   /** The switches of which some replica cannot tell which tenants' changes they lack. */

@@ -15,8 +15,11 @@ import dev.tern.confirm.tier.Tier.Replicas;
 import dev.tern.confirm.tier.Tier.Voice;
 import dev.tern.node.Shard;
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,7 @@ public final class Tiers {
   public final Chains chains = new Chains();
   private final News news;
   private final SpoiledTables spoiled;
+  private final Int2LongMap furthestHeads = new Int2LongOpenHashMap();
   private final IntArrayList toReview = new IntArrayList();
   private AppliedLog log = AppliedLog.NOTHING;
   private Departures departures = Departures.UNKNOWN;
@@ -213,8 +217,20 @@ public final class Tiers {
     unheard.tick(log.group());
     if (oldestRecent % TICKS_PER_REVIEW == 0) {
       toReview.addAll(spoiled.suspects());
+      furthestHeads.clear();
+      forEachShard(
+          replicas ->
+              replicas.valid.forEach(
+                  voice ->
+                      furthestHeads.mergeLong(
+                          voice.link().peers(), voice.view().head(), Math::max)));
     }
     reviewTables();
+  }
+
+  /** The last group that any node with these {@link ChassisLink#peers} had a moment ago. */
+  long furthestHead(int peers) {
+    return furthestHeads.get(peers);
   }
 
   IntSet spoiledKeys() {
@@ -263,8 +279,29 @@ public final class Tiers {
     return tiers.stream().flatMap(tier -> heard(tier.owner(switchKey)));
   }
 
+  /**
+   * Those of the owners that know where the switch is. To any other it is no switch at all, or
+   * another machine, so that a missing entry says nothing.
+   */
+  List<Voice> informed(int switchKey) {
+    List<Voice> heard = new ArrayList<>(2);
+    long addressedAt = 0;
+    for (Tier tier : tiers) {
+      for (Voice voice : tier.owner(switchKey).plausible) {
+        if (voice.view().fresh()) {
+          heard.add(voice);
+          LaggingSwitch entry = voice.view().lagging(switchKey);
+          addressedAt = Math.max(addressedAt, entry == null ? 0 : entry.addressedAt());
+        }
+      }
+    }
+    long needed = addressedAt;
+    heard.removeIf(voice -> voice.view().head() < needed);
+    return heard;
+  }
+
   private List<ReplicaView> witnesses(int switchKey) {
-    return owners(switchKey)
+    return informed(switchKey).stream()
         .filter(voice -> !outranked(voice, switchKey))
         .map(Voice::view)
         .toList();

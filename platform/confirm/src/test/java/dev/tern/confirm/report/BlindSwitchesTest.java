@@ -94,7 +94,18 @@ class BlindSwitchesTest {
   private void report(int key, List<Lack> lacks) {
     ByteBuf body = Unpooled.buffer();
     new LaggingSwitch(
-            key, "hv", "", lacks, 0, false, true, List.of(), Condition.SOUND, Contact.REACHED, key)
+            key,
+            "hv",
+            "",
+            lacks,
+            0,
+            false,
+            true,
+            List.of(),
+            Condition.SOUND,
+            Contact.REACHED,
+            key,
+            0)
         .write(body);
     view.read(Frames.LAGGING, body);
   }
