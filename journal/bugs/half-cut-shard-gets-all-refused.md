@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix** A node also counts as cut off, and is `stalled`, if it misses a replica of some logical shard, and has had no group for 2 s while one of its twins was ahead.
 The twin proves that the logical layer is neither idle nor slow as a whole. A node that gets its groups slowly, or has no room for them, still holds admission back.
-A node cannot tell if all its twins are cut off in the same way. In a layer of up to seven nodes on separate hosts, that means every node.
+At first a node could not tell if all its twins were cut off in the same way, which in a layer of over seven nodes need not be all. So an input controller now tells a node that is a second behind how far the others of its tier have come.
 
-**Test** `CutOffShardTest.soTheyAreIfItStillHearsALogicalControllerThatIsCutOffItself`, which failed before, and three cases in `OverloadSignalTest`.
+**Test** `CutOffShardTest.soTheyAreIfItStillHearsALogicalControllerThatIsCutOffItself`, which failed before, and four cases in `OverloadSignalTest`.

@@ -307,12 +307,16 @@ final class Feeds implements Intake.Owner {
   }
 
   /**
-   * Only a twin that is ahead proves that the logical layer is neither idle nor slow as a whole.
+   * Only a node that is ahead proves that the logical layer is neither idle nor slow as a whole.
    */
   private boolean leftBehind(Intake current) {
     long before = progress;
     progress = current.receiver.slowestGains() + (fleets == null ? 0 : fleets.head());
-    return fleets != null && progress == before && current.takesGroups() && fleets.anyTwinAhead();
+    return fleets != null
+        && progress == before
+        && current.takesGroups()
+        && (fleets.anyTwinAhead()
+            || context.inputs().othersPassed(current.position().cluster(), fleets.head()));
   }
 
   /** A logical shard to none of whose replicas there is a link. Any thread may call this. */
@@ -323,7 +327,7 @@ final class Feeds implements Intake.Owner {
 
   /**
    * A logical shard to only some of whose replicas there is a link, while this node gets no group
-   * and a twin does. Those may be cut off themselves. Any thread may call this.
+   * and another does. Those may be cut off themselves. Any thread may call this.
    */
   OptionalInt starvedStream() {
     Intake current = serving;

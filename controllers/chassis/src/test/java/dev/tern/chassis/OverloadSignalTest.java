@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,6 +121,22 @@ class OverloadSignalTest {
     bed.until(() -> bed.ready("chassis-0"));
     bed.world.run(Duration.ofMillis(200));
     assertThat(cutOff()).isEmpty();
+  }
+
+  @Test
+  void soIsOneWhoseTwinsAreAllCutOffInTheSameWay() {
+    bed.hosts.get("chassis-0").kill();
+    bed.hosts.get("chassis-1").kill();
+    bed.startTier("wide", 20);
+    bed.converge();
+    bed.world.run(Duration.ofSeconds(2));
+    bed.starve("logical-0");
+    List<String> cut = IntStream.range(1, 20).mapToObj(i -> "wide-" + i).toList();
+    cut.forEach(name -> bed.world.cut("logical-1", name));
+    bed.world.run(Duration.ofSeconds(10));
+    bed.commit();
+    bed.world.run(Duration.ofSeconds(4));
+    assertThat(cutOff()).containsExactlyInAnyOrderElementsOf(cut);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tern.input.status;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
 import dev.tern.node.map.Layer;
@@ -41,14 +42,23 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
     }
   }
 
-  /** The nodes that run one shard, its first replica first. */
-  record Runners(String role, int shard, List<Runner> replicas) {}
+  /**
+   * The nodes that run one shard, its first replica first.
+   *
+   * @param together those that are ready. Each may reach switches that the other misses
+   */
+  record Runners(String role, int shard, List<Runner> replicas, @JsonIgnore List<String> together) {
+    boolean runsOn(Predicate<String> left) {
+      return replicas.stream().anyMatch(it -> it.serving && left.test(it.node))
+          || (!together.isEmpty() && together.stream().allMatch(left));
+    }
+  }
 
   /**
    * One of them.
    *
-   * @param serving whether it could run the shard alone: it is ready, and reaches as many switches
-   *     as its twin
+   * @param serving whether it could run the shard alone: it is ready, and reaches every switch that
+   *     its twin does
    */
   record Runner(String node, boolean serving) {}
 
@@ -69,7 +79,7 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
     var shards = new ArrayList<Runners>();
     for (Layer layer : Layer.values()) {
       for (int index = 0; index < map.shards(layer).size(); index++) {
-        var shard = new Runners(layer.toString(), index, new ArrayList<>());
+        var shard = new Runners(layer.toString(), index, new ArrayList<>(), new ArrayList<>());
         for (String node : runners(map, layer, index, reports)) {
           shard.replicas.add(new Runner(node, serves(reports.get(node), index)));
         }
@@ -147,14 +157,20 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
   /** Only its twin can tell that a replica is cut off from switches, and that they are not dead. */
   private static void discountCutOff(Runners shard, Map<String, JsonNode> reports) {
     ToIntFunction<Runner> reached =
-        runner -> runner.serving ? connected(reports.get(runner.node), shard.shard) : 0;
+        runner -> runner.serving ? count("connected", reports.get(runner.node), shard.shard) : 0;
     int most = shard.replicas.stream().mapToInt(reached).max().orElse(0);
+    shard.replicas.stream().filter(Runner::serving).map(Runner::node).forEach(shard.together::add);
+    boolean twins = shard.together.size() > 1;
     shard.replicas.replaceAll(
-        it -> reached.applyAsInt(it) < most ? new Runner(it.node, false) : it);
+        it ->
+            reached.applyAsInt(it) < most
+                    || (twins && count("missed", reports.get(it.node), shard.shard) > 0)
+                ? new Runner(it.node, false)
+                : it);
   }
 
-  private static int connected(@Nullable JsonNode report, int shard) {
-    return saidOf(report, shard).mapToInt(it -> it.path("connected").asInt(0)).sum();
+  private static int count(String field, @Nullable JsonNode report, int shard) {
+    return saidOf(report, shard).mapToInt(it -> it.path(field).asInt(0)).sum();
   }
 
   private static Stream<JsonNode> saidOf(@Nullable JsonNode report, int shard) {
@@ -201,8 +217,6 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
   }
 
   private boolean staffed(Predicate<String> counts) {
-    return shards.stream()
-        .allMatch(
-            shard -> shard.replicas.stream().anyMatch(it -> it.serving && counts.test(it.node)));
+    return shards.stream().allMatch(shard -> shard.runsOn(counts));
   }
 }

@@ -106,6 +106,17 @@ class SurvivalTest {
   }
 
   @Test
+  void twinsThatMissDifferentSwitchesAreBothNeeded() {
+    ClusterFile cluster = cluster("abc", "ab", "ab");
+    String missing =
+        "{'ready': true, 'shards': [{'shard': 0, 'connected': 2, 'missed': 1}, {'shard': 1}]}";
+    report("chassis-0", missing);
+    report("chassis-1", missing);
+    assertThat(Survival.of(spread(cluster)).summary())
+        .isEqualTo("It would not survive the loss of chassis-0 or chassis-1.");
+  }
+
+  @Test
   void inputControllersThatDoNotHearEachOtherAreNoMajority() {
     ClusterFile cluster = cluster("abc", "abc", "abc");
     report("input-0", "{'ready': true, 'in_touch': ['input-0', 'input-2']}");

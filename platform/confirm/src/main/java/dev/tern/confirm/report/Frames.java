@@ -5,7 +5,7 @@ public final class Frames {
   public static final int FORMAT = 3;
 
   /**
-   * Chassis: format, shard index, shard count, node name, the last type that 0.5.0 may send it, its
+   * Chassis: format, shard index, shard count, node name, the last type that it may be sent, its
    * rules version, the indexes of its further shards, and a hash of the names of its tier's nodes.
    */
   public static final int HELLO = 1;
@@ -63,6 +63,9 @@ public final class Frames {
 
   /** Chassis: a {@link Stamp}, again and again. Input: its verdict, and the same stamp. */
   public static final int STAMP = 18;
+
+  /** Input: a cluster id, and a group that another node of the tier has and this one lacks. */
+  public static final int OTHERS_HEAD = 19;
 
   /**
    * Chassis: the hash of its tier's names, and the indexes of all its shards, in place of those of

@@ -4,6 +4,7 @@ import dev.tern.confirm.log.CommitPoint;
 import dev.tern.confirm.report.Adoption;
 import dev.tern.confirm.report.Demand;
 import dev.tern.confirm.report.Frames;
+import dev.tern.confirm.report.ReplicaView;
 import dev.tern.confirm.report.Stamp;
 import dev.tern.confirm.report.StampQuestion.Verdict;
 import dev.tern.confirm.report.SwitchRules;
@@ -59,6 +60,8 @@ public final class ChassisLink implements LinkHandler {
   private String node = "";
   private int rulesVersion;
   private int peers;
+  private int lastTypeRead;
+  private long othersHeadSent;
   private List<Endpoint> votersSent = List.of();
 
   public ChassisLink(
@@ -160,6 +163,7 @@ public final class ChassisLink implements LinkHandler {
         tiers.read(replica.voice, type, frame);
         afterReport.run();
         tellVoters();
+        tellIfLeftBehind(replica.voice.view());
       }
     }
   }
@@ -182,7 +186,8 @@ public final class ChassisLink implements LinkHandler {
       throw new ProtocolException("more than " + MAX_SHARDS + " chassis shards");
     }
     node = Wire.readString(frame);
-    if (Wire.readVarInt(frame) < Frames.STAMP) {
+    lastTypeRead = Wire.readVarInt(frame);
+    if (lastTypeRead < Frames.STAMP) {
       throw new ProtocolException(node + " is of a release before 0.5.0");
     }
     rulesVersion = Wire.readVarInt(frame);
@@ -256,6 +261,21 @@ public final class ChassisLink implements LinkHandler {
   private void echoed() {
     if (!awaitEcho.isEmpty()) {
       awaitEcho.remove().seats.echoed();
+    }
+  }
+
+  /**
+   * A node's twins may all be cut off as it is, and then cannot show it that groups are flowing.
+   */
+  private void tellIfLeftBehind(ReplicaView view) {
+    if (lastTypeRead >= Frames.OTHERS_HEAD
+        && othersHeadSent <= view.head()
+        && view.head() < tiers.due()) {
+      long head = tiers.furthestHead(peers);
+      if (head > view.head()) {
+        othersHeadSent = head;
+        send(Frames.OTHERS_HEAD, out -> out.writeLong(tiers.log().cluster()).writeLong(head));
+      }
     }
   }
 

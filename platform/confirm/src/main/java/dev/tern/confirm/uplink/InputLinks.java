@@ -90,6 +90,7 @@ public final class InputLinks {
   private final Map<Stamp, StampQuestion> uncleared = new LinkedHashMap<>();
   private List<Endpoint> listed = List.of();
   private int tier;
+  private CommitPoint othersHead = new CommitPoint(0, 0);
   private volatile boolean everHeard;
 
   // Questions about the commit point are numbered, and one is open at a time.
@@ -161,6 +162,11 @@ public final class InputLinks {
   /** Whether some input controller has ever answered on these links. Any thread may call this. */
   public boolean everHeard() {
     return everHeard;
+  }
+
+  /** Whether an input controller has said that another node of the tier is beyond the group. */
+  public boolean othersPassed(long cluster, long group) {
+    return othersHead.cluster() == cluster && othersHead.group() > group;
   }
 
   public void changed(int switchKey) {
@@ -321,7 +327,7 @@ public final class InputLinks {
             Wire.writeVarLong(out, shards.getFirst());
             Wire.writeVarLong(out, shardCount);
             Wire.writeString(out, node);
-            Wire.writeVarLong(out, Frames.STAMP);
+            Wire.writeVarLong(out, Frames.OTHERS_HEAD);
             Wire.writeVarLong(out, rulesVersion);
             Wire.writeList(
                 out, shards.subList(1, shards.size()), (to, shard) -> Wire.writeVarLong(to, shard));
@@ -433,6 +439,7 @@ public final class InputLinks {
             judged(this, Verdict.valueOf(Wire.readString(frame)), Stamp.read(frame));
         case Frames.COMMIT_POINT ->
             answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
+        case Frames.OTHERS_HEAD -> othersHead = new CommitPoint(frame.readLong(), frame.readLong());
         case Frames.ECHO -> link.send(Wire.frame(owedSeats(), Frames.ECHO, _ -> {}));
         case Frames.AWAITED -> {
           Demand demand = Demand.read(frame);
