@@ -2,6 +2,7 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.command.Caller;
 import dev.tern.model.Outlet;
 import dev.tern.model.Subnet;
 import dev.tern.node.FeatureLevel;
@@ -147,6 +148,18 @@ class DualStackTest {
         "patch external_network public {pool6: '3fff::/20', cidr6: '3fff::/24', gateway_ip6: 'fe80::1'}");
     assertThat(driver.refuse("patch subnet bolt/web {cidr6: 'auto'}"))
         .contains("no free IPv6 prefix");
+  }
+
+  @Test
+  void autoWaitsForTheLastPrefixWhileItsReleaseIsUnconfirmed() {
+    String auto = "patch subnet bolt/web {cidr6: 'auto'}";
+    driver.accept(
+        "put subnet acme/more {network: 'net', router: 'edge', cidr: '10.1.0.0/24', cidr6: 'auto'}");
+    driver.accept("patch subnet acme/web {cidr6: null}");
+    assertThat(Driver.refused(driver.send(Caller.OPERATOR, "key", auto))).startsWith("503");
+    driver.copy().accept("patch subnet acme/web {cidr6: 'auto'}");
+    driver.settle();
+    Driver.accepted(driver.send(Caller.OPERATOR, "key", auto));
   }
 
   @Test

@@ -164,13 +164,14 @@ final class Outlets {
   }
 
   Prefixes prefixes() {
-    prefixes = prefixes == null ? new Prefixes(store, drafts, this) : prefixes;
+    prefixes = prefixes == null ? new Prefixes(store, drafts, this, level) : prefixes;
     return prefixes;
   }
 
-  /** Whether a gateway may still serve the address for whoever gave it up. */
-  boolean isJustReleased(int ip) {
-    return vacated.containsKey(ip) || released.holder(ip, Resource.NO_KEY) != null;
+  /** Whether a search passes over the address, since somebody has just given it up. */
+  boolean isSkipped(int ip, Skipping skipping) {
+    return (skipping != Skipping.NOTHING && vacated.containsKey(ip))
+        || (skipping == Skipping.VACATED_AND_HELD && released.holder(ip, Resource.NO_KEY) != null);
   }
 
   /** Refuses a free address that a gateway may still serve for another tenant. */
@@ -262,7 +263,7 @@ final class Outlets {
   }
 
   /** What a search passes over, besides what is in use. */
-  private enum Skipping {
+  enum Skipping {
     NOTHING,
     VACATED,
     VACATED_AND_HELD
@@ -338,8 +339,7 @@ final class Outlets {
     return range.serves(ip)
         && !store.isTaken(OutletFields.ADDRESSES.claim(network.key(), ip))
         && !spokenFor().contains(ip)
-        && (skipping == Skipping.NOTHING || !vacated.containsKey(ip))
-        && (skipping != Skipping.VACATED_AND_HELD || !guard.holds(network, ip, Resource.NO_KEY));
+        && !isSkipped(ip, skipping);
   }
 
   private IntSet spokenFor() {

@@ -3,6 +3,7 @@ package dev.tern.config.change;
 import static dev.tern.config.field.Ipv6Literals.SUBNET_PREFIX;
 import static dev.tern.config.schema.SubnetSchema.CIDR6;
 
+import dev.tern.config.change.Outlets.Skipping;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.numbers.ReleasedAddresses;
@@ -20,8 +21,10 @@ import dev.tern.model.Outlet;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.node.Digests;
+import dev.tern.node.FeatureLevel;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
@@ -35,16 +38,23 @@ final class Prefixes {
   /** Only so many of a pool's prefixes, its first, are given to {@code auto}. */
   private static final long MOST_SEARCHED = 1L << Integer.SIZE;
 
+  /**
+   * @param link null below level 8, where networks with one pool shared a search
+   */
+  private record Search(Cidr pool, @Nullable Cidr link, Skipping skipping) {}
+
   private final Store store;
   private final Drafts drafts;
   private final Outlets outlets;
-  private final Map<Cidr, FillingRing> rings = new HashMap<>();
+  private final int level;
+  private final Map<Search, FillingRing> rings = new HashMap<>();
 
   /** What the drafts have or ask for, since some of them are not yet in the store. */
   private final Set<@Nullable Cidr> spokenFor = new HashSet<>();
 
-  Prefixes(Store store, Drafts drafts, Outlets outlets) {
+  Prefixes(Store store, Drafts drafts, Outlets outlets, int level) {
     this.store = store;
+    this.level = level;
     this.drafts = drafts;
     this.outlets = outlets;
     for (Draft draft : drafts.of(Kind.SUBNET)) {
@@ -121,40 +131,53 @@ final class Prefixes {
         : had;
   }
 
+  /** One that was just released comes last, and {@link #route} then says who must wait for it. */
+  private Cidr search(Writing it, Range6 range) {
+    for (Skipping skipping :
+        level < FeatureLevel.SOUND
+            ? List.of(Skipping.VACATED_AND_HELD)
+            : List.of(Skipping.VACATED_AND_HELD, Skipping.VACATED, Skipping.NOTHING)) {
+      Cidr found = search(it, range, skipping);
+      if (found != null) {
+        return found;
+      }
+    }
+    throw new Refusal(Problem.Code.EXHAUSTED, "the external network has no free IPv6 prefix")
+        .in(CIDR6);
+  }
+
   /**
    * It starts at a place that the change decides, so that a released prefix seldom returns soon.
    */
-  private Cidr search(Writing it, Range6 range) {
+  private @Nullable Cidr search(Writing it, Range6 range, Skipping skipping) {
+    var search =
+        new Search(range.pool(), level < FeatureLevel.SOUND ? null : range.cidr(), skipping);
     long size = 1L << Math.min(Integer.SIZE, SUBNET_PREFIX - range.pool().prefix());
     long start = Digests.HASH.hashLongLongToLong(it.revision(), it.key()) & (size - 1);
     LongFunction<Cidr> at =
         offset -> new Cidr(IpAddress.v6(range.pool().first().high() | offset, 0), SUBNET_PREFIX);
     long offset =
         rings
-            .computeIfAbsent(range.pool(), _ -> new FillingRing(size))
-            .firstFree(start, each -> each + unusableFrom(range, at.apply(each)));
-    if (offset == FillingRing.FULL) {
-      throw new Refusal(Problem.Code.EXHAUSTED, "the external network has no free IPv6 prefix")
-          .in(CIDR6);
-    }
-    return at.apply(offset);
+            .computeIfAbsent(search, _ -> new FillingRing(size))
+            .firstFree(start, each -> each + unusableFrom(range, at.apply(each), skipping));
+    return offset == FillingRing.FULL ? null : at.apply(offset);
   }
 
   /** How many prefixes in a row are known not to be free. The link's own may be billions. */
-  private long unusableFrom(Range6 range, Cidr prefix) {
+  private long unusableFrom(Range6 range, Cidr prefix, Skipping skipping) {
     Cidr link = range.cidr();
     if (link.overlaps(prefix)) {
       long inLink = 1L << Math.max(0, SUBNET_PREFIX - link.prefix());
       long left = link.first().high() + inLink - prefix.first().high();
       return Long.compareUnsigned(left, MOST_SEARCHED) < 0 ? left : MOST_SEARCHED;
     }
-    return isFree(prefix) ? 0 : 1;
+    return isFree(prefix, skipping) ? 0 : 1;
   }
 
-  private boolean isFree(Cidr prefix) {
+  private boolean isFree(Cidr prefix, Skipping skipping) {
     return !spokenFor.contains(prefix)
         && !store.isTaken(SubnetSchema.publicClaim(prefix))
-        && !outlets.isJustReleased(ReleasedAddresses.standIn(prefix));
+        && !outlets.isSkipped(ReleasedAddresses.standIn(prefix), skipping);
   }
 
   private @Nullable Outlet outletOf(int router) {
