@@ -43,8 +43,13 @@ public final class UpPorts {
   /** Four times the ports of a full-size cluster. A snapshot holds only their count. */
   static final int KEPT_EVENTS = 1 << 18;
 
-  /** A port went up or down. Events are numbered from 0. */
-  public record Event(int switchKey, int tenantKey, ResourceName port, boolean up) {}
+  /**
+   * A port went up or down. Events are numbered from 0.
+   *
+   * @param handOver it stayed up, and only left this switch or came to it
+   */
+  public record Event(
+      int switchKey, int tenantKey, ResourceName port, boolean up, boolean handOver) {}
 
   /** By switch. The sets never change. */
   private SharedTable<Seated> bySwitch = SharedTable.ofObjects();
@@ -200,7 +205,7 @@ public final class UpPorts {
           after.add(seat);
         }
         if (up != before.contains(seat) && isAt(port.binding(), switchKey, seat)) {
-          changes.add(new Event(switchKey, port.tenant(), store.nameOf(port), up));
+          changes.add(new Event(switchKey, port.tenant(), store.nameOf(port), up, false));
         }
       }
     }
@@ -245,10 +250,16 @@ public final class UpPorts {
         boolean is = now != null && isTaken(now.binding());
         if (is != was) {
           Binding at = is ? requireNonNull(requireNonNull(now).binding()) : old.binding();
-          add(new Event(at.switchKey(), old.tenant(), draft.name, is));
+          add(new Event(at.switchKey(), old.tenant(), draft.name, is, false));
         }
         if (is && now != null && now.binding() != null) {
-          name(draft.name.tenant(), draft.name.name(), now.binding().switchKey(), true);
+          int from = old.binding().switchKey();
+          int to = now.binding().switchKey();
+          name(draft.name.tenant(), draft.name.name(), to, true);
+          if (was && from != to && levels.get().current() >= FeatureLevel.SOUND) {
+            add(new Event(from, old.tenant(), draft.name, false, true));
+            add(new Event(to, old.tenant(), draft.name, true, true));
+          }
         }
       }
     }
@@ -280,7 +291,9 @@ public final class UpPorts {
   }
 
   private synchronized void add(Event event) {
-    name(event.port.tenant(), event.port.name(), event.switchKey, event.up);
+    if (!event.handOver) {
+      name(event.port.tenant(), event.port.name(), event.switchKey, event.up);
+    }
     if (events.size() < KEPT_EVENTS) {
       events.add(event);
     } else {

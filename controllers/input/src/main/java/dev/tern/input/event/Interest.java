@@ -63,7 +63,7 @@ record Interest(Access reader, int switchKey) {
   boolean wants(UpPorts.Event event) {
     return hasSwitch()
         ? event.switchKey() == switchKey
-        : reader.isOperator() || event.tenantKey() == reader.key();
+        : !event.handOver() && (reader.isOperator() || event.tenantKey() == reader.key());
   }
 
   /** What it is told of a change. If the ports' switches are not known, it hears of every port. */

@@ -41,6 +41,9 @@ public final class RecentGroups {
   /** That of release 0.5.0, which this one only adds to. */
   private static final int FORMER_FORMAT = 5;
 
+  private static final int UP = 1;
+  private static final int HAND_OVER = 2;
+
   private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(70);
 
   /** Stands for that of a file which cannot be read. */
@@ -199,15 +202,16 @@ public final class RecentGroups {
     Wire.writeString(
         out.writeInt(event.switchKey()).writeInt(event.tenantKey()), event.port().tenant());
     Wire.writeString(out, event.port().name());
-    out.writeBoolean(event.up());
+    out.writeByte((event.up() ? UP : 0) | (event.handOver() ? HAND_OVER : 0));
   }
 
   private static UpPorts.Event readEvent(ByteBuf in) {
+    int switchKey = in.readInt();
+    int tenantKey = in.readInt();
+    var port = new ResourceName(Kind.PORT, Wire.readString(in), Wire.readString(in));
+    int flags = in.readByte();
     return new UpPorts.Event(
-        in.readInt(),
-        in.readInt(),
-        new ResourceName(Kind.PORT, Wire.readString(in), Wire.readString(in)),
-        in.readBoolean());
+        switchKey, tenantKey, port, (flags & UP) != 0, (flags & HAND_OVER) != 0);
   }
 
   private boolean expired(Saved saved) {
