@@ -540,7 +540,11 @@ public final class ConfigMachine {
       case Command.GrantToken _, Command.RevokeToken _, Command.Forget _, Command.Remap _ -> {
         return call(logged.command, null, group, timeMillis);
       }
-      case Command.Installed(long through, var spans) -> state.installed.add(through, spans);
+      case Command.Installed(long through, var spans) ->
+          state.installed.add(
+              through,
+              spans,
+              state.levels.current() < FeatureLevel.SOUND ? 0 : InstalledChanges.SHARED_SPANS);
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
       case Command.LimitAnswers(String member, long bytes) -> state.rooms.set(member, bytes);
       case Command.Allow(Budget budget) -> state.spending.follow(budget);

@@ -8,6 +8,8 @@ import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.InstalledSpan;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InstalledRecordTest {
   private final Driver driver = Driver.withTenants();
@@ -50,5 +52,19 @@ class InstalledRecordTest {
           .isFalse();
       driver.reload();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, false", "8, true"})
+  void itOutlastsThousandsOfChangesThatAreHeldUp(int level, boolean outlasts) {
+    Driver member = Driver.atLevel(level);
+    for (int group = 2; group < 10_000; group += 2) {
+      member.apply(new Command.Installed(0, List.of(new InstalledSpan(7, group, group))));
+    }
+    member.reload();
+    var installed = member.machine.appliedLog().installed();
+    assertThat(installed.covers(new AwaitedChange(2, 7))).isEqualTo(outlasts);
+    assertThat(installed.covers(new AwaitedChange(3, 7))).isFalse();
+    assertThat(installed.covers(new AwaitedChange(9000, 7))).isTrue();
   }
 }

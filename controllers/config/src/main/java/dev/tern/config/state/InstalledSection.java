@@ -33,6 +33,7 @@ record InstalledSection(InstalledChanges changes) implements Section {
 
   @Override
   public void read(ByteBuf in) {
-    changes.add(in.readLong(), Wire.readList(in, InstalledSpan::read));
+    changes.add(
+        in.readLong(), Wire.readList(in, InstalledSpan::read), InstalledChanges.SHARED_SPANS);
   }
 }

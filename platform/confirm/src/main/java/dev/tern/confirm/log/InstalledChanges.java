@@ -1,9 +1,11 @@
 package dev.tern.confirm.log;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * The changes that the log has recorded as installed. Nobody is told that one is until it is here,
@@ -11,8 +13,16 @@ import java.util.stream.Collectors;
  * any may read.
  */
 public final class InstalledChanges {
-  /** Only a change that is held up parts two spans, as when the tenant leaves a dead switch. */
-  private static final int MOST_SPANS = 1024;
+  /**
+   * A subject may always have so many. Only a change that is held up parts two spans, as when the
+   * tenant leaves a dead switch.
+   */
+  private static final int OWN_SPANS = 1024;
+
+  /**
+   * All subjects together may have so many more. That is one for each change of a usual history.
+   */
+  public static final int SHARED_SPANS = 1 << 20;
 
   /**
    * No history or kept answer reaches so many groups back, so nobody can ask about those before.
@@ -21,7 +31,12 @@ public final class InstalledChanges {
 
   private static final long EXPIRY_STEP = 1 << 16;
 
-  private final Map<Integer, List<InstalledSpan>> bySubject = new ConcurrentHashMap<>();
+  private int shared;
+
+  /** Each by its last group. No two touch. */
+  private final Map<Integer, NavigableMap<Long, InstalledSpan>> bySubject =
+      new ConcurrentHashMap<>();
+
   private volatile long through;
 
   /** Every switch has confirmed every group through this one. */
@@ -29,14 +44,18 @@ public final class InstalledChanges {
     return through;
   }
 
-  /** In order. Each ends beyond {@link #through}. */
+  /** Its latest, in order. Each ends beyond {@link #through}. */
   public List<InstalledSpan> spansOf(int subject) {
-    return bySubject.getOrDefault(subject, List.of());
+    return of(subject).descendingMap().values().stream().limit(OWN_SPANS).toList().reversed();
   }
 
-  /** The same for all subjects, which are in no order. */
+  private NavigableMap<Long, InstalledSpan> of(int subject) {
+    return bySubject.getOrDefault(subject, Collections.emptyNavigableMap());
+  }
+
+  /** All of them. Each subject's are in order. */
   public List<InstalledSpan> spans() {
-    return bySubject.values().stream().flatMap(List::stream).toList();
+    return bySubject.values().stream().flatMap(own -> own.values().stream()).toList();
   }
 
   public boolean covers(AwaitedChange change) {
@@ -52,29 +71,46 @@ public final class InstalledChanges {
   }
 
   private boolean covers(int subject, AwaitedChange change) {
-    for (InstalledSpan span : spansOf(subject)) {
-      if (span.from() <= change.since() && change.group() <= span.through()) {
-        return true;
-      }
-    }
-    return false;
+    Map.Entry<Long, InstalledSpan> around = of(subject).ceilingEntry(change.group());
+    return around != null && around.getValue().from() <= change.since();
   }
 
-  public void add(long allThrough, List<InstalledSpan> spans) {
+  /**
+   * @param mostShared past this, a subject that gains a span loses its oldest
+   */
+  public void add(long allThrough, List<InstalledSpan> spans, int mostShared) {
     if (allThrough > through) {
       through = allThrough;
       dropThrough(allThrough);
     }
-    spans.stream()
-        .filter(span -> span.through() > through)
-        .collect(Collectors.groupingBy(InstalledSpan::subject))
-        .forEach(
-            (subject, more) -> {
-              List<InstalledSpan> all = InstalledSpan.join(spansOf(subject), more);
-              bySubject.put(
-                  subject,
-                  List.copyOf(all.subList(Math.max(0, all.size() - MOST_SPANS), all.size())));
-            });
+    List<InstalledSpan> news = spans.stream().filter(span -> span.through() > through).toList();
+    news.forEach(this::join);
+    for (InstalledSpan span : news) {
+      NavigableMap<Long, InstalledSpan> own = of(span.subject());
+      for (; shared > mostShared && excess(own) > 0; shared--) {
+        own.pollFirstEntry();
+      }
+    }
+  }
+
+  /** What it swallows goes last, so that a reader always finds one or the other. */
+  private void join(InstalledSpan span) {
+    NavigableMap<Long, InstalledSpan> own =
+        bySubject.computeIfAbsent(span.subject(), _ -> new ConcurrentSkipListMap<>());
+    List<InstalledSpan> touching =
+        own.tailMap(span.from() - 1).values().stream()
+            .takeWhile(other -> other.from() <= span.through() + 1)
+            .toList();
+    InstalledSpan joined =
+        touching.isEmpty() ? span : InstalledSpan.join(touching, List.of(span)).getFirst();
+    shared -= excess(own);
+    own.put(joined.through(), joined);
+    own.subMap(joined.from(), joined.through()).clear();
+    shared += excess(own);
+  }
+
+  private static int excess(Map<Long, InstalledSpan> own) {
+    return Math.max(0, own.size() - OWN_SPANS);
   }
 
   /**
@@ -87,11 +123,8 @@ public final class InstalledChanges {
   }
 
   private void dropThrough(long group) {
-    bySubject.values().removeIf(spans -> spans.getLast().through() <= group);
-    bySubject.replaceAll(
-        (_, spans) ->
-            spans.getFirst().through() > group
-                ? spans
-                : spans.stream().filter(span -> span.through() > group).toList());
+    bySubject.values().forEach(own -> own.headMap(group, true).clear());
+    bySubject.values().removeIf(Map::isEmpty);
+    shared = bySubject.values().stream().mapToInt(InstalledChanges::excess).sum();
   }
 }
