@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.config.command.Caller;
 import dev.tern.config.command.Command;
 import dev.tern.node.FeatureLevel;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,5 +48,26 @@ class SharingMacsTest {
   @ValueSource(strings = {"0e:73", "0e:75", "0e:7f", "0e:90", "1e:80"})
   void theirNeighboursAreFree(String start) {
     Driver.withTenants().accept(OWN.formatted("a", start), PAIR.formatted("b", start));
+  }
+
+  @Test
+  void anOlderPortsMacNeverComesToMeetTheSlotThatItStandsFor() {
+    Driver driver = Driver.atLevel(FeatureLevel.GUESTS).addTenants();
+    driver.accept(
+        "put network acme/far",
+        "put subnet acme/far {network: 'far', cidr: '10.9.0.0/24'}",
+        "put port acme/a {subnet: 'web', mac: '0e:80:0a:00:00:c8'}",
+        "put port acme/far {subnet: 'far', mac: '0e:80:0a:00:00:ca'}",
+        "put port acme/both {subnet: 'web', switch: 'hv-1', mac: '0e:80:0a:00:00:c9', allowed_address_pairs: [{ip: '10.0.0.201'}, {ip: '10.0.0.202'}]}");
+    driver.apply(new Command.RaiseLevel(FeatureLevel.SOUND));
+    for (String op :
+        List.of(
+            "put port acme/b {subnet: 'web', allowed_address_pairs: [{ip: '10.0.0.200'}]}",
+            "patch port acme/far {subnet: 'web'}",
+            "patch port acme/both {migrating_to: 'hv-2'}")) {
+      assertThat(driver.refuse(op)).startsWith("409").contains("needs the MAC 0e:80:");
+    }
+    driver.accept("patch port acme/both {enabled: false}");
+    driver.accept("patch port acme/both {mac: '52:54:00:00:00:01', migrating_to: 'hv-2'}");
   }
 }

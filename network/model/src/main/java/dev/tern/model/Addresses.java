@@ -22,6 +22,11 @@ public final class Addresses {
     return mac >>> 32 == 0x0e74 || mac >>> 36 == 0x0e8;
   }
 
+  /** The MAC that stands for one slot of a shared address. */
+  public static long ofSlot(int ip, int slot) {
+    return (0x0e80L | slot) << Integer.SIZE | Integer.toUnsignedLong(ip);
+  }
+
   public static String ip(int ip) {
     return (ip >>> 24) + "." + (ip >>> 16 & 0xff) + "." + (ip >>> 8 & 0xff) + "." + (ip & 0xff);
   }

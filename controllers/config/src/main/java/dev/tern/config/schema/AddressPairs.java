@@ -9,7 +9,9 @@ import dev.tern.config.field.ValueType;
 import dev.tern.model.AddressPair;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
 import dev.tern.model.Port;
+import dev.tern.model.Subnet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -99,5 +101,46 @@ public final class AddressPairs {
                             + " ports of a subnet may share "
                             + Addresses.ip(address.base()))
                     .in(PortSchema.PAIRS));
+  }
+
+  /**
+   * An older port may have the very MAC that stands for a slot. No change may bring the two
+   * together, or begin a migration of either, since their rules could then have one key.
+   */
+  static void checkMacsOfSlots(Port port, Written it) {
+    if ((port.pairs().isEmpty() && !Addresses.isForSharing(port.mac()))
+        || (it.continued() instanceof Port old
+            && old.mac() == port.mac()
+            && old.subnet() == port.subnet()
+            && old.pairs().containsAll(port.pairs())
+            && (port.migratingTo() == null || port.migratingTo().equals(old.migratingTo())))) {
+      return;
+    }
+    int network = ((Subnet) it.saved(Kind.SUBNET, port.subnet())).network();
+    for (AddressPair pair : port.pairs()) {
+      if (pair.slot() != AddressPair.NO_SLOT) {
+        long mac = Addresses.ofSlot(pair.range().base(), pair.slot());
+        if (mac == port.mac() || !it.mayTake(PortSchema.MACS.claim(port.tenant(), network, mac))) {
+          throw clash(mac).in(PortSchema.PAIRS);
+        }
+      }
+    }
+    var address = new Cidr((int) port.mac(), Integer.SIZE);
+    int slot = (int) (port.mac() >>> Integer.SIZE) % AddressPair.SLOTS;
+    if (port.mac() == Addresses.ofSlot(address.base(), slot)
+        && it.overlapping(network, address) instanceof Subnet subnet
+        && !it.mayTake(claim(subnet.key(), address, slot))) {
+      throw clash(port.mac()).in(PortSchema.MAC);
+    }
+  }
+
+  private static Refusal clash(long mac) {
+    return new Refusal(
+        Problem.Code.CONFLICT,
+        "the shared address "
+            + Addresses.ip((int) mac)
+            + " needs the MAC "
+            + Addresses.mac(mac)
+            + "; give the port that has it another");
   }
 }

@@ -342,6 +342,13 @@ public final class PortSchema extends Schema<Port> {
   }
 
   @Override
+  void checkBeside(Port port, Written it) {
+    if (it.level() >= FeatureLevel.SOUND) {
+      AddressPairs.checkMacsOfSlots(port, it);
+    }
+  }
+
+  @Override
   List<Claim> claims(Port port, Resources others) {
     List<Claim> claims = new ArrayList<>(6);
     claims.add(IPS.claim(port.tenant(), port.subnet(), port.ip()));
