@@ -63,6 +63,7 @@ import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.LoggedSeats;
 import dev.tern.input.waits.PortStates;
 import dev.tern.input.write.ChangeRoutes;
+import dev.tern.input.write.KeyClock;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Fatal;
 import dev.tern.node.Loop;
@@ -230,6 +231,7 @@ public final class InputController implements AutoCloseable {
       timeline.addTo(duties);
       new LevelRollout(health, configuration::submit).addTo(duties, monitor);
       new HeapReport(name, machine, configuration).addTo(duties, monitor);
+      new KeyClock(machine, configuration::submit).addTo(duties);
       new VoterNews(controllers, installs, publisher).addTo(duties);
       var attendances = new Attendances(health, desk, monitor::members);
       var placer = Placer.of(attendances, configuration);
