@@ -7,6 +7,7 @@ import dev.tern.config.command.Caller;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
 import dev.tern.config.field.ResourceName;
+import dev.tern.config.schema.Operation;
 import dev.tern.model.Kind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -144,5 +145,24 @@ class TenantAccessTest {
     Driver.accepted(
         driver.send(acme, null, "put port acme/c {subnet: 'web'}", "delete port acme/b"));
     driver.accept("patch tenant acme {quota: null}", "put port acme/d {subnet: 'web'}");
+  }
+
+  @Test
+  void itsExportPutsAPortBackWithoutWhatAnOperatorHadSet() {
+    Driver own = Driver.withTenants();
+    var token = Caller.Token.of("secret");
+    own.apply(new Command.IssueToken("acme", token));
+    String port =
+        "put port acme/p {subnet: 'web', locked: true, limits: {egress_kbps: %d}, revision: %d}";
+    own.accept(port.formatted(1000, Operation.ANY_READ));
+    assertThat(Driver.refused(own.send(token, null, port.formatted(2000, Operation.ANY_READ))))
+        .startsWith("403");
+    own.accept("delete port acme/p");
+    for (int tries = 0; tries < 2; tries++) {
+      Driver.accepted(own.send(token, null, port.formatted(1000, Operation.ANY_READ)));
+      assertThat(own.get("port acme/p").propertyNames()).doesNotContain("limits", "locked");
+    }
+    String edited = port.formatted(1000, own.saved("port acme/p").revision());
+    assertThat(Driver.refused(own.send(token, null, edited))).startsWith("403");
   }
 }

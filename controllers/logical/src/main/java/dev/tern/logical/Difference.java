@@ -78,7 +78,9 @@ final class Difference implements Part {
     this.replacedBytes = replacedBytes;
     this.after = after;
     for (int i = 0; i < before.size() && !reaches.isEmpty(); i++) {
-      cost += Placed.cost(before.get(i).recipe()) + Placed.cost(after.get(i).recipe());
+      Recipe was = before.get(i).recipe();
+      Recipe is = after.get(i).recipe();
+      cost += Placed.cost(was.apartFrom(is)) + Placed.cost(is.apartFrom(was));
     }
     rewritesSpan = cost > 0;
   }
@@ -206,8 +208,10 @@ final class Difference implements Part {
       }
     }
     for (int i = from; i < to; i++) {
-      Set<UniversalRule> gone = new LinkedHashSet<>(before.get(i).rules());
-      for (UniversalRule rule : after.get(i).rules()) {
+      Placed was = before.get(i);
+      Placed is = after.get(i);
+      Set<UniversalRule> gone = new LinkedHashSet<>(was.apartFrom(is).rules());
+      for (UniversalRule rule : is.apartFrom(was).rules()) {
         if (!gone.remove(rule)) {
           additions.add(new ChassisRecord.RuleAdd(rule));
         }

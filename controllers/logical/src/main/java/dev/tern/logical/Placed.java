@@ -20,6 +20,10 @@ record Placed(Recipe recipe, List<Recipe.Fact> facts) {
     return extent.mostShared() + extent.mostLocal() * extent.sites().size();
   }
 
+  Placed apartFrom(Placed other) {
+    return new Placed(recipe.apartFrom(other.recipe), facts);
+  }
+
   List<UniversalRule> rules() {
     var rules = new ArrayList<>(recipe.spanRules(facts));
     for (Extent.Site site : recipe.sites()) {

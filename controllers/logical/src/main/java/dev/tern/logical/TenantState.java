@@ -88,7 +88,7 @@ final class TenantState implements Facts {
         readers.remove(read);
       }
     }
-    rules += (long) step * Placed.cost(recipe);
+    rules += (long) step * Math.max(1, Placed.cost(recipe));
 
     for (Site site : recipe.sites()) {
       count(site, step, flips);
@@ -167,7 +167,10 @@ final class TenantState implements Facts {
     return span;
   }
 
-  /** About how many rules it has, without those of security groups. */
+  /**
+   * About how many rules it has, without those of security groups. A resource with none counts as
+   * one, since it takes time too.
+   */
   long rules() {
     return rules;
   }

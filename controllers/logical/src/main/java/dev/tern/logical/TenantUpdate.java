@@ -5,6 +5,7 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.node.Shards;
+import dev.tern.node.Wire;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
 import dev.tern.pipeline.Recipe.Source;
@@ -127,6 +128,11 @@ final class TenantUpdate implements TenantState.Flips {
   private void note(ConfigRecord record) {
     long id = Source.id(record.kind(), record.key());
     Resource before = state.get(id);
+    if (before != null
+        && record instanceof ConfigRecord.Put(Resource now)
+        && differOnlyInRevision(before, now)) {
+      return;
+    }
     if (record.kind() == Kind.SECURITY_GROUP) {
       groupsBefore.put(record.key(), before);
       flipsOf(record.key(), state.hostsOf(record.key()).shards());
@@ -140,6 +146,11 @@ final class TenantUpdate implements TenantState.Flips {
         touched.addAll(state.readersOf(reader)); // Its own fact may lead here.
       }
     }
+  }
+
+  /** Labels and descriptions do not come to this layer, but they raise the revision. */
+  private static boolean differOnlyInRevision(Resource before, Resource now) {
+    return Arrays.equals(Wire.toBytes(before::writeFields), Wire.toBytes(now::writeFields));
   }
 
   /** Neighbours mostly read the same facts, and then share one copy. */

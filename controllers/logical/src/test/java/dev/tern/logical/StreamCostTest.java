@@ -138,4 +138,17 @@ class StreamCostTest {
     chassis.apply(lanes.prompt(Lanes.ALL), lanes.bulk(Lanes.ALL));
     return lanes;
   }
+
+  @Test
+  void newLabelsSendNothing() {
+    assertThat(
+            change(
+                    each(
+                        PORTS,
+                        i ->
+                            "{'op':'patch','kind':'port','tenant':'t','name':'p%d','labels':{'a':'b'}}"
+                                .formatted(i)))
+                .both(Lanes.ALL))
+        .isEmpty();
+  }
 }

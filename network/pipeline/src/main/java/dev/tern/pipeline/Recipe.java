@@ -68,6 +68,14 @@ public interface Recipe extends Extent {
     return Collections.emptyMap();
   }
 
+  /**
+   * A recipe for comparing with another version of the resource. Each of the two may leave out the
+   * same rules, if no fact can alter those.
+   */
+  default Recipe apartFrom(Recipe other) {
+    return this;
+  }
+
   /** The place of the entry that yields one of the {@link #spanRules}, for its {@link Cause}. */
   default int entryOf(int spanRule) {
     return 0;

@@ -145,7 +145,7 @@ public final class OperationFiles {
 
   /**
    * A floating IP with no way out, and a port with a reserved MAC, can only be made as something
-   * that was read, so they stay that.
+   * that was read, so they stay that. So does a port with what only operators may set.
    */
   public void ignoreRevisions() {
     Map<ResourceName, JsonNode> read = new HashMap<>();
@@ -157,7 +157,7 @@ public final class OperationFiles {
     read.forEach(
         (name, op) -> {
           if (name.kind() == Kind.PORT
-              ? hasReservedMac(op)
+              ? hasReservedMac(op) || op.hasNonNull("limits") || op.hasNonNull("locked")
               : name.kind() == Kind.FLOATING_IP && lacksWayOut(op, read)) {
             ((ObjectNode) op).put("revision", Operation.ANY_READ);
           }

@@ -204,6 +204,17 @@ class ApplyCommandTest {
   }
 
   @Test
+  void soDoesAPortWithLimits() throws IOException {
+    assertThat(
+            apply(
+                "- {kind: port, tenant: t, name: p, subnet: s, limits: {egress_kbps: 8}, revision: 5}",
+                "--overwrite"))
+        .isZero();
+    assertThat(saved.getFirst().findValuesAsString("revision"))
+        .containsExactly("" + Operation.ANY_READ);
+  }
+
+  @Test
   void noPartNamesASecurityGroupThatALaterOneMakes() throws IOException {
     judge = ops -> ops.size() > 4 ? new Reply(413, "too many rules; split it") : SAVED;
     String groups =

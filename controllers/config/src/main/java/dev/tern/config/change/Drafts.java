@@ -54,6 +54,12 @@ public final class Drafts {
 
   private static final int MOST_SCANNED = 8;
 
+  /** So many rules, routes or targets of balancers take as long to save as one port does. */
+  private static final int ENTRIES_PER_RESOURCE = 16;
+
+  /** A member is looked up by name, even if the balancer has no listener. */
+  private static final int ENTRIES_PER_MEMBER = 4;
+
   /** Operators set these. A tenant may write back what it has read. */
   private static final List<Field<?>> SHOWN_TO_TENANTS =
       List.of(TenantSchema.QUOTA, TenantSchema.SHARE, PortSchema.LIMITS);
@@ -96,6 +102,7 @@ public final class Drafts {
   private List<Operation> taken = List.of();
   private List<Operation> adoptions = List.of();
   private int entries;
+  private int draftedEntries;
   private int reached;
 
   Drafts(State state, Access access) {
@@ -244,6 +251,7 @@ public final class Drafts {
       throw missing(op.target());
     }
     if (!access.isOperator() && op.target().kind() == Kind.PORT) {
+      op = level < FeatureLevel.SOUND ? op : PortEdits.withoutLapsedRestraints(op, draft);
       PortEdits.checkLock(op, draft);
     }
     checkRevision(op, draft);
@@ -499,13 +507,7 @@ public final class Drafts {
    * refused.
    */
   private @Nullable Resource weigh(@Nullable Resource saved) {
-    entries +=
-        switch (saved) {
-          case SecurityGroup group -> group.rules().size();
-          case Router router -> router.routes().size();
-          case LoadBalancer balancer -> balancer.members().size() * balancer.listeners().size();
-          case null, default -> 0;
-        };
+    entries += entriesOf(saved);
     if (entries > Limits.ENTRIES_PER_CHANGE && level >= FeatureLevel.MENDED) {
       throw new Refusal(
           Code.TOO_LARGE,
@@ -516,7 +518,30 @@ public final class Drafts {
     return saved;
   }
 
+  private static int entriesOf(@Nullable Resource saved) {
+    return switch (saved) {
+      case SecurityGroup group -> group.rules().size();
+      case Router router -> router.routes().size();
+      case LoadBalancer balancer -> balancer.members().size() * balancer.listeners().size();
+      case null, default -> 0;
+    };
+  }
+
+  /** A few long resources make a change as large as many short ones do. */
+  private void charge(@Nullable Resource saved) {
+    int more =
+        entriesOf(saved)
+            + (saved instanceof LoadBalancer balancer
+                ? ENTRIES_PER_MEMBER * balancer.members().size()
+                : 0);
+    draftedEntries += more;
+    if (more > 0 && tab != null && level >= FeatureLevel.SOUND) {
+      tab.reach(all.size() + draftedEntries / ENTRIES_PER_RESOURCE);
+    }
+  }
+
   private Draft add(ResourceName name, @Nullable Resource saved) {
+    charge(saved);
     Draft draft = new Draft(name, saved, store);
     all.add(draft);
     ArrayList<Draft> some = byKind[Store.index(name.kind())];

@@ -25,16 +25,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before the resources on which it was tried
  * @param records what would change of them
- * @param alsoChanged the resources that it would change without naming them, as they would be
+ * @param alsoChanged the resources that it would change without naming them, as they would be. Each
+ *     view is made as it is read
  * @param alsoDeleted those that it would delete without naming them
  */
 public record DryRun(
     Result.Accepted answer,
     Catalog before,
     List<ConfigRecord> records,
-    List<View> alsoChanged,
+    Iterable<View> alsoChanged,
     List<ResourceName> alsoDeleted,
-    List<Cutoff> cutsOff) {
+    List<Cutoff> cutsOff,
+    List<Cutoff> cutsOffUnlessDisabled) {
   /**
    * Makes the change in a copy of the state, or throws its {@code Refusal}.
    *
@@ -64,7 +66,7 @@ public record DryRun(
     NetEffect effect = new NetEffect();
     transaction.adoptDeleted(effect);
     transaction.report(effect);
-    List<View> changed = new ArrayList<>();
+    List<Resource> changed = new ArrayList<>();
     List<ResourceName> deleted = new ArrayList<>();
     Altered altered = transaction.altered(ops);
     for (Altered.Step step : altered.others()) {
@@ -72,7 +74,7 @@ public record DryRun(
       if (now == null) {
         deleted.add(step.target());
       } else if (access.seesFieldsOf(now.kind())) {
-        changed.add(new Views(copy.store).of(now, access));
+        changed.add(now);
       }
     }
     var catalog = new Catalog(copy.position, before);
@@ -80,8 +82,9 @@ public record DryRun(
         transaction.answer().after(altered, ops.size(), transaction.cutsOff(), copy.levels),
         catalog,
         effect.records(),
-        changed,
+        () -> changed.stream().map(each -> new Views(copy.store).of(each, access)).iterator(),
         deleted,
-        transaction.cutoffs());
+        transaction.cutoffs(false),
+        transaction.cutoffs(true));
   }
 }

@@ -18,6 +18,22 @@ import java.util.List;
 final class PortEdits {
   private PortEdits() {}
 
+  /**
+   * A tenant's export has the limits and the lock that an operator had set. If the port has lost
+   * them since, as by its deletion, it is put back without them.
+   */
+  static Operation withoutLapsedRestraints(Operation op, Draft port) {
+    if (op.readAt() == 0 || (port.before != null && port.before.revision() == op.readAt())) {
+      return op;
+    }
+    Fields saved = port.live ? port.fields() : Fields.EMPTY;
+    Fields given = op.fields();
+    for (Field<?> field : List.of(PortSchema.LIMITS, PortSchema.LOCKED)) {
+      given = saved.get(field) == null ? given.with(field, null) : given;
+    }
+    return op.withFields(given);
+  }
+
   static void checkLock(Operation op, Draft port) {
     boolean locked = port.live && port.fields().getOr(PortSchema.LOCKED, false);
     Fields given = op.fields();

@@ -60,6 +60,11 @@ final class RewriteEstimate {
 
   private static final int SHORT_LIST = 8;
 
+  /** About how many rules a port has, and how many of a balancer's are built at each change. */
+  private static final int RULES_PER_PORT = 8;
+
+  private static final int RULES_PER_BALANCER = 400;
+
   /** A tenant's shared rules or a security group's, which lie on the switches of some ports. */
   private static final class Spread {
     final int tenant;
@@ -138,6 +143,7 @@ final class RewriteEstimate {
   private long dropped;
 
   private boolean renames;
+  private long rebuilt;
 
   private RewriteEstimate(Store store, int level) {
     this.level = level;
@@ -152,6 +158,11 @@ final class RewriteEstimate {
         estimate.networksBefore.put(subnet.key(), subnet.network());
         if (draft.after instanceof Subnet now && changesOnlyLeases(subnet, now)) {
           estimate.addOneForEachPort(now);
+        }
+        if (draft.after instanceof Subnet now && !store.sameFields(subnet, now)) {
+          estimate.rebuilt +=
+              2L * RULES_PER_PORT * store.countReferrers(now)
+                  + 2L * RULES_PER_BALANCER * store.count(now.tenant(), Kind.LOAD_BALANCER);
         }
         estimate.served |= subnet.services().any();
         if (draft.after instanceof Subnet now && !subnet.services().equals(now.services())) {
@@ -188,6 +199,11 @@ final class RewriteEstimate {
   /** Whether a subnet gets another domain, which rewrites a shared rule of each of its ports. */
   boolean renames() {
     return renames;
+  }
+
+  /** See {@link Cost#rebuilt}. Only admission uses it, so it is not frozen. */
+  long rebuilt() {
+    return rebuilt;
   }
 
   long copies() {
@@ -236,6 +252,7 @@ final class RewriteEstimate {
       } else if (continued instanceof LoadBalancer old
           && after instanceof LoadBalancer now
           && store.sameFields(old.with(List.of()), now.with(List.of()))) {
+        rebuilt += 2L * RULES_PER_BALANCER;
         count(withOtherMembers(old, now), withOtherMembers(now, old), null);
         return;
       }
@@ -410,6 +427,8 @@ final class RewriteEstimate {
     long distinct = tenant.distinct(after.shared(), after.switches() - joined, joined, left);
     if (after.switches() - joined >= Cost.WIDE) {
       spared += DISTINCT_WEIGHT * (distinct - tenant.rewritten);
+    } else if (joined > 0) {
+      rebuilt += store.count(tenant.tenant, Kind.PORT);
     }
     loadAll(tenant);
   }

@@ -188,7 +188,7 @@ public final class Transaction {
       if (mostRules != null && !drafts.isFailover() && !isBoundedByItsTenant(ops, rewrites)) {
         SizeCheck.checkRewritten(rewrites.work(), mostRules, access);
       }
-      List<Cutoff> cutoffs = mustSpare ? cutoffs() : List.of();
+      List<Cutoff> cutoffs = mustSpare ? cutoffs(sparesOnlyEnabled) : List.of();
       if (!cutoffs.isEmpty()) {
         throw new Refusal(Cutoff.problem(cutoffs));
       }
@@ -239,10 +239,12 @@ public final class Transaction {
   public Cost cost(List<Operation> ops, long ticket, Result result) {
     long rules = 0;
     long copies = 0;
+    long rebuilt = 0;
     int span = 0;
     if (result instanceof Result.Accepted answer) {
       rules = Objects.requireNonNull(rewrites).cost();
       copies = rewrites.copies();
+      rebuilt = rewrites.rebuilt();
       span =
           answer.tenants().isEmpty()
               ? 0
@@ -255,6 +257,7 @@ public final class Transaction {
         ticket,
         rules,
         copies,
+        rebuilt,
         span,
         tab.close(),
         result);
@@ -399,26 +402,37 @@ public final class Transaction {
   }
 
   /** Call while the store holds the change. */
-  List<Cutoff> cutoffs() {
+  List<Cutoff> cutoffs(boolean onlyEnabled) {
     List<Cutoff> found = new ArrayList<>();
     for (Draft draft : drafts.of(Kind.PORT)) {
       if (draft.before != null) {
-        judge(draft.name.tenant(), draft.before, draft.replaced ? null : draft.after, found);
+        judge(
+            draft.name.tenant(),
+            draft.before,
+            draft.replaced ? null : draft.after,
+            onlyEnabled,
+            found);
       }
     }
     if (carried != null) {
-      carried.forEach((old, now) -> judge(store.name(Kind.TENANT, old.tenant()), old, now, found));
+      carried.forEach(
+          (old, now) -> judge(store.name(Kind.TENANT, old.tenant()), old, now, onlyEnabled, found));
     }
     return found;
   }
 
-  private void judge(String tenant, Resource old, @Nullable Resource now, List<Cutoff> found) {
+  private void judge(
+      String tenant,
+      Resource old,
+      @Nullable Resource now,
+      boolean onlyEnabled,
+      List<Cutoff> found) {
     var was = (Port) old;
     String reason = Cutoff.reason(was, (Port) now, store, upPorts::isTaken, sparesBlindly);
     if (reason == null && was.enabled() && sight != null) {
       reason = assumedReason(was, (Port) now, sight);
     }
-    if (reason != null && !(sparesOnlyEnabled && now instanceof Port port && !port.enabled())) {
+    if (reason != null && !(onlyEnabled && now instanceof Port port && !port.enabled())) {
       found.add(new Cutoff(tenant, old.name(), reason));
     }
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param share that of the tenant that sent it, or 1
  * @param rules all that it writes, and more for each that is compiled; 0 unless it was accepted
  * @param copies those of them that are shared rules, on switches that their tenants stay on or join
+ * @param rebuilt about how many rules the logical layer builds only to find that they are the same
  * @param span how many switches its first tenant is on, if it was accepted
  * @param footprint null if the change is small, and was not counted
  */
@@ -25,6 +26,7 @@ public record Cost(
     long ticket,
     long rules,
     long copies,
+    long rebuilt,
     int span,
     @Nullable Footprint footprint,
     Result result) {

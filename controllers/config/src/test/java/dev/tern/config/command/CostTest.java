@@ -78,6 +78,32 @@ class CostTest {
   }
 
   @Test
+  void aSubnetsReadersCountAsRebuilt() {
+    driver.accept("put router big/a", "put router big/b", "patch subnet big/s {router: 'a'}");
+    assertThat(cost("patch subnet big/s {router: 'b'}").rebuilt()).isGreaterThan(10_000);
+    assertThat(cost("patch subnet big/s {labels: {a: 'b'}}").rebuilt()).isZero();
+  }
+
+  @Test
+  void aPortInAFewLongBalancersMakesALargeChange() {
+    var members = IntStream.range(0, 64).mapToObj("'p%d'"::formatted).toList();
+    driver.accept("put port big/vip {subnet: 's'}");
+    ticket = Command.Resubmit.AT_ONCE;
+    for (int first : List.of(100, 200)) {
+      var listeners =
+          IntStream.range(first, first + 16)
+              .mapToObj("{protocol: 'tcp', port: %d}"::formatted)
+              .toList();
+      var _ =
+          cost(
+              "put load_balancer big/b%d {port: 'vip', members: %s, listeners: %s}"
+                  .formatted(first, members, listeners));
+    }
+    assertThat(cost("patch port big/p0 {labels: {a: 'b'}}").footprint().resources())
+        .isGreaterThan(100);
+  }
+
+  @Test
   void aSampleOfSmallChangesStandsForThemAll() {
     int account = FewRules.accountOf(switchKey("hv-1"));
     List<Footprint> counted =

@@ -357,7 +357,7 @@ public final class Admission {
     if (cost.result() instanceof Result.Accepted answer) {
       payer.lastGroup = newestGroup = answer.group();
       newChanges++;
-      bulk.charge(cost.tenant(), cost.rules() - cost.copies(), now);
+      bulk.charge(cost, answer.group(), now);
       newUnits += Unwritten.unitsOf(cost.rules());
       if (footprint != null && !footprint.bySwitch().isEmpty()) {
         debts.add(Reach.of(answer), footprint.bySwitch(), now);
@@ -425,7 +425,7 @@ public final class Admission {
   /** Takes {@link ChassisProgress#heldNanos} and {@link ChassisProgress#whole}. */
   public void largePartsTrail(long heldNanos, long wholeThrough) {
     whole = wholeThrough;
-    bulk.update(heldNanos, nanoTime.getAsLong());
+    bulk.update(heldNanos, wholeThrough, nanoTime.getAsLong());
   }
 
   /** Whether changes wait for word of progress. */

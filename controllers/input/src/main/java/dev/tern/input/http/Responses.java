@@ -22,6 +22,9 @@ import tools.jackson.core.util.ByteArrayBuilder;
 public final class Responses {
   private static final Logger LOG = LoggerFactory.getLogger(Responses.class);
 
+  /** A short request can touch resources that take a gigabyte to print. */
+  public static final int LONGEST_ANSWER = 64 << 20;
+
   private Responses() {}
 
   /** A 200 with one JSON object, whose members the argument writes. */
@@ -54,6 +57,12 @@ public final class Responses {
     json.writeArrayPropertyStart(name);
     items.forEach(item -> item.writeTo(json));
     json.writeEndArray();
+  }
+
+  /** Writes an item of an {@link #object}, and says whether that is still short enough to send. */
+  public static boolean writeWithinLimit(JsonGenerator json, JsonWritable item) {
+    item.writeTo(json);
+    return printed(json) <= LONGEST_ANSWER;
   }
 
   public static Response failure(Throwable cause) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.change.Cutoff;
 import dev.tern.config.change.DryRun;
+import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
@@ -58,7 +59,10 @@ record DryRunAnswers(
                     workers.bulk(call),
                     () -> {
                       try {
-                        return configuration.dryRun(call, ops, foreign, true).cutsOff();
+                        DryRun run = configuration.dryRun(call, ops, foreign, true);
+                        return call.flag("spare_running")
+                            ? run.cutsOff()
+                            : run.cutsOffUnlessDisabled();
                       } catch (Refusal refusal) {
                         if (refusal.problem().temporary()) {
                           throw refusal;
@@ -137,10 +141,9 @@ record DryRunAnswers(
           if (!cut.isEmpty()) {
             json.writePOJOProperty("cuts_off", cut);
           }
-          Responses.writeList(
-              json.writeEndObject(), "resources", ports.show(run.answer().resources(), false));
-          if (!run.alsoChanged().isEmpty()) {
-            Responses.writeList(json, "also_changed", ports.show(run.alsoChanged(), false));
+          writeViews(json.writeEndObject(), "resources", run.answer().resources());
+          if (run.alsoChanged().iterator().hasNext()) {
+            writeViews(json, "also_changed", run.alsoChanged());
           }
           if (!run.alsoDeleted().isEmpty()) {
             json.writeArrayPropertyStart("also_deleted");
@@ -151,5 +154,19 @@ record DryRunAnswers(
             json.writeEndArray();
           }
         });
+  }
+
+  private void writeViews(JsonGenerator json, String name, Iterable<View> views) {
+    json.writeArrayPropertyStart(name);
+    for (View view : views) {
+      if (!Responses.writeWithinLimit(json, ports.show(view, false))) {
+        throw new Refusal(
+            Problem.Code.TOO_LARGE,
+            "the change is valid, but the answer to its dry run would be longer than "
+                + (Responses.LONGEST_ANSWER >> 20)
+                + " MiB");
+      }
+    }
+    json.writeEndArray();
   }
 }

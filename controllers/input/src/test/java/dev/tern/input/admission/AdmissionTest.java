@@ -303,6 +303,22 @@ class AdmissionTest {
     assertThat(lone.endMs - lone.startMs).as("it did wait for the lane").isGreaterThan(1000);
   }
 
+  /** In the second case the estimate sees nothing of the work. */
+  @ParameterizedTest
+  @CsvSource({"500, 300000", "30, 0"})
+  void changesThatOnlyRebuildRulesDoNotMakeAnothersLate(int eachMs, long rebuilt) {
+    cluster.bulkMs = eachMs;
+    cluster.rebuilder = "busy";
+    cluster.rebuilt = rebuilt;
+    List<Sent> modest = cluster.keepSending(1, Job.small("modest", 0));
+    List<Sent> busy = cluster.keepSending(0, Job.small("busy", 0), false);
+    cluster.run(40_000);
+    assertThat(modest)
+        .noneMatch(Sent::refused)
+        .allMatch(it -> (it.installed() ? it.endMs : cluster.ms) - it.startMs < 5 * SECOND);
+    assertThat(busy.stream().filter(Sent::installed).count()).isGreaterThan(20_000 / eachMs);
+  }
+
   /** An overload that begins with a stall leaves a long queue, most of it a few tenants'. */
   @Test
   void changesThatWereToldToStayAreNotStarvedByTheFloodBehindThem() {

@@ -87,7 +87,14 @@ public final class ModelCluster {
     }
   }
 
-  private record BulkPart(long savedMs, long doneMs) {}
+  private record BulkPart(long group, long savedMs, long doneMs) {}
+
+  /**
+   * The payer whose small changes have large parts, and how many rules they are said to rebuild.
+   */
+  String rebuilder = "";
+
+  long rebuilt;
 
   private final ArrayDeque<BulkPart> bulkParts = new ArrayDeque<>();
   private final List<Admission> nodes;
@@ -193,7 +200,9 @@ public final class ModelCluster {
       for (int i = 0; i < nodes.size(); i++) {
         if (ms % 50 == i || (ms % 10 == i && nodes.get(i).waitsForProgress())) {
           long held = bulkParts.isEmpty() ? 0 : ms - bulkParts.element().savedMs;
-          nodes.get(i).largePartsTrail(MILLISECONDS.toNanos(held), written);
+          long whole =
+              bulkParts.isEmpty() ? written : Math.min(written, bulkParts.element().group - 1);
+          nodes.get(i).largePartsTrail(MILLISECONDS.toNanos(held), whole);
           long through = i == cutOff ? ChassisProgress.NOBODY : i == deaf ? 0 : written;
           nodes.get(i).lowerLayers(through, 0, i == deaf);
         } else if (ms % 10 == i) {
@@ -306,6 +315,7 @@ public final class ModelCluster {
                   ticket,
                   rules,
                   job.large || job.switches.length < Cost.WIDE ? 0 : rules,
+                  job.payer.equals(rebuilder) ? rebuilt : 0,
                   job.switches.length,
                   footprint,
                   result);
@@ -323,9 +333,9 @@ public final class ModelCluster {
       layersFreeMs = Math.max(layersFreeMs, (double) ms) + 1000 / changesWrittenASecond;
       computedMs.add(layersFreeMs);
       long laneFreeMs = bulkParts.isEmpty() ? ms : bulkParts.getLast().doneMs;
-      if (bulkMs > 0 && job.rules * job.switches.length > 2048) {
+      if (bulkMs > 0 && (job.rules * job.switches.length > 2048 || job.payer.equals(rebuilder))) {
         laneFreeMs += bulkMs;
-        bulkParts.add(new BulkPart(ms, laneFreeMs));
+        bulkParts.add(new BulkPart(group, ms, laneFreeMs));
       }
       Map<Integer, Double> done = new HashMap<>();
       for (int key : job.keys()) {

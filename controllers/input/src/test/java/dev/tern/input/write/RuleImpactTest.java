@@ -68,7 +68,14 @@ class RuleImpactTest {
             run.records().stream().filter(it -> it.tenant() != Resource.SYSTEM_TENANT).toList();
         RuleImpact impact =
             RuleImpact.of(
-                new DryRun(run.answer(), run.before(), records, List.of(), List.of(), List.of()));
+                new DryRun(
+                    run.answer(),
+                    run.before(),
+                    records,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of()));
         List<Cost> costs = new ArrayList<>();
         machine.apply(0, List.of(new Command.Submit(Caller.OPERATOR, change).encode()), costs::add);
         assertThat(costs.getFirst().rules())
