@@ -100,13 +100,20 @@ public final class InstallRecorder {
     return logTakesIt() ? Math.min(heard, configuration.installed().through()) : heard;
   }
 
+  /** Whether anybody can have been told that it is installed, as far as this member has applied. */
+  public boolean mayBeCalledInstalled(Reach reach) {
+    AwaitedChange change = installs.marked(reach.awaited());
+    return !logTakesIt()
+        || InstalledSpan.of(change).isEmpty()
+        || configuration.installed().covers(change);
+  }
+
   /** Call once the switches have confirmed a change. Gives false if that is not saved in time. */
   CompletableFuture<Boolean> record(Reach reach) {
-    AwaitedChange change = installs.marked(reach.awaited());
-    List<InstalledSpan> spans = InstalledSpan.of(change);
-    if (!logTakesIt() || spans.isEmpty() || configuration.installed().covers(change)) {
+    if (mayBeCalledInstalled(reach)) {
       return completedFuture(true);
     }
+    List<InstalledSpan> spans = InstalledSpan.of(installs.marked(reach.awaited()));
     var saved = new CompletableFuture<Boolean>();
     loop.execute(
         () -> {

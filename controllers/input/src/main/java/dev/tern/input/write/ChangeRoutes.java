@@ -226,7 +226,7 @@ public record ChangeRoutes(
     CompletableFuture<Result> result =
         refusal.isPresent()
             ? refuse(call, change, refusal.get())
-            : call.flag("spare_running") && !logKnowsWhatRuns()
+            : (call.flag("spare_running") || call.flag("spare_enabled")) && !logKnowsWhatRuns()
                 ? submitIfSparing(call, change, LISTENING_SECONDS)
                 : submit(call, change);
     InputMetrics.observe(InputMetrics.PARSE, parsed - arrived);
@@ -267,10 +267,13 @@ public record ChangeRoutes(
   }
 
   /**
-   * Unless it repeats an earlier one, a change was applied a moment ago: it is not worth asking.
+   * Unless it repeats an earlier one, a change was applied a moment ago: it is not worth asking. A
+   * member that lags may apply a repeat just after its first try, and so after the record that it
+   * is installed.
    */
   private CompletableFuture<Standing> standingNow(Call call, Reach reach, long appliedBefore) {
     return reach.group() > appliedBefore
+            && (call.idempotencyKey() == null || !waits.recorder().mayBeCalledInstalled(reach))
         ? completedFuture(new Standing(false, null))
         : waits.installed(reach, workers.bulk(call)).thenApply(yes -> new Standing(yes, null));
   }

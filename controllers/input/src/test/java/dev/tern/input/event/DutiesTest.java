@@ -354,6 +354,10 @@ class DutiesTest {
     api.send("PUT", port, bound).ok();
     assertThat(api.send("DELETE", port, "").expect(409).get("cuts_off").toString())
         .contains("has heard of its switch");
+    String ifEnabled = port.replace("running", "enabled");
+    api.send("DELETE", ifEnabled, "").expect(409);
+    api.send("PATCH", ifEnabled, "{'enabled': false}").ok();
+    api.send("PATCH", ifEnabled, "{'enabled': true}").ok();
     assertThat(api.send("DELETE", port + "&dry_run=true", "").ok().get("dry_run").has("cuts_off"))
         .isTrue();
 

@@ -1,0 +1,121 @@
+package dev.tern.input;
+
+import static dev.tern.input.api.CheckedApi.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.input.api.CheckedApi;
+import dev.tern.input.api.CheckedApi.Reply;
+import dev.tern.input.http.Routes;
+import dev.tern.launcher.Waiting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One member's apply thread is held, while the others go on. */
+@Timeout(120)
+class LaggingMemberTest {
+  private static final List<String> OWN_VIEWS = List.of("/v1/status", "/v1/members", "/v1/audit");
+  private static final Map<String, String> QUERIES =
+      Map.of("/v1/resources", "?kind=port", "/v1/tenants/{tenant}/ports/{name}/trace", "?to=p");
+
+  private static Inputs inputs;
+  private static CheckedApi ahead;
+  private static int laggard;
+  private final CompletableFuture<Void> release = new CompletableFuture<>();
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    inputs = new Inputs(dir, 3, Map.of("election_timeout_ms", 1000L));
+    ahead = inputs.api(2);
+    ahead.addTenant("acme");
+    String leader = ahead.get("/v1/status").ok().get("leader").asString();
+    laggard = inputs.cluster().inputs().getFirst().name().equals(leader) ? 1 : 0;
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    inputs.close();
+  }
+
+  @AfterEach
+  void letGo() {
+    release.complete(null);
+  }
+
+  private void hold() {
+    var held = new CompletableFuture<Void>();
+    var _ =
+        inputs
+            .controller(laggard)
+            .configuration()
+            .peek(_ -> held.complete(null) && release.join() == null);
+    held.join();
+  }
+
+  /** The members share their metrics, since they are in one process. */
+  private static String parsedChanges() {
+    return ahead
+        .get("/metrics")
+        .text()
+        .lines()
+        .filter(line -> line.contains("_count{stage=\"parse\"}"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void aRetryDoesNotTakeInstalledBack() {
+    String path = "/v1/tenants/acme/networks/new";
+    hold();
+    assertThat(
+            ahead
+                .send("PUT", path + "?wait=installed", "", "Idempotency-Key", "k")
+                .ok()
+                .get("installed")
+                .asBoolean())
+        .isTrue();
+    String before = parsedChanges();
+    var retry = inputs.api(laggard).start("PUT", path, "", "Idempotency-Key", "k");
+    assertThat(Waiting.until(Duration.ofSeconds(20), () -> !parsedChanges().equals(before)))
+        .isTrue();
+    letGo();
+    assertThat(retry.join().ok().get("installed").asBoolean()).isTrue();
+  }
+
+  /** A read that is answered while the member is held cannot have seen the change. */
+  @Test
+  void everyReadButTheDocumentedOnesAwaitsWhatWasAcknowledged() {
+    hold();
+    ahead.change("", put("port", "acme/p", "'subnet': 'web'")).ok();
+    Map<String, CompletableFuture<Reply>> reads = new TreeMap<>();
+    for (Routes.Route route : inputs.controller(laggard).routes().all()) {
+      if (route.method().equals("GET") && route.path().startsWith("/v1/")) {
+        String path =
+            route.path().replace("{tenant}", "acme").replaceAll("\\{\\w+}", "1")
+                + QUERIES.getOrDefault(route.path(), "");
+        reads.put(route.path(), inputs.api(laggard).start("GET", path, ""));
+      }
+    }
+    reads.keySet().removeIf(path -> OWN_VIEWS.stream().anyMatch(path::startsWith));
+    var _ =
+        Waiting.until(
+            Duration.ofSeconds(1),
+            () -> reads.values().stream().allMatch(CompletableFuture::isDone));
+    assertThat(reads).hasSizeGreaterThan(20);
+    reads
+        .values()
+        .removeIf(
+            read -> !read.isDone() || read.join().status() == 503 || read.join().status() == 504);
+    assertThat(reads).isEmpty();
+  }
+}
