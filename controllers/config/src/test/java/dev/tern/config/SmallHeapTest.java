@@ -1,33 +1,44 @@
 package dev.tern.config;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.command.Caller;
 import dev.tern.config.command.Result;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Runs a machine in a JVM of its own, which has little memory. */
 class SmallHeapTest {
   @Test
   void keptAnswersAreRefusedBeforeTheyFillIt() throws IOException {
-    Process child =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx48m",
-                "-XX:+UseSerialGC",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Child.class.getName())
-            .redirectErrorStream(true)
-            .start();
-    String said = new String(child.getInputStream().readAllBytes(), UTF_8);
-    assertThat(said).contains("refused: 429");
+    assertThat(SmallHeap.run("48m", Child.class)).contains("refused: 429");
+  }
+
+  @Test
+  void theDraftsOfManyPortsShareTheirGroupsLongNames() throws IOException {
+    assertThat(SmallHeap.run("64m", LongNames.class)).contains("moved");
+  }
+
+  static final class LongNames {
+    private LongNames() {}
+
+    public static void main(String[] args) {
+      Driver driver = Driver.withTenants();
+      driver.accept("patch subnet acme/web {cidr: '10.0.0.0/16'}");
+      List<String> names =
+          IntStream.range(0, 16).mapToObj(i -> "\ud801\udc28".repeat(120) + i).toList();
+      names.forEach(name -> driver.accept("put security_group acme/" + name));
+      for (int i = 0; i < 8000; i++) {
+        driver.accept(
+            "put port acme/p%d {subnet: 'web', security_groups: ['%s']}"
+                .formatted(i, String.join("','", names)));
+      }
+      driver.accept("patch subnet acme/web {cidr: '10.1.0.0/16'}", "put network acme/other");
+      System.out.println("moved");
+    }
   }
 
   /** Repeats a write with a long answer, each time under a new key, until one is refused. */

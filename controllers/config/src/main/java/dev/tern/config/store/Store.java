@@ -48,6 +48,9 @@ import org.pcollections.TreePMap;
  * <p>Threads may share a store that nobody writes to, and {@link #referrers} counts as writing.
  */
 public final class Store implements Resources {
+  /** A copy of such a name takes little more than a reference does. */
+  private static final int SHORT_NAME = 16;
+
   private static final Holdings NOTHING = new Holdings(Resource.NO_KEY, null, 0);
 
   private static final int RECENT_BITS = 8;
@@ -232,7 +235,9 @@ public final class Store implements Resources {
     Holdings holdings =
         directory(kind) == null && known(id(kind, key)) == null ? holdings(current) : NOTHING;
     int row = holdings.isEmpty() ? Records.NONE : holdings.row(kind, key);
-    return row == Records.NONE ? get(kind, key).name() : holdings.records.name(row);
+    String name = row == Records.NONE ? get(kind, key).name() : holdings.records.name(row);
+    // Each of a change's 100,000 ports may name the same 16 groups.
+    return name.length() > SHORT_NAME ? name.intern() : name;
   }
 
   public boolean has(Kind kind, int key) {

@@ -27,7 +27,9 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
   /** Printed resources, and the ports among them. */
   private record Printed(Response resources, List<ResourceName> ports) {}
 
-  private static final Printed NO_RESOURCES = new Printed(resources(List.of()), List.of());
+  private static final Printed NO_RESOURCES =
+      new Printed(
+          Responses.object(json -> Responses.writeList(json, "resources", List.of())), List.of());
 
   /** About what a resource, and each entry of its lists, takes until it is printed. */
   private static final int VIEW_BYTES = 256;
@@ -49,8 +51,7 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
             () -> {
               call.request().lease().idle(false);
               List<View> shown = ports.show(waiting.getAndSet(List.of()), false);
-              var printed =
-                  new Printed(tagged(resources(shown), call, shown), PortStates.among(shown));
+              Printed printed = printMany(call, shown);
               return keep(call, printed, printed.resources.body().length, NO_RESOURCES);
             },
             workers.bulk(call))
@@ -61,6 +62,20 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
                     Responses.object(json -> writeHead(json, call, group, stands)),
                     refresh(kept.getAndSet(NO_RESOURCES), stands)),
             workers.bulk(call));
+  }
+
+  /** The change is saved, so resources that are too long to send are only left out. */
+  private Printed printMany(Call call, List<View> shown) {
+    Response all =
+        Responses.object(
+            json -> {
+              json.writeArrayPropertyStart("resources");
+              var _ = shown.stream().allMatch(view -> Responses.writeWithinLimit(json, view));
+              json.writeEndArray();
+            });
+    return all.body().length > Responses.LONGEST_ANSWER
+        ? NO_RESOURCES
+        : new Printed(tagged(all, call, shown), PortStates.among(shown));
   }
 
   private Response refresh(Printed printed, Standing stands) {
@@ -121,9 +136,5 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
 
   private static void writeHead(JsonGenerator json, Call call, long group, Standing standing) {
     standing.writeTo(json.writeNumberProperty("group", group), call.access());
-  }
-
-  private static Response resources(List<View> views) {
-    return Responses.object(json -> Responses.writeList(json, "resources", views));
   }
 }

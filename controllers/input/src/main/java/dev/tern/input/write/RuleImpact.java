@@ -5,14 +5,10 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
-import dev.tern.pipeline.CompiledTenant;
 import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.Recipe;
-import dev.tern.universal.UniversalRule;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -95,30 +91,23 @@ final class RuleImpact {
               || written.contains(new Identity(each.kind(), each.key()))
               || !were.readBy(recipe).equals(are.readBy(recipe));
         };
-    CompiledTenant before = compile(saved, changes);
-    CompiledTenant after = compile(resources.values(), changes);
-    long unchanged = before.span().equals(after.span()) ? 0 : shared(saved, changes.negate());
-    var change = new RuleTally().add(before, -1).add(after, 1);
-    var held = new RuleTally().add(before, 1);
-    var wanted = new RuleTally().add(after, 1);
-    for (int key : before.span()) {
-      if (after.span().contains(key)) {
-        count(key, change.total(key, 1), change.total(key, -1));
+    var tally = new RuleTally();
+    Set<Integer> before = PlainCompiler.compile(saved, changes, (rule, _) -> tally.add(rule, -1));
+    Set<Integer> after =
+        PlainCompiler.compile(resources.values(), changes, (rule, _) -> tally.add(rule, 1));
+    long unchanged = before.equals(after) ? 0 : shared(saved, changes.negate());
+    for (int key : before) {
+      if (after.contains(key)) {
+        count(key, tally.only(key, 1), tally.only(key, -1));
       } else {
-        count(key, 0, unchanged + held.total(key, 1));
+        count(key, 0, unchanged + tally.all(key, -1));
       }
     }
-    for (int key : after.span()) {
-      if (!before.span().contains(key)) {
-        count(key, unchanged + wanted.total(key, 1), 0);
+    for (int key : after) {
+      if (!before.contains(key)) {
+        count(key, unchanged + tally.all(key, 1), 0);
       }
     }
-  }
-
-  private static CompiledTenant compile(Collection<Resource> all, Predicate<Resource> some) {
-    List<UniversalRule> rules = new ArrayList<>();
-    return new CompiledTenant(
-        PlainCompiler.compile(all, some, (rule, _) -> rules.add(rule)), rules);
   }
 
   /** How many rules some of the resources have on a switch that is none of theirs. */
