@@ -127,8 +127,9 @@ public final class AddressPairs {
     }
     var address = new Cidr((int) port.mac(), Integer.SIZE);
     int slot = (int) (port.mac() >>> Integer.SIZE) % AddressPair.SLOTS;
+    Subnet subnet = it.overlapping(network, address);
     if (port.mac() == Addresses.ofSlot(address.base(), slot)
-        && it.overlapping(network, address) instanceof Subnet subnet
+        && subnet != null
         && !it.mayTake(claim(subnet.key(), address, slot))) {
       throw clash(port.mac()).in(PortSchema.MAC);
     }

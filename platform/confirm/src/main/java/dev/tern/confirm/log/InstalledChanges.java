@@ -76,6 +76,8 @@ public final class InstalledChanges {
   }
 
   /**
+   * Takes one command of the log.
+   *
    * @param mostShared past this, a subject that gains a span loses its oldest
    */
   public void add(long allThrough, List<InstalledSpan> spans, int mostShared) {
