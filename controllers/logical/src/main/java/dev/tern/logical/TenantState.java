@@ -88,7 +88,7 @@ final class TenantState implements Facts {
         readers.remove(read);
       }
     }
-    rules += (long) step * Math.max(1, Placed.cost(recipe));
+    rules += (long) step * Placed.cost(recipe);
 
     for (Site site : recipe.sites()) {
       count(site, step, flips);
@@ -168,11 +168,11 @@ final class TenantState implements Facts {
   }
 
   /**
-   * About how many rules it has, without those of security groups. A resource with none counts as
-   * one, since it takes time too.
+   * About how many rules it has, without those of security groups. Each resource counts as one
+   * more, since it takes time too.
    */
   long rules() {
-    return rules;
+    return rules + resources.size();
   }
 
   /** Copies references and nothing more, so it is quick. */
