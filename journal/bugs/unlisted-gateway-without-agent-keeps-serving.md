@@ -13,10 +13,12 @@ Before agents yielded to a restored cluster, the former tenant got 16 of 20 conn
 Each gateway's agent leaves a `learn` rule behind, by which the switch itself shuts the router of an address that another cluster gives notice of. An agent that has run for 10 s lifts that, and goes by the claims.
 A notice for an IPv6 prefix has its 64 bits in ARP's two addresses, and no sender's MAC. One base rule joins the halves and looks the prefix up, and the same `learn` rule does the rest.
 
-**Not built** To hold every external network until every switch has confirmed the restore. [One dead hypervisor would then stop all allocations](../absent-switches.md#what-was-chosen), and a switch that was registered after the backup would still be missed.
+From level 8, no address or prefix is allocated until every switch has confirmed the new history, or is deleted and forgotten. That covers the switches of the backup, those that are registered before all of them have confirmed, and those that are registered with `adopt_from`. None need be listed as a gateway (`HeldRangesTest`).
 
-**What is left** The notices must reach the old gateway, and an agent of 0.6.0 must have run there since its switch started.
-So [the manual](../../docs/recovery.md#restore) still has the operator list such gateways again.
+**Cost** After a restore or a recovery, one dead hypervisor stops allocations until it is forgotten. An operator can still name addresses.
+
+**What is left** A gateway whose switch was registered after the backup, and is not registered again. No saved state knows of it. A further step to confirm the gateways would ask the operator only what adopting the switches asks already. The notices must reach the old gateway, and an agent of 0.6.0 must have run there since its switch started.
+So [the manual](../../docs/recovery.md#restore) still has the operator register such switches again.
 
 **Test** `CutOffGatewayTest.withoutItsAgentItYieldsToARestoredClusterUntilTheAgentFindsThatGone` has a real switch obey a notice, and `RivalsTest` has a gateway send one. No test does both in one restore.
 In `CutOffGatewayTest`, `itYieldsThatPrefixWithoutItsAgentToo` does the same for a prefix, and `itYieldsAnAddressThoughItMissesTheNotice` is expected to fail.

@@ -170,6 +170,9 @@ final class OpenGroup implements Transaction.Effects {
         state.suspectLostHistory();
       }
     }
+    if (before < FeatureLevel.SOUND && level >= FeatureLevel.SOUND) {
+      state.numbers.ranges.holdEverything(state.historyBegan);
+    }
     if (fresh) {
       distrustNumbers();
     }

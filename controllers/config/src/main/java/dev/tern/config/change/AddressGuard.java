@@ -93,6 +93,10 @@ final class AddressGuard {
           && draft.after instanceof Switch node
           && draft.continued() == null) {
         state.numbers.ranges.suspect(node.datapathId(), group);
+        if (level >= FeatureLevel.SOUND
+            && (node.adoptFrom() != 0 || state.numbers.ranges.anyUnconfirmed(state.historyBegan))) {
+          state.numbers.ranges.holdEverythingFor(node.datapathId());
+        }
       }
     }
     for (Draft draft : drafts.of(Kind.EXTERNAL_NETWORK)) {
@@ -123,7 +127,7 @@ final class AddressGuard {
   private Refusal anyOf(ExternalNetwork network, boolean lost, @Nullable Long datapath) {
     return unsettled(
         (lost
-                ? "since a restore or a recovery, a gateway may hold any free address of %s; retry once each is adopted and back, or is deleted and forgotten"
+                ? "since a restore or a recovery, a switch may hold any free address of %s; retry once each is adopted and back, or is deleted and forgotten"
                 : "a switch that was down at the upgrade may hold any free address of %s; retry once it is back, or is deleted and forgotten")
             .formatted(network.name()),
         datapath);

@@ -12,7 +12,9 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -25,8 +27,9 @@ import org.pcollections.TreePMap;
  * addresses had left one. It is kept from {@link FeatureLevel#REGION} on.
  *
  * <p>Such a datapath holds the range of each external network that lists it, or has listed it since
- * it came under suspicion. So a mere hypervisor holds nothing, and it does not help to take a
- * gateway off the list or to declare its network again.
+ * it came under suspicion. So it does not help to take a gateway off the list or to declare its
+ * network again. From {@link FeatureLevel#SOUND} on, one that the lost history may have had holds
+ * every address, since nobody need remember that it became a gateway.
  */
 public final class HeldRanges implements Section {
   /**
@@ -39,12 +42,29 @@ public final class HeldRanges implements Section {
   /** It is cleared once it has confirmed the group. */
   private record Suspect(long group, boolean lost, List<Cidr> ranges) {}
 
+  private static final Cidr EVERY_ADDRESS = new Cidr(0, 0);
+
   private TreePMap<Long, Suspect> byDatapath = TreePMap.empty();
 
   /** Until it has confirmed the group, the datapath may have the rules of a lost history. */
   public void suspect(long datapath, long group) {
     Suspect known = byDatapath.getOrDefault(datapath, new Suspect(0, true, List.of()));
     put(datapath, new Suspect(Math.max(known.group, group), true, known.ranges));
+  }
+
+  /** Lets each suspect of a lost history hold every address, unless it is newer than the group. */
+  public void holdEverything(long registeredBy) {
+    byDatapath.forEach(
+        (datapath, suspect) -> {
+          if (suspect.lost && suspect.group <= registeredBy) {
+            holdEverythingFor(datapath);
+          }
+        });
+  }
+
+  /** The same for one suspect. */
+  public void holdEverythingFor(long datapath) {
+    hold(new Held(datapath, EVERY_ADDRESS, true), 0);
   }
 
   void hold(Held held, long group) {
@@ -72,10 +92,13 @@ public final class HeldRanges implements Section {
       return List.of();
     }
     List<Held> found = new ArrayList<>(suspectGateways(network, store, unknown));
+    // Thousands may hold the same, and the first of them stands for all.
+    Set<Held> seen = new HashSet<>();
     byDatapath.forEach(
         (datapath, suspect) -> {
           for (Cidr range : suspect.ranges) {
-            if (network.ranges().stream().anyMatch(own -> range.overlaps(own.pool()))) {
+            if (seen.add(new Held(0, range, suspect.lost))
+                && network.ranges().stream().anyMatch(own -> range.overlaps(own.pool()))) {
               found.add(new Held(datapath, range, suspect.lost));
             }
           }

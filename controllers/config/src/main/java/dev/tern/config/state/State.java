@@ -18,6 +18,7 @@ import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import dev.tern.node.FeatureLevel;
 import dev.tern.stream.Position;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -170,6 +171,9 @@ public final class State {
     store
         .after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "")
         .forEach(network -> numbers.ranges.listedBy((ExternalNetwork) network, store));
+    if (levels.current() >= FeatureLevel.SOUND) {
+      numbers.ranges.holdEverything(historyBegan);
+    }
   }
 
   /** Those of the keys that belong to a switch or a tombstone. */

@@ -30,6 +30,11 @@ class HeldRangesTest {
     upgrade();
   }
 
+  private void recoverAtLevel7() {
+    driver = Driver.atLevel(FeatureLevel.REGION).addTenants().addWayOut();
+    assertThat(driver.machine.startHistory(1_800_000_000_000L, false)).isTrue();
+  }
+
   private void upgrade() {
     driver.apply(new Command.RaiseLevel(FeatureLevel.TOP));
   }
@@ -53,13 +58,39 @@ class HeldRangesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 6, 7})
-  void aSwitchThatBecameAGatewayAfterTheBackupHoldsTheRangeOnceItIsListed(int level) {
+  @ValueSource(ints = {5, 6, 7, 8})
+  void aSwitchThatMayHaveBecomeAGatewayAfterTheBackupHoldsEveryRange(int level) {
     restoreBackupOf(level);
     awaitOnly("hv-2");
     driver.accept(
         "put floating_ip acme/f {external_network: 'public', ip: '203.0.113.9'}",
-        "put router acme/r {external_network: 'public'}");
+        "patch external_network public {cidr6: '2001:db8::/64', pool6: '2001:db8:1::/48'}");
+    assertThat(driver.refuse("patch subnet bolt/web {cidr6: 'auto'}")).contains("switch hv-2");
+    assertHeldBy("hv-2");
+  }
+
+  @Test
+  void soDoesOneThatIsRegisteredAgainButNotListed() {
+    restoreBackupOf(FeatureLevel.TOP);
+    driver.accept(NEW_SWITCH);
+    awaitOnly("hv-3");
+    assertHeldBy("hv-3");
+  }
+
+  @Test
+  void aHypervisorThatIsNewToAConfirmedHistoryHoldsNothing() {
+    restoreBackupOf(FeatureLevel.TOP);
+    driver.settle();
+    driver.accept(NEW_SWITCH);
+    awaitOnly("hv-3");
+    driver.accept(ANY);
+  }
+
+  @Test
+  void atLevel7ASwitchHoldsTheRangeOnlyOnceItIsListed() {
+    recoverAtLevel7();
+    awaitOnly("hv-2");
+    driver.accept("put router acme/r {external_network: 'public'}");
     String list = "patch external_network public {switches: ['hv-1', 'hv-2']}";
     assertThat(driver.refuse(list, ANY)).startsWith("503");
     driver.accept(list);
@@ -121,7 +152,7 @@ class HeldRangesTest {
 
   @Test
   void aPoolThatHasGrownGivesOutTheRestAndReplaysAlike() {
-    restoreBackupOf(FeatureLevel.TOP);
+    recoverAtLevel7();
     driver.accept("patch external_network public {cidr: '203.0.112.0/23', switches: ['hv-2']}");
     awaitOnly("hv-1");
     ConfigMachine replay = driver.copy().machine;
