@@ -47,8 +47,8 @@ abstract class OldPorts {
       ops.add("{'op':'patch','kind':'switch','name':'hv-%d',%s}".formatted(number, fields));
     }
     ops.add("{'op':'delete','kind':'port','tenant':'shop','name':'db-1'}");
-    // After a restore, a switch that never returns would hold up every revocation.
-    for (int number = Rack.SWITCHES.size(); fromBackup && number < SWITCHES_IN_BACKUP; number++) {
+    // A switch that never returns would hold up revocations.
+    for (int number = Rack.SWITCHES.size(); number < SWITCHES_IN_BACKUP; number++) {
       ops.add("{'op':'delete','kind':'switch','name':'hv-%d'}".formatted(number));
     }
 
@@ -74,6 +74,7 @@ abstract class OldPorts {
     site.client().call("POST", "/v1/changes", ("{'ops':" + ops + "}").replace('\'', '"'));
     site.startControllers();
     Site.await("the ports have ids", () -> port("web-1").has("iface_id"));
+    site.client().call("POST", "/v1/switches/hv-3/forget", ""); // The tenant has just left it.
     site.install(
         "{'op':'put','kind':'network','tenant':'shop','name':'spare'},{'op':'patch','kind':'port','tenant':'shop','name':'web-1','filtered':true}");
   }
