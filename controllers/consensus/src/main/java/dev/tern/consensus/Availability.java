@@ -55,9 +55,11 @@ final class Availability {
   /** Why requests are refused, or null if they are taken. */
   @Nullable String refusal() {
     // Not decided on the loop, which a hung disk can stop.
-    return folder.stalledNanos() > DISK_PATIENCE_NANOS
-        ? "the disk of " + self + " has not finished a write for 5 s"
-        : refusal;
+    return diskHangs() ? "the disk of " + self + " has not finished a write for 5 s" : refusal;
+  }
+
+  boolean diskHangs() {
+    return folder.stalledNanos() > DISK_PATIENCE_NANOS;
   }
 
   /** Whether it has caught up since it started. */

@@ -75,6 +75,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     this.scrutiny = scrutiny;
     gate = new Gate(self, folder.promises(), members(), folder.noteAtStart(), mayFound, this);
     lives = new Lives(self, folder.livesAtStart(), gate, this);
+    peers.certificates.recall(folder.certificates());
     era = Eras.of(folder.promises().term());
     hadLog = !folder.promises().log().equals(LogEnd.EMPTY);
   }
@@ -183,6 +184,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
 
   void tick() {
     orStop(() -> folder.saveDoubt(peers.doubt()));
+    orStop(() -> folder.saveCertificates(peers.certificates.seen()));
     // Until it has proof, its gate has more to say.
     peers.noteLack(gate.mayFollow() ? scrutiny.lack() : "");
     lackOfMost = node.getLeaderId() == null ? peers.lackOfMost(members()) : null;

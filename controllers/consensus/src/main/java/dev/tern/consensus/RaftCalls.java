@@ -28,6 +28,7 @@ import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.consensus.jraft.PreVoteOrder;
 import dev.tern.consensus.jraft.Repeats;
 import dev.tern.consensus.jraft.Replies;
+import dev.tern.consensus.jraft.VoteTimer;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
@@ -53,6 +54,7 @@ final class RaftCalls {
   private final Scrutiny scrutiny;
   private final LogMatching matching;
   private final PreVoteOrder preVotes;
+  private final VoteTimer voteTimer;
   private final Supplier<LogEnd> snapshotEnd;
   private final Ballot ballot = new Ballot();
 
@@ -75,9 +77,11 @@ final class RaftCalls {
       Scrutiny scrutiny,
       LogMatching matching,
       PreVoteOrder preVotes,
+      VoteTimer voteTimer,
       Supplier<LogEnd> snapshotEnd) {
     this.snapshotEnd = snapshotEnd;
     this.preVotes = preVotes;
+    this.voteTimer = voteTimer;
     this.node = node;
     this.folder = folder;
     this.peers = peers;
@@ -86,7 +90,11 @@ final class RaftCalls {
     this.matching = matching;
   }
 
-  void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
+  void send(String peer, Message request, long timeoutMillis, InvokeCallback done) {
+    InvokeCallback callback =
+        request instanceof RequestVoteRequest vote && !vote.getPreVote()
+            ? awaited(vote, done)
+            : done;
     PeerLink link = peers.link(peer);
     if (link == null) {
       callback.complete(null, new RemotingException("there is no link to " + peer));
@@ -113,6 +121,14 @@ final class RaftCalls {
     } else {
       link.call(request, timeoutMillis, callback);
     }
+  }
+
+  private InvokeCallback awaited(RequestVoteRequest vote, InvokeCallback done) {
+    voteTimer.asked(vote.getTerm());
+    return (reply, error) -> {
+      done.complete(reply, error);
+      voteTimer.ended(vote.getTerm(), reply instanceof RequestVoteResponse && !granted(reply));
+    };
   }
 
   /** In a later term, the log may no longer be that from which the request was made. */

@@ -21,6 +21,7 @@ import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.consensus.jraft.PreVoteOrder;
 import dev.tern.consensus.jraft.RaftNodes;
 import dev.tern.consensus.jraft.Replies;
+import dev.tern.consensus.jraft.VoteTimer;
 import dev.tern.consensus.net.Doubt;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.LaterVoters;
@@ -140,6 +141,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       electionTimer =
           new ElectionTimer(
               settings.tickNanos(), () -> Internals.nanosUntilTimeout(node), this::mayTimeOut);
+      var voteTimer = new VoteTimer(() -> Internals.term(node));
       appends = new DirectAppends(node);
       Loop tasks = host.newLoop("raft-tasks");
       applyThread = task -> tasks.execute(() -> applier.inTurn(task));
@@ -169,7 +171,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           folder.storage(Fatal::stop),
           applier,
           this::send,
-          electionTimer)) {
+          electionTimer,
+          voteTimer)) {
         node.shutdown();
         folder.close();
         throw new IOException("Raft cannot start from " + data + "; the log above says why");
@@ -189,6 +192,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
               scrutiny,
               matching,
               preVotes,
+              voteTimer,
               applier::snapshotEnd);
       built.complete(true);
     } finally {
@@ -328,13 +332,17 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     long term = folder.promises().term();
     boolean leads = node.isLeader(false);
     long applied = node.getLastAppliedLogIndex();
-    stall.tick(
-        Internals.committedIndex(node) > applied
-            || (leads && !new Leader(self, term).equals(leader)),
-        applied + applier.applied().index());
+    if (availability.diskHangs()) {
+      stall.tick(true, 0);
+    } else {
+      stall.tick(
+          Internals.committedIndex(node) > applied
+              || (leads && !new Leader(self, term).equals(leader)),
+          applied + applier.applied().index());
+    }
     String heir = leads ? stall.heir(members) : null;
     if (heir != null) {
-      LOG.warn("{} has stopped applying the log, and asks {} to lead", self, heir);
+      LOG.warn("{} has stopped applying or saving the log, and asks {} to lead", self, heir);
       calls.askToStand(heir, term);
     }
   }

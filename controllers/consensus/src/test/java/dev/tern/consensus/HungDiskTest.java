@@ -64,4 +64,17 @@ class HungDiskTest {
       assertThat(members.read(leader)).hasSize(CHANGES).doesNotHaveDuplicates();
     }
   }
+
+  @Test
+  void aQuietLeaderWhoseDiskHangsHandsOverToo() throws Exception {
+    try (var members = new Members(root, TUNING, "a", "b", "c").found()) {
+      String leader = members.leader();
+      List<String> followers = members.others(leader);
+      synchronized (disk(members, leader)) {
+        members.save(followers.getFirst(), "one");
+        members.await(
+            "another leader", () -> followers.stream().anyMatch(name -> members.log(name).leads()));
+      }
+    }
+  }
 }

@@ -385,22 +385,14 @@ class ReplacementTest {
     assertThat(members.read("c")).containsExactly("before", "without c");
   }
 
-  /** No file lists it, but it might have been added again meanwhile. */
   @Test
-  @KnownBug("removed-member-is-heard-without-a-majority")
-  void aRemovedMemberHasNoSayAtOneThatRestartsAlone() {
-    members.log("a").changeMembers(Set.of("a", "b")).join();
-    members.save("a", "without c");
-    members.stop("a", "b");
-    members.describe("a", "b");
-    members.start("a");
+  void aMemberRemembersItsVotersCertificatesAcrossARestart() {
     Peers peers = members.part("a", "peers", Peers.class);
-    Loop loop = members.part("a", "loop", Loop.class);
-    members.await(
-        "a to listen to strangers",
-        () -> CompletableFuture.supplyAsync(() -> peers.vouchedFor("d"), loop).join());
-    boolean heard = CompletableFuture.supplyAsync(() -> peers.vouchedFor("c"), loop).join();
-    KnownBugs.demand(() -> assertThat(heard).isFalse());
+    members.part("a", "loop", Loop.class).execute(() -> peers.certificates.recall(Map.of("c", 7L)));
+    members.await("the file", () -> Files.exists(members.data("a").resolve("certificates")));
+    members.stop("a");
+    members.start("a");
+    assertThat(members.part("a", "peers", Peers.class).certificates.seen()).containsEntry("c", 7L);
   }
 
   /** One member's disk is put back to the moment at which the leader took the step. */

@@ -27,14 +27,15 @@ import io.netty.buffer.ByteBuf;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,7 +43,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Whose certificates open a link to the log of input-0, whose file also lists input-1. */
 class LogCertificatesTest {
   @TempDir Path tls;
-  private final Map<String, List<String>> voters = new HashMap<>();
+  private final Map<String, List<String>> voters = new ConcurrentHashMap<>();
+  private final Map<String, Map<String, Long>> saved = new ConcurrentHashMap<>();
 
   /** Certificates of version 0.1.0 do not say whether they are an input controller's. */
   @ParameterizedTest
@@ -111,6 +113,43 @@ class LogCertificatesTest {
         Duration patience = Duration.ofSeconds(heard ? 60 : 0);
         assertThat(Waiting.until(patience, () -> frames.contains("input-old COMMANDS")))
             .isEqualTo(heard);
+      }
+    }
+  }
+
+  @Test
+  void aRemovedMembersCertificateHasNoSayAtOneThatRestartsAlone() throws Exception {
+    Duration limit = Duration.ofSeconds(60);
+    try (Ports ports = Ports.reserve(4 * Member.PORTS)) {
+      var first = new Member("input-0", "127.0.0.1", ports.base());
+      var again = new Member("input-0", "127.0.0.1", ports.base() + Member.PORTS);
+      var old = new Member("input-old", "127.0.0.1", ports.base() + 2 * Member.PORTS);
+      var oldAgain = new Member("input-old", "127.0.0.1", ports.base() + 3 * Member.PORTS);
+      var authority = Authority.open(tls);
+      List.of(first, old).forEach(each -> authority.issue(each, Role.INPUT));
+      voters.put("input-0", List.of("input-0", "input-1", "input-old"));
+      try (var firstHost = new NettyHost(cluster(first), first.name());
+          var oldHost = new NettyHost(cluster(first), old.name())) {
+        var frames = start(firstHost, cluster(first), first).frames();
+        start(oldHost, cluster(first, old), old);
+        assertThat(
+                Waiting.until(
+                    limit,
+                    () ->
+                        Collections.frequency(frames, "input-old COMMANDS") > 0
+                            && !saved.getOrDefault("input-0", Map.of()).isEmpty()))
+            .isTrue();
+      }
+      voters.put("input-0", List.of("input-0", "input-1"));
+      try (var firstHost = new NettyHost(cluster(again), first.name());
+          var oldHost = new NettyHost(cluster(again), old.name())) {
+        var frames = start(firstHost, cluster(again), again).frames();
+        start(oldHost, cluster(again, oldAgain), oldAgain);
+        assertThat(
+                Waiting.until(
+                    limit, () -> Collections.frequency(frames, "input-old QUESTION") > 400))
+            .isTrue();
+        assertThat(frames).doesNotContain("input-old COMMANDS");
       }
     }
   }
@@ -225,11 +264,13 @@ class LogCertificatesTest {
             });
     loop.execute(
         () -> {
+          peers.certificates.recall(saved.getOrDefault(self.name(), Map.of()));
           peers.start(cluster, firstLife(self.name()));
           loop.every(
               10_000_000,
               () -> {
-                peers.noteVoters(voters.getOrDefault(self.name(), List.of()), false);
+                peers.noteVoters(voters.getOrDefault(self.name(), List.of()), true);
+                saved.put(self.name(), Map.copyOf(peers.certificates.seen()));
                 peers.tick(30);
                 for (PeerLink link : peers.links()) {
                   link.send(FrameType.COMMANDS, _ -> {});

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 record Recovery(
     Vote vote,
     Map<String, Long> lives,
+    Map<String, Long> certificates,
     Doubt doubt,
     Enlargement growth,
     SnapshotMeta snapshot,
@@ -58,7 +59,8 @@ record Recovery(
               LOG_FOLDER,
               SNAPSHOT_FOLDER,
               Vote.FILE,
-              LivesFile.FILE,
+              NamesFile.LIVES.fileName,
+              NamesFile.CERTIFICATES.fileName,
               DoubtFile.FILE,
               GrowthFile.FILE)) {
         if (Files.exists(folder.resolve(part))) {
@@ -146,7 +148,8 @@ record Recovery(
     }
     return new Recovery(
         vote,
-        LivesFile.read(folder),
+        NamesFile.LIVES.read(folder),
+        NamesFile.CERTIFICATES.read(folder),
         DoubtFile.read(folder),
         GrowthFile.read(folder),
         snapshot,

@@ -17,6 +17,7 @@ public final class Internals {
   private static final Field CONF = field(NodeImpl.class, "conf");
   private static final Field BALLOT_BOX = field(NodeImpl.class, "ballotBox");
   private static final Field HEARD_AT_MILLIS = field(NodeImpl.class, "lastLeaderTimestamp");
+  private static final Field TERM = field(NodeImpl.class, "currTerm");
   private static final Field LOG = field(NodeImpl.class, "logManager");
 
   private Internals() {}
@@ -48,6 +49,11 @@ public final class Internals {
   /** The node's own call gives only what its apply thread has got round to. */
   public static long committedIndex(NodeImpl node) {
     return ((BallotBox) read(BALLOT_BOX, node)).getLastCommittedIndex();
+  }
+
+  /** Also before it has been saved. */
+  public static long term(NodeImpl node) {
+    return (long) read(TERM, node);
   }
 
   public static LogManager log(NodeImpl node) {

@@ -56,7 +56,8 @@ public final class RaftNodes {
       JRaftServiceFactory storage,
       StateMachineAdapter applier,
       LinkRpcFactory.Outbox outbox,
-      ElectionTimer electionTimer) {
+      ElectionTimer electionTimer,
+      VoteTimer voteTimer) {
     var options = new LinkRpcFactory.Options(outbox);
     options.setInitialConf(PeerNames.configuration(founders));
     options.setServiceFactory(storage);
@@ -81,7 +82,9 @@ public final class RaftNodes {
 
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     boolean started =
-        ScopedValue.where(RaftTimers.FOR_ELECTIONS, electionTimer).call(() -> node.init(options));
+        ScopedValue.where(RaftTimers.FOR_ELECTIONS, electionTimer)
+            .where(RaftTimers.FOR_VOTES, voteTimer)
+            .call(() -> node.init(options));
     // Only JRaft's own server looks nodes up, and the entry would bar a namesake in this process.
     NodeManager.getInstance().remove(node);
     return started;

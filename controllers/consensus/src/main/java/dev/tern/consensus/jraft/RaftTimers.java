@@ -14,6 +14,13 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
   /** Bound while a node starts. */
   static final ScopedValue<ElectionTimer> FOR_ELECTIONS = ScopedValue.newInstance();
 
+  static final ScopedValue<VoteTimer> FOR_VOTES = ScopedValue.newInstance();
+
+  @Override
+  public Timer getVoteTimer(boolean shared, String name) {
+    return FOR_VOTES.get();
+  }
+
   @Override
   public Timer createTimer(String name) {
     return new DefaultTimer(1, name);

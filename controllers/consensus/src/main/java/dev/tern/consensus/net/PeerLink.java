@@ -75,6 +75,9 @@ public final class PeerLink implements LinkHandler {
 
   long process;
 
+  /** Null without TLS, and until the peer has said hello. */
+  @Nullable Identity certificate;
+
   /** The peer's, once it has said hello. */
   private long life = Long.MAX_VALUE;
 
@@ -341,6 +344,7 @@ public final class PeerLink implements LinkHandler {
       close("not an input controller's certificate");
       return;
     }
+    certificate = holder;
     name = hello.name();
     process = hello.process();
     if (!peers.sameCluster(this, hello.cluster())) {

@@ -69,6 +69,7 @@ public final class Peers {
   private static final int TIMEOUTS_BEFORE_A_TAKEOVER = 10;
   private static final int TIMEOUTS_OF_A_CLAIM = 1000;
 
+  public final VoterCertificates certificates = new VoterCertificates();
   final Loop loop;
   final Member self;
   final long process;
@@ -170,6 +171,9 @@ public final class Peers {
       departed.addAll(everVoters);
     }
     departed.removeAll(names);
+    if (whole) {
+      names.stream().flatMap(this::linksOf).forEach(link -> certificates.add(link.certificate));
+    }
     heard =
         rosters()
             .map(Roster::speaker)
@@ -355,13 +359,14 @@ public final class Peers {
    * Whether a peer of this name has a say in the log. A voter has, and for the sake of a member
    * whose log is behind, so has a voter at another peer with a say, and one that the cluster file
    * lists, unless this process has seen it removed. Only a member that has long heard no majority
-   * takes any input controller's word: the voters may have changed without it.
+   * takes any input controller's word: the voters may have changed without it. Even then it takes
+   * none from a certificate that it knows as a former voter's.
    */
   public boolean vouchedFor(String name) {
     boolean lost = ticksWithoutMajority > TIMEOUTS_BEFORE_STRANGERS * silentTicks;
     return own.names(name)
         || (lists(name) && !departed.contains(name))
-        || lost
+        || (lost && linksOf(name).noneMatch(link -> certificates.contains(link.certificate)))
         || rosters()
             .filter(roster -> !roster.speaker().name().equals(name))
             .filter(roster -> !departed.contains(roster.speaker().name()))

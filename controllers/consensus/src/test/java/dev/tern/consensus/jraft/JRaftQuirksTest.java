@@ -83,7 +83,8 @@ class JRaftQuirksTest {
                 storage,
                 machine,
                 peers,
-                new ElectionTimer(1_000_000, () -> 0, () -> true)))
+                new ElectionTimer(1_000_000, () -> 0, () -> true),
+                new VoteTimer(() -> 0)))
         .isTrue();
   }
 

@@ -1,0 +1,36 @@
+package dev.tern.consensus.disk;
+
+import dev.tern.consensus.gate.Lives;
+import dev.tern.consensus.net.Roster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** The files of a data folder that hold a number for each member's name. */
+enum NamesFile {
+  /** The {@link Lives} that this member knows. */
+  LIVES("lives", Seal.LIVES),
+
+  /** When the latest certificate that it has seen of each voter expires, in seconds. */
+  CERTIFICATES("certificates", Seal.CERTIFICATES);
+
+  final String fileName;
+  private final Seal seal;
+
+  NamesFile(String fileName, Seal seal) {
+    this.fileName = fileName;
+    this.seal = seal;
+  }
+
+  Map<String, Long> read(Path folder) throws IOException {
+    Path file = folder.resolve(fileName);
+    return Files.exists(file)
+        ? Roster.readLives(seal.unwrap(file, Files.readAllBytes(file)))
+        : Map.of();
+  }
+
+  void write(Path folder, Map<String, Long> numbers) throws IOException {
+    Durable.replace(folder.resolve(fileName), seal.wrap(out -> Roster.writeLives(out, numbers)));
+  }
+}
