@@ -104,6 +104,10 @@ class IdentityTest {
     assertThat(port("a").binding().seat()).isNotEqualTo(first.seat());
     assertThat(port("a").binding().zone()).isNotEqualTo(first.zone());
     assertThat(port("a").migratingTo().seat()).isNotEqualTo(second.seat());
+
+    driver.accept("patch port acme/a {switch: 'hv-2'}");
+    driver.accept("patch port acme/a {instance_id: 'third'}");
+    assertThat(driver.field("port acme/a", "migrated_from")).isEqualTo("hv-1");
   }
 
   @Test

@@ -145,7 +145,7 @@ public final class Seating {
   /** Gives a seated port its bindings for a migration, if it has any. */
   Port migrate(Draft draft, Port port, Resolver resolver) {
     int to = resolver.key(draft, PortSchema.MIGRATING_TO);
-    Port old = withSameGuest(draft, port);
+    Port old = draft.continued() instanceof Port was ? was : null;
     Binding at = port.binding();
     Binding second = null;
     if (to != Resource.NO_KEY) {
@@ -153,7 +153,8 @@ public final class Seating {
         throw Refusal.invalid(at == null ? "needs a switch" : "the port is on that switch already")
             .in(PortSchema.MIGRATING_TO);
       }
-      second = besides(to, port.tenant(), old == null ? null : old.migratingTo());
+      Port same = withSameGuest(draft, port);
+      second = besides(to, port.tenant(), same == null ? null : same.migratingTo());
     }
     List<Binding> left = new ArrayList<>(0);
     if (old != null && at != null) {
