@@ -2,9 +2,12 @@ package dev.tern.consensus;
 
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.gate.LogEnd;
+import dev.tern.consensus.gate.Voters;
 import dev.tern.consensus.net.Peers;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,8 @@ final class Availability {
   private final long patienceTicks;
   private final CatchUp catchUp;
   private final Handover handover;
+
+  private final Set<String> withHungDisks = new TreeSet<>();
 
   private volatile @Nullable String refusal;
   private volatile boolean joined;
@@ -56,6 +61,14 @@ final class Availability {
   @Nullable String refusal() {
     // Not decided on the loop, which a hung disk can stop.
     return diskHangs() ? "the disk of " + self + " has not finished a write for 5 s" : refusal;
+  }
+
+  void heard(String peer, boolean diskHangs) {
+    if (diskHangs) {
+      withHungDisks.add(peer);
+    } else {
+      withHungDisks.remove(peer);
+    }
   }
 
   boolean diskHangs() {
@@ -108,6 +121,12 @@ final class Availability {
     }
     List<String> members = doorkeeper.members();
     boolean alone = !peers.hearsMajority(members);
+    withHungDisks.retainAll(members);
+    if (!alone
+        && !Voters.majority(members, name -> peers.hears(name) && !withHungDisks.contains(name))) {
+      return "no majority of the input controllers can save, since the disk of %s hangs"
+          .formatted(String.join(" and of ", withHungDisks));
+    }
     if (leader != null && handover.outpacedBy(leader.name())) {
       catchUp.fellBehind();
       return self + " runs far slower than the leader";

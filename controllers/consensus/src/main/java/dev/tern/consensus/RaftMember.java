@@ -637,13 +637,17 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     public Pong pong(String peer) {
       boolean leads = !closed && node.isLeader(false) && doorkeeper.members().contains(peer);
       return new Pong(
-          leads, availability.refusal() == null ? roundTrips.delayNanos() : 0, stall.heldUp());
+          leads,
+          availability.refusal() == null ? roundTrips.delayNanos() : 0,
+          stall.heldUp(),
+          availability.diskHangs());
     }
 
     @Override
     public void answered(PeerLink from, long roundTripNanos, Pong pong) {
       roundTrips.answered(from.name(), roundTripNanos, pong.delayNanos());
       stall.heard(from.name(), pong.heldUp());
+      availability.heard(from.name(), pong.diskHangs());
       if (pong.leads()) {
         alive(from);
       }

@@ -77,4 +77,18 @@ class HungDiskTest {
       }
     }
   }
+
+  @Test
+  void aLeaderWhoseOnlyFollowersDiskHangsIsNotReady() throws Exception {
+    try (var members = new Members(root, TUNING, "a", "b", "c").found()) {
+      members.stop(members.followers().getLast());
+      String leader = members.leader();
+      synchronized (disk(members, members.others(leader).getFirst())) {
+        var _ = members.propose(leader, "in doubt");
+        members.awaitWaiting(leader, "majority");
+        assertThat(members.propose(leader, "refused").join()).isInstanceOf(Outcome.Refused.class);
+      }
+      members.save(leader, "saved");
+    }
+  }
 }

@@ -238,7 +238,7 @@ class LogCertificatesTest {
 
               @Override
               public Pong pong(String peer) {
-                return new Pong(false, 0, false);
+                return new Pong(false, 0, false, false);
               }
 
               @Override

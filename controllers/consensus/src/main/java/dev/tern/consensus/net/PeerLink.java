@@ -271,7 +271,8 @@ public final class PeerLink implements LinkHandler {
               out ->
                   out.writeBoolean(pong.leads())
                       .writeLong(pong.delayNanos())
-                      .writeBoolean(pong.heldUp()));
+                      .writeBoolean(pong.heldUp())
+                      .writeBoolean(pong.diskHangs()));
         }
       }
       case PONG -> {
@@ -283,6 +284,7 @@ public final class PeerLink implements LinkHandler {
               new Pong(
                   frame.readBoolean(),
                   frame.readLong(),
+                  frame.isReadable() && frame.readBoolean(),
                   frame.isReadable() && frame.readBoolean()));
         }
       }
