@@ -46,6 +46,10 @@ record Advertisement(long mac, Lease6 lease, int mtu) {
 
   /** It also ends those former prefixes. */
   byte[] frame(Packet6.End to, Collection<Prefix> former) {
+    return frame(to, former, true);
+  }
+
+  byte[] frame(Packet6.End to, Collection<Prefix> former, boolean withSlaac) {
     ByteBuf out = Discovery.begin(Discovery.ROUTER_ADVERTISEMENT).writeByte(Headers.TTL);
     out.writeByte(lease.advertised() ? USE_DHCP : 0);
     out.writeShort(lease.advertised() && lease.routed() ? VALID_SECONDS : 0);
@@ -53,7 +57,11 @@ record Advertisement(long mac, Lease6 lease, int mtu) {
     Discovery.withMac(out, Discovery.SENDERS_MAC, Discovery.ROUTER.mac());
     former.forEach(prefix -> write(out, prefix, 0, 0));
     if (lease.advertised()) {
-      write(out, prefix(), VALID_SECONDS, PREFERRED_SECONDS);
+      write(
+          out,
+          withSlaac ? prefix() : new Prefix(prefix().high, false),
+          VALID_SECONDS,
+          PREFERRED_SECONDS);
     }
     return Discovery.frame(Discovery.ROUTER, to, out);
   }

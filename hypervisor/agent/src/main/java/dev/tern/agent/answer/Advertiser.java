@@ -16,10 +16,13 @@ import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -48,6 +51,10 @@ final class Advertiser {
           match.value(MatchField.ETH_SRC));
     }
 
+    String name() {
+      return mark + "/" + number + "/" + mac;
+    }
+
     /** A tap that has not spoken yet gets nothing, since it would keep that until it is stale. */
     List<Action> way() {
       return mark == Seat.UNMARKED
@@ -66,6 +73,14 @@ final class Advertiser {
     Advertisement latest;
     int repeats = REPEATS;
     long dueAt;
+
+    /**
+     * The guest draws addresses that its port may not use. It would keep one that it drew while the
+     * agent was away, so it is offered no SLAAC if it {@link #leases} the right one.
+     */
+    boolean draws;
+
+    boolean leases;
 
     Told(Advertisement first, long now) {
       latest = first;
@@ -89,6 +104,7 @@ final class Advertiser {
   }
 
   private final Outbox out;
+  private final OfferedPrefixes offered;
   private final TableWatch watch;
   private final Map<Guest, Link> links = new HashMap<>();
   private final Map<Long, Integer> mtus = new HashMap<>();
@@ -99,7 +115,8 @@ final class Advertiser {
 
   private int asking;
 
-  Advertiser(Desk desk) {
+  Advertiser(Desk desk, OfferedPrefixes offered) {
+    this.offered = offered;
     out = desk.out;
     desk.reads(Question.MTUS, this::mtusAre);
     watch = desk.reads(Lease6.TABLE, this::linksAre);
@@ -122,11 +139,27 @@ final class Advertiser {
   /** Takes a solicited one. Its rule may be gone again before the table is read. */
   void answered(PacketIn asked, Advertisement said, long now) {
     if (!watch.current()) {
-      long mark = asked.fields().value(InterfaceMap.MARK);
-      int number = mark == Seat.UNMARKED ? (int) asked.fields().value(MatchField.IN_PORT) : 0;
-      told.computeIfAbsent(new Guest(mark, number, said.mac()), _ -> new Told(said, now))
-          .change(said, now);
+      told.computeIfAbsent(sender(asked), _ -> new Told(said, now)).change(said, now);
     }
+    toldTo(asked).ifPresent(it -> it.leases = false); // It may have booted another system.
+  }
+
+  void drew(PacketIn probe) {
+    toldTo(probe).ifPresent(it -> it.draws = true);
+  }
+
+  void leased(PacketIn request) {
+    toldTo(request).ifPresent(it -> it.leases = true);
+  }
+
+  private Optional<Told> toldTo(PacketIn asked) {
+    return Optional.ofNullable(told.get(sender(asked)));
+  }
+
+  private static Guest sender(PacketIn asked) {
+    long mark = asked.fields().value(InterfaceMap.MARK);
+    int number = mark == Seat.UNMARKED ? (int) asked.fields().value(MatchField.IN_PORT) : 0;
+    return new Guest(mark, number, Packet6.in(asked.frame()).from().mac());
   }
 
   private void mtusAre(List<EncodedRule> rules, long now) {
@@ -204,10 +237,19 @@ final class Advertiser {
         .limit(MOST_AT_ONCE)
         .toList()
         .forEach(each -> tell(each.getKey(), each.getValue(), now));
+    offered.keep();
   }
 
   private void tell(Guest guest, Told what, long now) {
-    out.send(guest.way(), what.latest.frame(Discovery.ALL_NODES, what.former));
+    if (what.repeats == REPEATS) {
+      offered.of(guest.name()).stream()
+          .filter(prefix -> !prefix.equals(what.latest.prefix()))
+          .limit(MOST_FORMER - what.former.size())
+          .forEach(what.former::add);
+    }
+    out.send(
+        guest.way(),
+        what.latest.frame(Discovery.ALL_NODES, what.former, !(what.draws && what.leases)));
     if (what.repeats > 0) {
       what.repeats--;
       what.dueAt = now + REPEAT_MILLIS;
@@ -216,7 +258,12 @@ final class Advertiser {
       what.dueAt = now + PERIOD_MILLIS;
     } else {
       told.remove(guest);
+      offered.put(guest.name(), Set.of());
+      return;
     }
+    Set<Prefix> preferred = new HashSet<>(what.former);
+    preferred.add(what.latest.prefix());
+    offered.put(guest.name(), preferred);
   }
 
   private static List<Rule> decoded(List<EncodedRule> rules) {

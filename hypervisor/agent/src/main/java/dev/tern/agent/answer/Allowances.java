@@ -12,6 +12,7 @@ import dev.tern.universal.Balanced;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 
@@ -25,6 +26,9 @@ final class Allowances {
 
   /** Past this, the idlest account is closed. */
   private static final int MOST_ACCOUNTS = 16_384;
+
+  private static final long OUTSIDE_MACS = 0x0a74_0000_0000L;
+  private static final long MAC_PREFIX = 0xffff_0000_0000L;
 
   private static final class Account {
     long spentUntilMicros = Long.MIN_VALUE;
@@ -48,10 +52,22 @@ final class Allowances {
           case BALANCED -> like(packet, Question.ASKER, Question.CODE, Balanced.BY_AGENT);
           case ORPHAN -> like(packet, Question.ASKER, Question.CODE);
           case QUOTE -> like(packet, Question.ASKER, Question.CODE, Question.NETWORK);
-          case SOLICITED -> like(packet, Question.ASKER, Question.CODE, MatchField.IN_PORT.all());
+          case SOLICITED ->
+              like(packet, Question.ASKER, Question.CODE, MatchField.IN_PORT.all())
+                  .and(gatewaysApart(packet));
           default -> like(packet, Question.ASKER);
         };
     return charge(asker, microsOf(question), now);
+  }
+
+  /** Any tenant can make its gateway ask, which must cost the physical router nothing. */
+  private static Match gatewaysApart(PacketIn packet) {
+    long source =
+        Headers.mac(
+            Unpooled.wrappedBuffer(Arrays.copyOf(packet.frame(), Headers.IP)), Headers.SOURCE_MAC);
+    return (source & MAC_PREFIX) == OUTSIDE_MACS
+        ? Match.ANY.with(MatchField.ETH_SRC, OUTSIDE_MACS, MAC_PREFIX)
+        : Match.ANY;
   }
 
   /** Charges an IP packet to its sender too, who is thus shut out before the asker is. */

@@ -105,7 +105,7 @@ final class Dhcp6Server {
   }
 
   /** It is made of the gateways' MAC, so a guest that migrates keeps its server. */
-  private static ByteBuf serverId() {
+  static ByteBuf serverId() {
     return Headers.writeMac(Unpooled.buffer().writeInt(0x0003_0001), Headers.GATEWAY_MAC);
   }
 
@@ -171,5 +171,10 @@ final class Dhcp6Server {
       options.add(new Option(in.readUnsignedShort(), in.readSlice(in.readUnsignedShort())));
     }
     return options;
+  }
+
+  /** Whether the request shows that its sender holds a lease. */
+  static boolean renews(Packet6 packet) {
+    return packet.payload().getUnsignedByte(UDP_BYTES) == RENEW;
   }
 }

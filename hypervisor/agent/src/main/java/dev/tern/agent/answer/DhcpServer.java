@@ -66,6 +66,7 @@ final class DhcpServer {
   private static final int LEASE_TIME = 51;
   private static final int TYPE = 53;
   private static final int SERVER = 54;
+  private static final int LONGEST_MESSAGE = 57;
   private static final int RENEW_TIME = 58;
   private static final int REBIND_TIME = 59;
   private static final int CLIENT_ID = 61;
@@ -97,11 +98,18 @@ final class DhcpServer {
     Map<Integer, ByteBuf> options = options(request.slice().skipBytes(COOKIE + 4));
     int asked = options.getOrDefault(TYPE, Unpooled.EMPTY_BUFFER).getByte(0);
     int has = request.getInt(CLIENT_IP);
+    // A lease's server is its gateway, and dhclient takes a new gateway only with a new lease.
+    int server = frame.getInt(Headers.IP_DESTINATION);
+    boolean current =
+        address(options, REQUESTED_IP, has) == lease.ip()
+            && (server == lease.gateway()
+                || server == -1
+                || Headers.mac(frame, 0) == Headers.BROADCAST);
     int type =
         switch (asked) {
           case DISCOVER -> OFFER;
           case INFORM -> ACK;
-          case REQUEST -> address(options, REQUESTED_IP, has) == lease.ip() ? ACK : NAK;
+          case REQUEST -> current ? ACK : NAK;
           default -> 0;
         };
     if (type == 0) {
@@ -130,6 +138,10 @@ final class DhcpServer {
     }
     if (type != NAK) {
       describe(reply, lease, mtu);
+      ByteBuf longest = options.get(LONGEST_MESSAGE);
+      int room = longest == null ? mtu : Math.min(mtu, longest.getUnsignedShort(0));
+      name(reply, HOSTNAME, lease.hostname(), room);
+      name(reply, DOMAIN, lease.domain(), room);
     }
     reply.writeByte(END).writeZero(Math.max(0, LEAST_BYTES - reply.writerIndex()));
     ByteBuf udp =
@@ -167,13 +179,11 @@ final class DhcpServer {
       }
       option(reply, ROUTES, routes.readableBytes()).writeBytes(routes);
     }
-    name(reply, HOSTNAME, lease.hostname(), mtu);
-    name(reply, DOMAIN, lease.domain(), mtu);
   }
 
   /** A guest needs its address more than its name, so the name is left out if it does not fit. */
-  private static void name(ByteBuf reply, int code, String name, int mtu) {
-    if (!name.isEmpty() && reply.writerIndex() + name.length() + AROUND_A_NAME <= mtu) {
+  private static void name(ByteBuf reply, int code, String name, int room) {
+    if (!name.isEmpty() && reply.writerIndex() + name.length() + AROUND_A_NAME <= room) {
       option(reply, code, name.length()).writeCharSequence(name, StandardCharsets.US_ASCII);
     }
   }

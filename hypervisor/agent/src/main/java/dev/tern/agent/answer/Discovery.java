@@ -75,6 +75,15 @@ final class Discovery {
     End to = asker(solicitation);
     int flags =
         OVERRIDE | (to.equals(ALL_NODES) ? 0 : SOLICITED) | (mac == ROUTER.mac() ? FROM_ROUTER : 0);
+    return advertisement(target, mac, to, flags);
+  }
+
+  /** Tells all who know the target that it now has this MAC. */
+  static byte[] announce(Bits target, long mac) {
+    return advertisement(target, mac, ALL_NODES, OVERRIDE);
+  }
+
+  private static byte[] advertisement(Bits target, long mac, End to, int flags) {
     ByteBuf message = Packet6.writeAddress(begin(ADVERTISEMENT).writeInt(flags), target);
     return frame(new End(mac, target), to, withMac(message, TARGETS_MAC, mac));
   }

@@ -6,7 +6,7 @@ import dev.tern.universal.Question;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** All that the agent does for a way out. */
@@ -17,7 +17,7 @@ final class GatewayAnswers {
       Desk desk,
       BooleanSupplier onKernel,
       Consumer<Set<Long>> uplinks,
-      Supplier<IntPredicate> inUse) {
+      Supplier<Predicate<Hop>> inUse) {
     var addresses = new OutsideAddresses(desk.out, uplinks);
     var neighbours = new NextHops(desk.out, addresses, inUse);
     var rivals =
@@ -54,6 +54,7 @@ final class GatewayAnswers {
             rivals.versionIs(version, outside.current(), prefixes.current(), now);
           }
         });
+    var _ = new PrefixAnnouncer(desk, addresses::holdsMac);
     desk.answers(Question.NEIGHBOUR_WANTED, neighbours::wanted);
     desk.answers(Question.NEIGHBOUR_FOUND, neighbours::found);
     desk.answers(Question.RIVAL, (packet, _) -> rivals.heard(packet));

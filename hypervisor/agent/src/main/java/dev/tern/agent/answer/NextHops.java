@@ -2,6 +2,7 @@ package dev.tern.agent.answer;
 
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Bits;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Rule;
@@ -15,10 +16,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * The MACs of the hosts behind uplinks. A packet for an unknown one waits here for the answer to an
@@ -38,12 +38,14 @@ final class NextHops {
   private static final long REFRESH_MILLIS = 2000;
   private static final long SILENCE_MILLIS = 30_000;
 
-  /** A rule that has had a packet since about the last refresh, and its address. */
-  private static final Pattern USED = Pattern.compile(" idle_age=[0-2],.*\\breg8=0x(\\w+)");
+  /** A rule that has had a packet since about the last refresh, and its match. */
+  private static final Pattern USED = Pattern.compile(" idle_age=[0-2],(.*) actions=");
+
+  private static final Pattern REGISTER = Pattern.compile("\\breg(\\d+)=0x(\\w+)");
 
   private final Outbox out;
   private final OutsideAddresses addresses;
-  private final Supplier<IntPredicate> inUse;
+  private final Supplier<Predicate<Hop>> inUse;
 
   /** The oldest come first, and give way. So nobody can keep others out by asking for many. */
   private final LinkedHashMap<Hop, Wanted> wanted = new LinkedHashMap<>();
@@ -51,27 +53,38 @@ final class NextHops {
   private final LinkedHashMap<Hop, Known> known = new LinkedHashMap<>();
   private long refreshedAt;
 
-  /**
-   * {@code inUse} tells which addresses packets have gone to in the last few seconds. All of IPv6
-   * count as one.
-   */
-  NextHops(Outbox out, OutsideAddresses addresses, Supplier<IntPredicate> inUse) {
+  /** {@code inUse} tells which addresses packets have gone to in the last few seconds. */
+  NextHops(Outbox out, OutsideAddresses addresses, Supplier<Predicate<Hop>> inUse) {
     this.inUse = inUse;
     this.out = out;
     this.addresses = addresses;
   }
 
   /** Reads that from the switch. If it cannot, all count as in use. */
-  static IntPredicate inUse(LocalSwitch ovs) {
+  static Predicate<Hop> inUse(LocalSwitch ovs) {
     try {
-      return USED.matcher(ovs.counters(Question.NEIGHBOURS))
-              .results()
-              .map(rule -> Integer.parseUnsignedInt(rule.group(1), 16))
-              .collect(Collectors.toSet())
-          ::contains;
+      return usedIn(ovs.counters(Question.NEIGHBOURS))::contains;
     } catch (IOException _) {
       return _ -> true;
     }
+  }
+
+  /** The listing gives the fields of {@link Hop#rule} as registers of 32 bits. */
+  static Set<Hop> usedIn(String listing) {
+    Set<Hop> used = new HashSet<>();
+    for (var rule : USED.matcher(listing).results().toList()) {
+      long[] reg = new long[16];
+      REGISTER
+          .matcher(rule.group(1))
+          .results()
+          .forEach(it -> reg[Integer.parseInt(it.group(1))] = Long.parseLong(it.group(2), 16));
+      long mark = reg[12] << 32 | reg[13];
+      used.add(
+          reg[8] == Question.HOP6
+              ? Hop.v6(mark, new Bits(reg[10] << 32 | reg[11], reg[14] << 32 | reg[15]))
+              : Hop.v4(mark, (int) reg[8]));
+    }
+    return used;
   }
 
   boolean busy() {
@@ -152,7 +165,9 @@ final class NextHops {
       waiting.packets.forEach(each -> out.resume(each, Question.NEIGHBOUR_WANTED, each.frame()));
     }
     if (known.size() > MOST_KNOWN) {
-      out.remove(known.pollFirstEntry().getKey().rule(0));
+      Hop oldest = known.keySet().stream().filter(each -> !isRouter(each)).findFirst().orElse(hop);
+      known.remove(oldest);
+      out.remove(oldest.rule(0));
     }
   }
 
@@ -160,7 +175,7 @@ final class NextHops {
     wanted.values().removeIf(each -> now - each.since > WAIT_MILLIS);
     if (Math.abs(now - refreshedAt) >= REFRESH_MILLIS) {
       refreshedAt = now;
-      IntPredicate used =
+      Predicate<Hop> used =
           known.keySet().stream().allMatch(this::isRouter) ? _ -> true : inUse.get();
       known.entrySet().removeIf(each -> !refresh(each.getKey(), each.getValue(), used, now));
       askForRouters();
@@ -182,14 +197,14 @@ final class NextHops {
   }
 
   /** Returns whether it is kept. One that missed the last request may have another MAC by now. */
-  private boolean refresh(Hop hop, Known neighbour, IntPredicate used, long now) {
+  private boolean refresh(Hop hop, Known neighbour, Predicate<Hop> used, long now) {
     OutsideAddresses.Address own = addresses.near(hop);
     if (own == null || now - neighbour.heardAt > SILENCE_MILLIS) {
       out.remove(hop.rule(0));
       return false;
     }
     boolean missed = now - neighbour.heardAt > REFRESH_MILLIS * 3 / 2;
-    if (isRouter(hop) || used.test(hop.ip())) {
+    if (isRouter(hop) || used.test(hop)) {
       out.toInterface(hop.mark(), hop.question(missed ? Headers.BROADCAST : neighbour.mac, own));
     }
     return true;

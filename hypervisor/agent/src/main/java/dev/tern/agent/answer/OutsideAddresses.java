@@ -84,6 +84,10 @@ final class OutsideAddresses {
         .orElse(null);
   }
 
+  boolean holdsMac(long mac) {
+    return held.stream().anyMatch(address -> address.mac == mac);
+  }
+
   /** The physical routers. Older rules name the address 0. */
   Set<Hop> routers() {
     return askers.keySet();

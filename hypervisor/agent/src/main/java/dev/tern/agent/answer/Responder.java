@@ -63,7 +63,7 @@ public final class Responder implements Runnable {
   Desk desk(ByteBuf unsent) {
     var desk = new Desk(unsent);
     DhcpServer.register(desk);
-    Solicitations.register(desk);
+    Solicitations.register(desk, new OfferedPrefixes(new Bequest(ovs.ownFile("prefixes"))));
     PathMtu.register(desk);
     BalancedPackets.register(desk);
     Quotes.register(desk);

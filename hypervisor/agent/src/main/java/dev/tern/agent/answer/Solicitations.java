@@ -12,12 +12,27 @@ import org.jspecify.annotations.Nullable;
 final class Solicitations {
   private Solicitations() {}
 
-  static void register(Desk desk) {
-    var advertiser = new Advertiser(desk);
+  static void register(Desk desk, OfferedPrefixes offered) {
+    var advertiser = new Advertiser(desk, offered);
     desk.answers(
         Question.SOLICITED,
-        (packet, now) ->
-            desk.out.reply(packet, answer(packet, said -> advertiser.answered(packet, said, now))));
+        (packet, now) -> {
+          byte[] answer = answer(packet, said -> advertiser.answered(packet, said, now));
+          desk.out.reply(packet, answer);
+          if (answer != null) {
+            noteHabits(packet, advertiser);
+          }
+        });
+  }
+
+  private static void noteHabits(PacketIn answered, Advertiser advertiser) {
+    Packet6 packet = Packet6.in(answered.frame());
+    if (packet.protocol() == Packet6.UDP && Dhcp6Server.renews(packet)) {
+      advertiser.leased(answered);
+    } else if (Discovery.is(packet, Discovery.SOLICITATION)
+        && packet.from().ip().equals(Discovery.UNSPECIFIED)) {
+      advertiser.drew(answered);
+    }
   }
 
   /** The frame to send back, if any. The listener hears if that is a router's advertisement. */

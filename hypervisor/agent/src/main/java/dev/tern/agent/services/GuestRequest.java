@@ -12,6 +12,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +25,7 @@ import java.util.regex.Pattern;
  */
 record GuestRequest(String method, String target, Map<String, String> headers, byte[] body) {
   private static final int MOST_BYTES = 8192;
-  private static final List<String> METHODS = List.of("GET", "HEAD", "POST");
+  static final List<String> METHODS = List.of("GET", "HEAD", "POST");
   private static final List<String> HEADERS = List.of("Accept", "Content-Type");
   private static final Pattern VALUE = Pattern.compile("[ -~]{1,256}");
 
@@ -36,14 +38,18 @@ record GuestRequest(String method, String target, Map<String, String> headers, b
   static final class Unfit extends Exception {
     final transient HttpResponseStatus status;
 
-    Unfit(HttpResponseStatus status, String why) {
+    /** Empty if it is not known. */
+    final String method;
+
+    Unfit(String method, HttpResponseStatus status, String why) {
       super(why);
+      this.method = method;
       this.status = status;
     }
   }
 
   /** Reads the first request of a connection. */
-  static GuestRequest read(InputStream in) throws IOException, Unfit {
+  static GuestRequest read(InputStream in, OutputStream out) throws IOException, Unfit {
     var decoder =
         new EmbeddedChannel(new HttpRequestDecoder(), new HttpObjectAggregator(MOST_BYTES));
     decoder.config().setAllocator(new UnpooledByteBufAllocator(false)); // Nothing need be released.
@@ -55,23 +61,30 @@ record GuestRequest(String method, String target, Map<String, String> headers, b
       }
       total += count;
       decoder.writeOneInbound(Unpooled.copiedBuffer(bytes, 0, count));
+      HttpResponse early = decoder.readOutbound();
+      if (early != null && early.status().equals(HttpResponseStatus.CONTINUE)) {
+        out.write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+      }
       if (decoder.readInbound() instanceof FullHttpRequest request) {
         return of(request);
       }
-      if (decoder.readOutbound() instanceof HttpResponse early && early.status().code() >= 400) {
+      if (early != null && early.status().code() >= 400) {
         break;
       }
     }
-    throw new Unfit(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "the request is too large");
+    throw new Unfit("", HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "the request is too large");
   }
 
   private static GuestRequest of(FullHttpRequest request) throws Unfit {
     if (request.decoderResult().isFailure() || !TARGET.matcher(request.uri()).matches()) {
       throw new Unfit(
-          HttpResponseStatus.BAD_REQUEST, "this is not an HTTP request for a plain path");
+          request.method().name(),
+          HttpResponseStatus.BAD_REQUEST,
+          "this is not an HTTP request for a plain path");
     }
     if (!METHODS.contains(request.method().name())) {
-      throw new Unfit(HttpResponseStatus.METHOD_NOT_ALLOWED, "use GET, HEAD or POST");
+      throw new Unfit(
+          request.method().name(), HttpResponseStatus.METHOD_NOT_ALLOWED, "use GET, HEAD or POST");
     }
     Map<String, String> headers = new HashMap<>();
     for (String name : HEADERS) {

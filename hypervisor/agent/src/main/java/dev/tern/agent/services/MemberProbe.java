@@ -32,6 +32,8 @@ final class MemberProbe {
   private static final int STATUS_BYTES = "HTTP/1.1 200 ".length();
   private static final Pattern SUCCESS = Pattern.compile("HTTP/1[.][01] [23][0-9]{2}[ \\r\\n]");
 
+  private static final Pattern INTERIM = Pattern.compile("HTTP/1[.][01] 1(?!01)[0-9]{2}[ \\r\\n]");
+
   final MemberCheck check;
   private final InetSocketAddress address;
   private final ByteBuffer status = ByteBuffer.allocate(STATUS_BYTES);
@@ -39,6 +41,9 @@ final class MemberProbe {
   private boolean decided = true;
   private int reads;
   private int bytes;
+
+  /** In an interim answer: how many line ends have come in a row. */
+  private int lineEnds;
 
   private @Nullable Boolean passes;
 
@@ -113,18 +118,28 @@ final class MemberProbe {
   }
 
   private void read(SocketChannel open, ByteBuffer scratch) throws IOException {
-    int count = (int) open.read(new ByteBuffer[] {status, scratch});
+    int count = open.read(scratch);
     bytes += count;
-    if (!status.hasRemaining()) {
-      decide(isSuccess(status.array()));
+    for (scratch.flip(); scratch.hasRemaining() && !decided; ) {
+      take(scratch.get());
     }
     if (count < 0 || bytes >= MOST_BYTES || ++reads == MOST_READS) {
       end();
     }
   }
 
-  private static boolean isSuccess(byte[] answer) {
-    return SUCCESS.matcher(new String(answer, StandardCharsets.ISO_8859_1)).lookingAt();
+  private void take(byte next) {
+    lineEnds = next == '\n' ? lineEnds + 1 : next == '\r' ? lineEnds : 0;
+    if (!status.hasRemaining()) {
+      if (lineEnds == 2) {
+        status.clear();
+      }
+    } else if (!status.put(next).hasRemaining()) {
+      String start = new String(status.array(), StandardCharsets.ISO_8859_1);
+      if (!INTERIM.matcher(start).matches()) {
+        decide(SUCCESS.matcher(start).matches());
+      }
+    }
   }
 
   void end() {

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -30,7 +31,18 @@ final class MetadataRelay {
   private static final int READ_MILLIS = 30_000;
   private static final String HMAC = "HmacSHA256";
   private static final List<String> RETURNED =
-      List.of("Content-Type", "Content-Length", "Content-Encoding");
+      List.of(
+          "Content-Type",
+          "Content-Length",
+          "Content-Encoding",
+          "Retry-After",
+          "Allow",
+          "WWW-Authenticate");
+
+  static {
+    // Java would send a POST again if its answer does not come.
+    System.setProperty("sun.net.http.retryPost", "false");
+  }
 
   private final String url;
   private final Path secret;
@@ -69,7 +81,7 @@ final class MetadataRelay {
 
   void serve(InputStream in, OutputStream out, Asker asker) throws IOException {
     try {
-      GuestRequest request = GuestRequest.read(in);
+      GuestRequest request = GuestRequest.read(in, out);
       HttpURLConnection link = ask(request, asker);
       try {
         passBack(link, out);
@@ -79,7 +91,12 @@ final class MetadataRelay {
     } catch (Unfit unfit) {
       String body = unfit.getMessage() + "\n";
       String headers = "Content-Type: text/plain\r\nContent-Length: " + body.length() + "\r\n";
-      out.write((head(unfit.status, headers) + body).getBytes(ISO_8859_1));
+      if (unfit.status.equals(HttpResponseStatus.METHOD_NOT_ALLOWED)) {
+        headers += "Allow: " + String.join(", ", GuestRequest.METHODS) + "\r\n";
+      }
+      out.write(
+          (head(unfit.status, headers) + (unfit.method.equals("HEAD") ? "" : body))
+              .getBytes(ISO_8859_1));
     }
   }
 
@@ -91,7 +108,8 @@ final class MetadataRelay {
     try {
       ServedPort port = asker.find();
       if (port.instance().isEmpty()) {
-        throw new Unfit(HttpResponseStatus.NOT_FOUND, "this port has no instance_id");
+        throw new Unfit(
+            request.method(), HttpResponseStatus.NOT_FOUND, "this port has no instance_id");
       }
       link = connect(request, port);
       if (link.getDoOutput()) {
@@ -105,7 +123,10 @@ final class MetadataRelay {
       if (link != null) {
         link.disconnect();
       }
-      throw new Unfit(HttpResponseStatus.SERVICE_UNAVAILABLE, "metadata cannot be had just now");
+      throw new Unfit(
+          request.method(),
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
+          "metadata cannot be had just now");
     }
   }
 
@@ -121,10 +142,8 @@ final class MetadataRelay {
       if (!port.project().isEmpty()) {
         link.setRequestProperty("X-Tenant-ID", port.project());
       }
-      if (request.method().equals("POST")) {
-        link.setDoOutput(true);
-        link.setFixedLengthStreamingMode(request.body().length);
-      }
+      link.setDoOutput(
+          request.method().equals("POST")); // If it streamed, a 401 would lose its body.
       link.connect();
       trouble = "";
       return link;
@@ -162,7 +181,7 @@ final class MetadataRelay {
     }
   }
 
-  private static void passBack(HttpURLConnection link, OutputStream out) throws IOException {
+  private void passBack(HttpURLConnection link, OutputStream out) throws IOException {
     var headers = new StringBuilder();
     for (String name : RETURNED) {
       String value = link.getHeaderField(name);
@@ -170,12 +189,25 @@ final class MetadataRelay {
         headers.append(name).append(": ").append(value).append("\r\n");
       }
     }
+    location(link).ifPresent(path -> headers.append("Location: ").append(path).append("\r\n"));
     int code = link.getResponseCode();
     out.write(head(HttpResponseStatus.valueOf(code), headers.toString()).getBytes(ISO_8859_1));
     try (InputStream body = code < 400 ? link.getInputStream() : link.getErrorStream()) {
       if (body != null) {
         body.transferTo(out);
       }
+    }
+  }
+
+  /** As the guest must ask for it. It can reach nothing outside the operator's URL. */
+  private Optional<String> location(HttpURLConnection link) {
+    try {
+      return Optional.ofNullable(link.getHeaderField("Location"))
+          .map(given -> URI.create(link.getURL().toString()).resolve(given).toString())
+          .filter(target -> target.startsWith(url + "/"))
+          .map(target -> target.substring(url.length()));
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
     }
   }
 

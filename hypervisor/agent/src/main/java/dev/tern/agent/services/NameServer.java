@@ -5,17 +5,17 @@ import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.time.Duration;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.AAAARecord;
 import org.xbill.DNS.ARecord;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.ExtendedFlags;
-import org.xbill.DNS.ExtendedResolver;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Header;
 import org.xbill.DNS.Message;
@@ -25,10 +25,8 @@ import org.xbill.DNS.Opcode;
 import org.xbill.DNS.PTRRecord;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Record;
-import org.xbill.DNS.Resolver;
 import org.xbill.DNS.ReverseMap;
 import org.xbill.DNS.Section;
-import org.xbill.DNS.SimpleResolver;
 import org.xbill.DNS.Type;
 
 /**
@@ -43,7 +41,7 @@ record NameServer(@Nullable Upstream upstream) {
 
   private static final int TTL_SECONDS = 10;
   private static final int PLAIN_DATAGRAM = 512;
-  private static final Duration EACH_RESOLVER = Duration.ofSeconds(2);
+  private static final int IP_AND_UDP_BYTES = 28;
   private static final Name REVERSE = Name.fromConstantString("arpa.");
 
   record Host(String name, int network, InetAddress ip) {}
@@ -55,21 +53,26 @@ record NameServer(@Nullable Upstream upstream) {
     List<Host> at(InetAddress ip) throws IOException;
 
     boolean hasDomain(String name) throws IOException;
+
+    /** Of the asker's network, unless that has the default, which holds any answer. */
+    int mtu() throws IOException;
   }
 
   interface Upstream {
-    Message send(Message query) throws IOException;
+    /** Unless the whole answer is wanted, it may be truncated. */
+    byte[] send(Message query, boolean whole) throws IOException;
   }
 
   static NameServer using(List<InetSocketAddress> addresses) {
-    if (addresses.isEmpty()) {
-      return new NameServer(null);
-    }
-    List<Resolver> resolvers = addresses.stream().<Resolver>map(SimpleResolver::new).toList();
-    resolvers.forEach(each -> each.setTimeout(EACH_RESOLVER));
-    var all = new ExtendedResolver(resolvers);
-    all.setRetries(2);
-    return new NameServer(all::send);
+    return new NameServer(addresses.isEmpty() ? null : new Resolvers(addresses));
+  }
+
+  /** A message as TCP carries it. */
+  static byte[] framed(byte[] message) {
+    return ByteBuffer.allocate(Short.BYTES + message.length)
+        .putShort((short) message.length)
+        .put(message)
+        .array();
   }
 
   /**
@@ -100,23 +103,62 @@ record NameServer(@Nullable Upstream upstream) {
       return reply.toWire();
     }
     reply.addRecord(query.getQuestion(), Section.QUESTION);
-    OPTRecord options = query.getOPT();
-    int code;
     try {
-      code =
-          options != null && options.getVersion() != 0
-              ? Rcode.BADVERS
-              : resolve(query, reply, names, network);
+      byte[] answer = answerSound(query, reply, names, network, stream);
+      boolean fits =
+          stream
+              || answer.length <= PLAIN_DATAGRAM
+              || answer.length <= Math.min(room(query), names.mtu() - IP_AND_UDP_BYTES);
+      if (fits) {
+        return answer;
+      }
+      reply.removeAllRecords(Section.ANSWER);
+      header.setFlag(Flags.TC);
+      return encode(query, reply, new Header(answer).getRcode());
     } catch (IOException _) {
-      code = Rcode.SERVFAIL;
+      reply.removeAllRecords(Section.ANSWER);
+      return encode(query, reply, Rcode.SERVFAIL);
     }
-    header.setRcode(code & 0xf);
-    int room = PLAIN_DATAGRAM;
-    if (options != null) {
-      room = Math.clamp(options.getPayloadSize(), PLAIN_DATAGRAM, MOST_BYTES);
+  }
+
+  private byte[] answerSound(Message query, Message reply, Names names, int network, boolean stream)
+      throws IOException {
+    if (query.getOPT() != null && query.getOPT().getVersion() != 0) {
+      return encode(query, reply, Rcode.BADVERS);
+    }
+    OptionalInt code = resolve(query, reply, names, network);
+    if (code.isPresent()) {
+      return finish(query, reply, code.getAsInt()).toWire(stream ? Message.MAXLENGTH : room(query));
+    }
+    if (upstream == null) {
+      return encode(query, reply, Rcode.REFUSED); // The guest then tries its next server.
+    }
+    byte[] answer = forward(upstream, query, stream);
+    // NXDOMAIN would deny every name below it too.
+    boolean deniesOwnDomain =
+        new Header(answer).getRcode() == Rcode.NXDOMAIN
+            && names.hasDomain(plain(query.getQuestion().getName()));
+    return deniesOwnDomain ? encode(query, reply, Rcode.NOERROR) : answer;
+  }
+
+  private static byte[] encode(Message query, Message reply, int code) {
+    return finish(query, reply, code).toWire();
+  }
+
+  private static Message finish(Message query, Message reply, int code) {
+    reply.getHeader().setRcode(code & 0xf);
+    if (query.getOPT() != null && reply.getOPT() == null) {
       reply.addRecord(new OPTRecord(MOST_BYTES, code >>> 4, 0, dnssec(query)), Section.ADDITIONAL);
     }
-    return reply.toWire(stream ? Message.MAXLENGTH : room);
+    return reply;
+  }
+
+  /** The longest datagram that the guest asks for. */
+  private static int room(Message query) {
+    OPTRecord options = query.getOPT();
+    return options == null
+        ? PLAIN_DATAGRAM
+        : Math.clamp(options.getPayloadSize(), PLAIN_DATAGRAM, MOST_BYTES);
   }
 
   private static @Nullable Message parse(Header header, byte[] bytes) {
@@ -134,13 +176,14 @@ record NameServer(@Nullable Upstream upstream) {
     }
   }
 
-  /** Fills the reply in, and returns its code. */
-  private int resolve(Message query, Message reply, Names names, int network) throws IOException {
+  /** Fills the reply in, and returns its code, unless the name is not the tenant's. */
+  private static OptionalInt resolve(Message query, Message reply, Names names, int network)
+      throws IOException {
     Record question = query.getQuestion();
     Name name = question.getName();
     int type = question.getType();
     if (question.getDClass() != DClass.IN || !(Type.isRR(type) || type == Type.ANY)) {
-      return Rcode.REFUSED;
+      return OptionalInt.of(Rcode.REFUSED);
     }
     InetAddress address = addressIn(name);
     List<Host> hosts =
@@ -154,7 +197,7 @@ record NameServer(@Nullable Upstream upstream) {
               ? name.labels() > 2 && names.hasDomain(plain(new Name(name, 1)))
               : isPrivate(address);
       if (!own) {
-        return forward(query, reply);
+        return OptionalInt.empty();
       }
     }
     reply.getHeader().setFlag(Flags.AA);
@@ -171,24 +214,25 @@ record NameServer(@Nullable Upstream upstream) {
     }
     Collections.shuffle(records);
     records.stream().distinct().forEach(record -> reply.addRecord(record, Section.ANSWER));
-    return hosts.isEmpty() ? Rcode.NXDOMAIN : Rcode.NOERROR;
+    return OptionalInt.of(
+        hosts.isEmpty() && !names.hasDomain(plain(name)) ? Rcode.NXDOMAIN : Rcode.NOERROR);
   }
 
-  private int forward(Message query, Message reply) throws IOException {
-    if (upstream == null) {
-      return Rcode.REFUSED; // The guest then tries its next server.
-    }
+  private static byte[] forward(Upstream resolvers, Message query, boolean stream)
+      throws IOException {
     Message asked = Message.newQuery(query.getQuestion());
     copyFlags(query.getHeader(), asked.getHeader(), Flags.CD, Flags.AD);
-    asked.addRecord(new OPTRecord(MOST_BYTES, 0, 0, dnssec(query)), Section.ADDITIONAL);
-    Message told = upstream.send(asked);
-    copyFlags(told.getHeader(), reply.getHeader(), Flags.AD);
-    for (int section : List.of(Section.ANSWER, Section.AUTHORITY, Section.ADDITIONAL)) {
-      told.getSection(section).stream()
-          .filter(record -> Type.isRR(record.getType()))
-          .forEach(record -> reply.addRecord(record, section));
+    if (query.getOPT() != null) {
+      asked.addRecord(new OPTRecord(room(query), 0, 0, dnssec(query)), Section.ADDITIONAL);
     }
-    return told.getRcode();
+    byte[] answer = resolvers.send(asked, stream);
+    var header = new Header(answer);
+    header.setID(query.getHeader().getID());
+    header.unsetFlag(Flags.AA);
+    header.unsetFlag(Flags.RD);
+    header.setFlag(Flags.RA);
+    copyFlags(query.getHeader(), header, Flags.RD, Flags.CD);
+    return ByteBuffer.wrap(answer).put(header.toWire()).array();
   }
 
   private static Record addressRecord(Name name, InetAddress ip) {

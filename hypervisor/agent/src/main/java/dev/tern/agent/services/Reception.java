@@ -81,19 +81,13 @@ final class Reception {
             ? null
             : resolve(alias, in.readNBytes(length), /* stream= */ true);
     if (reply != null) {
-      socket
-          .getOutputStream()
-          .write(
-              ByteBuffer.allocate(Short.BYTES + reply.length)
-                  .putShort((short) reply.length)
-                  .put(reply)
-                  .array());
+      socket.getOutputStream().write(NameServer.framed(reply));
     }
     return reply != null;
   }
 
   /** For one thread. */
-  void takeDatagram(DatagramSocket socket) throws IOException {
+  void takeDatagram(DatagramSocket socket, DatagramSender answers) throws IOException {
     var packet = new DatagramPacket(datagram, datagram.length);
     socket.receive(packet);
     int alias = alias(packet.getAddress());
@@ -105,13 +99,15 @@ final class Reception {
     byte[] query = Arrays.copyOf(datagram, packet.getLength());
     start(
         () -> {
+          byte[] reply = null;
           try {
-            byte[] reply = resolve(alias, query, /* stream= */ false);
-            if (reply != null) {
-              socket.send(new DatagramPacket(reply, reply.length, packet.getSocketAddress()));
-            }
+            reply = resolve(alias, query, /* stream= */ false);
           } finally {
-            queries.leave(alias);
+            if (reply == null) {
+              queries.leave(alias);
+            } else {
+              answers.send(reply, packet.getSocketAddress(), () -> queries.leave(alias));
+            }
           }
         });
   }

@@ -13,6 +13,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandleProxies;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -27,10 +28,14 @@ import java.util.function.IntUnaryOperator;
  * The sockets that guests reach. They lie behind a veth, in a network namespace that has nothing
  * else and no name. So a guest can reach nothing of the host's, and it all ends with the process.
  *
- * @param inside has the one thread that is in the namespace
+ * @param inside has a thread that is in the namespace
  */
 record ServiceDevice(
-    ServerSocket metadata, ServerSocket nameStreams, DatagramSocket names, Executor inside) {
+    ServerSocket metadata,
+    ServerSocket nameStreams,
+    DatagramSocket names,
+    DatagramSender answers,
+    Executor inside) {
   static final String NAME = "tern-services";
 
   private static final int CLONE_NEWNET = 0x4000_0000;
@@ -102,6 +107,8 @@ record ServiceDevice(
     run(
         "ip route add %s/4 dev guests src %s"
             .formatted(NetUtil.intToIpAddress((int) ServedPort.ALIASES), checker));
+    String sender = NetUtil.intToIpAddress(MemberCheck.DEVICE_IP - 1); // The rules replace it.
+    run("ip address add " + sender + " dev guests");
     InetAddress own = InetAddress.ofLiteral(IP);
     var names = new DatagramSocket(ServedPort.DNS, own);
     names.setReceiveBufferSize(4 << 20);
@@ -109,6 +116,7 @@ record ServiceDevice(
         new ServerSocket(ServedPort.METADATA, BACKLOG, own),
         new ServerSocket(ServedPort.DNS, BACKLOG, own),
         names,
+        new DatagramSender(new InetSocketAddress(InetAddress.ofLiteral(sender), ServedPort.DNS)),
         inside);
   }
 

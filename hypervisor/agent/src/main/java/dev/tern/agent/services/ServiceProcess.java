@@ -47,7 +47,7 @@ public final class ServiceProcess {
     ServiceDevice device = ServiceDevice.plugInto(ovs, settings);
     repeat("metadata", () -> reception.takeMetadata(device.metadata().accept()));
     repeat("name-streams", () -> reception.takeNames(device.nameStreams().accept()));
-    repeat("names", () -> reception.takeDatagram(device.names()));
+    repeat("names", () -> reception.takeDatagram(device.names(), device.answers()));
     var checker = new HealthChecker(ovs);
     device.inside().execute(forever("checks", checker::serve));
     repeat(
@@ -69,7 +69,7 @@ public final class ServiceProcess {
     System.out.println(complaint.replaceAll("[\\n;]", ","));
   }
 
-  private static void repeat(String name, Reception.Work step) {
+  static void repeat(String name, Reception.Work step) {
     Thread.ofPlatform().name(name).start(forever(name, step));
   }
 

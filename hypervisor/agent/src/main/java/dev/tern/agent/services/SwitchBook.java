@@ -11,6 +11,7 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
+import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.NameNotes;
 import dev.tern.universal.Question;
 import dev.tern.universal.ServedPort;
@@ -22,6 +23,7 @@ import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -30,15 +32,16 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads who asks, and names, from the switch's rules. It keeps nothing, so an installed change
- * holds for the next request. Threads take turns, so the switch never has more than one question to
- * answer.
+ * Reads who asks, and names, from the switch's rules. It keeps only long readings, until the rules
+ * change, so an installed change holds for the next request. Threads take turns, so the switch
+ * never has more than one question to answer.
  */
 final class SwitchBook {
   private static final int XID = 1;
   private static final long WHOLE = -1;
   private static final long PATIENCE_NANOS = SECONDS.toNanos(10);
   private static final int MOST_RULES = 256;
+  private static final int MOST_READINGS = 32;
 
   /** Reading so many rules counts as a request. */
   private static final int RULES_PER_REQUEST = 16;
@@ -49,6 +52,13 @@ final class SwitchBook {
   private final LocalSwitch ovs;
   private final Lock turn = new ReentrantLock(true);
   private @Nullable SwitchLink link;
+
+  private record Search(int table, long cookie, long mask, Match match) {}
+
+  /** What a search found while the switch had this rule for its version. */
+  private record Reading(List<Rule> version, List<Rule> rules) {}
+
+  private final LinkedHashMap<Search, Reading> longReadings = new LinkedHashMap<>(16, 0.75f, true);
 
   SwitchBook(LocalSwitch ovs) {
     this.ovs = ovs;
@@ -96,6 +106,15 @@ final class SwitchBook {
       public boolean hasDomain(String name) throws IOException {
         long cookie = NameNotes.cookie(tenant, name);
         return !named(name, read(NameNotes.DOMAINS, cookie, WHOLE, Match.ANY, charge)).isEmpty();
+      }
+
+      @Override
+      public int mtu() throws IOException {
+        List<Rule> own =
+            read(Question.MTUS, 0, 0, Match.ANY.with(Question.NETWORK, asker.network()), charge);
+        return own.isEmpty()
+            ? Integer.MAX_VALUE
+            : (int) Question.loadedBy(own.getFirst(), Question.MTU.field());
       }
 
       // A list that was cut short may lack the hosts on the asker's network, which come first.
@@ -147,7 +166,32 @@ final class SwitchBook {
 
   private List<Rule> read(int table, long cookie, long mask, Match match, IntConsumer charge)
       throws IOException {
-    return ask(out -> Messages.dumpFlows(out, XID, table, cookie, mask, match), charge);
+    var search = new Search(table, cookie, mask, match);
+    long deadline = System.nanoTime() + PATIENCE_NANOS;
+    turn.lock();
+    try {
+      checkTime(deadline);
+      Reading last = longReadings.get(search);
+      List<Rule> version =
+          last == null
+              ? List.of()
+              : ask(out -> Messages.dumpFlows(out, XID, InterfaceMap.VERSION), _ -> {});
+      if (last != null && !version.isEmpty() && version.equals(last.version)) {
+        return last.rules;
+      }
+      List<Rule> rules =
+          ask(out -> Messages.dumpFlows(out, XID, table, cookie, mask, match), charge);
+      longReadings.remove(search);
+      if (rules.size() >= RULES_PER_REQUEST) {
+        longReadings.put(search, new Reading(version, rules));
+      }
+      if (longReadings.size() > MOST_READINGS) {
+        longReadings.pollFirstEntry();
+      }
+      return rules;
+    } finally {
+      turn.unlock();
+    }
   }
 
   private List<Rule> ask(Consumer<ByteBuf> question, IntConsumer charge) throws IOException {

@@ -3,6 +3,7 @@ package dev.tern.agent.answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.agent.answer.Advertisement.Prefix;
+import dev.tern.agent.ovs.Bequest;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Bits;
 import dev.tern.openflow.FlowEvent;
@@ -17,6 +18,7 @@ import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,6 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class AdvertiserTest {
   private static final long MAC = 0x5254_0000_0102L;
@@ -32,12 +35,14 @@ class AdvertiserTest {
   private static final int PACKET_OUT = 13;
 
   private final ByteBuf out = Unpooled.buffer();
-  private final Desk desk = new Desk(out);
+  private Desk desk;
+  @TempDir Path folder;
   private long now = -1_000_000;
 
   @BeforeEach
   void register() {
-    Solicitations.register(desk);
+    desk = new Desk(out);
+    Solicitations.register(desk, new OfferedPrefixes(new Bequest(folder.resolve("prefixes"))));
     mtuIs(1450);
     tableHas(Lease6.TABLE);
   }
@@ -58,6 +63,43 @@ class AdvertiserTest {
     now += Advertiser.REPEAT_MILLIS; // A repeat is due, and would be stale.
     linksAre(link(1, lease(NEW, true)));
     assertThat(sentWithin(10)).hasSize(3).allMatch(it -> it.endsWith(frame(NEW, true, 1300, OLD)));
+  }
+
+  @Test
+  void theNextAgentEndsAPrefixThatChangedMeanwhile() throws Exception {
+    linksAre(link(1, lease(OLD, true)));
+    sentWithin(10);
+    register();
+    linksAre(link(1, lease(NEW, true)));
+    assertThat(sentWithin(10)).hasSize(3).allMatch(it -> it.endsWith(frame(NEW, true, 1450, OLD)));
+    assertThat(sentWithin(60)).singleElement().asString().endsWith(frame(NEW, true, 1450));
+  }
+
+  @Test
+  void aGuestThatDrawsAddressesAndHoldsALeaseIsOfferedNoMoreSlaac() throws Exception {
+    linksAre(link(1, lease(OLD, true)));
+    var guest = new Packet6.End(MAC, Discovery.UNSPECIFIED);
+    ByteBuf probe =
+        Packet6.writeAddress(
+            Discovery.begin(Discovery.SOLICITATION).writeInt(0), new Bits(OLD, -5));
+    guestSends(Discovery.frame(guest, Discovery.ALL_NODES, probe));
+    assertThat(sentWithin(10).getLast()).endsWith(frame(OLD, true, 1450));
+
+    ByteBuf renewal =
+        Unpooled.buffer().writeZero(8).writeInt(5 << 24).writeInt(1 << 16 | 2).writeShort(7);
+    ByteBuf server = Dhcp6Server.serverId();
+    renewal.writeShort(2).writeShort(server.readableBytes()).writeBytes(server);
+    guestSends(Packet6.frame(guest, Discovery.ALL_NODES, 1, Packet6.UDP, renewal));
+    byte[] without =
+        new Advertisement(MAC, lease(OLD, true), 1450).frame(Discovery.ALL_NODES, List.of(), false);
+    assertThat(sentWithin(60).getLast())
+        .endsWith(ByteBufUtil.hexDump(without))
+        .doesNotEndWith(frame(OLD, true, 1450));
+  }
+
+  private void guestSends(byte[] frame) {
+    Match fields = port(1).with(Question.CODE, Question.SOLICITED.code()).with(Question.MTU, 1450);
+    desk.handle(new PacketIn(0, frame, fields, lease(OLD, true).encode()), now);
   }
 
   @Test
@@ -89,8 +131,7 @@ class AdvertiserTest {
     var guest = new Packet6.End(MAC, Discovery.UNSPECIFIED);
     byte[] solicitation =
         Discovery.frame(guest, Discovery.ROUTER, Discovery.begin(Discovery.ROUTER_SOLICITATION));
-    Match fields = port(1).with(Question.CODE, Question.SOLICITED.code()).with(Question.MTU, 1450);
-    desk.handle(new PacketIn(0, solicitation, fields, lease(OLD, true).encode()), now);
+    guestSends(solicitation);
     linksAre();
     tableHas(Advertiser.XID, Rule.of(InterfaceMap.ADMIT, 3, port(1)));
     assertThat(sentWithin(10).getLast()).endsWith(frame(OLD, false, 1450, OLD));

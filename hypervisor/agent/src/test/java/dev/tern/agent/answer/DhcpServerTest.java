@@ -10,11 +10,14 @@ import io.netty.buffer.Unpooled;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DhcpServerTest {
   private static final int OPTIONS = Headers.IP + Headers.IP_BYTES + 8 + 240;
@@ -68,10 +71,31 @@ class DhcpServerTest {
     assertThat(given).containsOnly(0, lease.ip());
   }
 
+  @Test
+  void anAnswerIsNoLongerThanTheClientSaysThatItTakes() {
+    var routes = Collections.nCopies(20, new Lease.Route(1, 32, 1));
+    var lease = new Lease(2, 24, 1, true, List.of(), routes, "h".repeat(63), "d".repeat(52));
+    assertThat(DhcpServer.answer(request(-1, 0, "35010139020240ff"), lease, 1450))
+        .hasSizeLessThanOrEqualTo(Headers.IP + 576);
+  }
+
+  /** Types 5 and 6 are ACK and NAK. */
+  @ParameterizedTest
+  @CsvSource({"1, 5", "-1, 5", "9, 6"})
+  void aRenewalAtAFormerGatewayIsRefused(int server, int type) {
+    var lease = new Lease(2, 24, 1, true, List.of(), List.of(), "", "");
+    byte[] answer = DhcpServer.answer(request(server, 2, "350103ff"), lease, 1450);
+    assertThat(Unpooled.wrappedBuffer(answer).getByte(OPTIONS + 2)).isEqualTo((byte) type);
+  }
+
+  private static byte[] request(int to, int has, String options) {
+    ByteBuf request = Unpooled.buffer().writeZero(8).writeInt(0x0101_0600).writeZero(8);
+    request.writeInt(has).writeZero(220).writeInt(0x6382_5363);
+    return Headers.ip(1, 0, to, has, 17, request.writeBytes(HexFormat.of().parseHex(options)));
+  }
+
   private static byte[] discover() {
-    ByteBuf discover = Unpooled.buffer().writeZero(8).writeInt(0x0101_0600).writeZero(232);
-    discover.writeInt(0x6382_5363).writeInt(0x3501_01ff);
-    return Headers.ip(1, 0, -1, 0, 17, discover);
+    return request(-1, 0, "350101ff");
   }
 
   private static int offered(int option) {

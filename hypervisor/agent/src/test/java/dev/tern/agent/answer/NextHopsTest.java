@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Bits;
+import dev.tern.openflow.FlowEvent;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.PacketIn;
+import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.NameNotes;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -133,5 +139,60 @@ class NextHopsTest {
     var expected = new Outbox(Unpooled.buffer());
     expected.add(Hop.v6(1, router).rule(0x52));
     assertThat(out).isEqualTo(expected);
+  }
+
+  @Test
+  void useIsCountedForEachIpv6Neighbour() {
+    String rule =
+        " cookie=0x0, idle_age=%d, priority=0,reg8=0xffffffff,reg10=0x20010db8,reg11=0,reg12=0,reg13=0x1,reg14=0,reg15=0x%d actions=drop\n";
+    assertThat(NextHops.usedIn(rule.formatted(1, 5) + rule.formatted(12, 6)))
+        .containsExactly(Hop.v6(1, new Bits(0x2001_0db8L << 32, 5)));
+  }
+
+  @Test
+  void gatewaysDoNotSpendThePhysicalRoutersAllowance() {
+    var allowances = new Allowances(out);
+    LongPredicate admits =
+        mac ->
+            allowances.admits(
+                new PacketIn(
+                    0,
+                    Discovery.ask(Headers.BROADCAST, mac, new Bits(1, 1)),
+                    Match.ANY,
+                    new byte[1]),
+                Question.SOLICITED,
+                NOW);
+    assertThat(LongStream.range(0, 5000).allMatch(_ -> admits.test(OWN_MAC))).isFalse();
+    assertThat(admits.test(0x52)).isTrue();
+  }
+
+  @Test
+  void aPrefixsAddressesAreAnnouncedWhenItsMacChanges() throws IOException {
+    var desk = new Desk(out.bytes());
+    var _ = new PrefixAnnouncer(desk, _ -> true);
+    Match prefix = Match.ANY.with(InterfaceMap.MARK, 1).with(Question.HOP6_HIGH, 7);
+    for (long mac : List.of(OWN_MAC, OWN_MAC + 1)) {
+      desk.handle(
+          new Reply.Edits(
+              0, List.of(new FlowEvent(FlowEvent.Kind.MODIFIED, Question.PREFIXES)), false),
+          NOW);
+      desk.tick(NOW);
+      out.bytes().clear();
+      Rule rule =
+          Rule.of(
+              Question.PREFIXES,
+              0,
+              prefix,
+              Action.set(Question.MAC, mac),
+              Action.Note.of(new byte[16]));
+      desk.handle(new Reply.Flows(Question.PREFIXES, List.of(rule.encode()), false), NOW);
+      assertThat(out.bytes().isReadable()).as("it reads the addresses").isEqualTo(mac != OWN_MAC);
+    }
+    Rule port =
+        Rule.of(NameNotes.ALIASES, 0, Match.ANY.with(NameNotes.HIGH, 7).with(NameNotes.LOW, 9));
+    desk.handle(new Reply.Flows(PrefixAnnouncer.XID, List.of(port.encode()), false), NOW);
+    desk.tick(NOW);
+    assertThat(ByteBufUtil.getBytes(out.bytes()))
+        .endsWith(Discovery.announce(new Bits(7, 9), OWN_MAC + 1));
   }
 }

@@ -3,6 +3,7 @@ package dev.tern.agent.answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.agent.answer.Packet6.End;
+import dev.tern.agent.ovs.Bequest;
 import dev.tern.openflow.Bits;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
@@ -12,12 +13,16 @@ import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The expected bytes follow RFC 4861 and RFC 8415. Real clients try them in {@code Ipv6Test}. */
 class SolicitationsTest {
+  @TempDir Path folder;
+
   private static final long MAC = 0x5254_0000_0102L;
   private static final long PREFIX = 0x2001_0db8_0000_0001L;
   private static final Bits OWN = new Bits(PREFIX, 0x5054_00ff_fe00_0102L);
@@ -95,7 +100,7 @@ class SolicitationsTest {
   void noDamagedFrameEndsItAndAFloodShutsOutOnlyItsSender() {
     ByteBuf out = Unpooled.buffer();
     var desk = new Desk(out);
-    Solicitations.register(desk);
+    Solicitations.register(desk, new OfferedPrefixes(new Bequest(folder.resolve("prefixes"))));
     byte[] solicitation = frame(LOCAL, Packet6.ICMP, "8700000000000000" + CHOSEN);
     byte[] request =
         frame(LOCAL, Packet6.UDP, "022202230000000005123456" + CLIENT + SERVER + holding(CHOSEN));

@@ -147,4 +147,14 @@ class MemberProbeTest {
           .isEqualTo(starts.contains(start));
     }
   }
+
+  @Test
+  void interimAnswersArePassedOver() throws IOException {
+    String hints = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n";
+    MemberProbe probe = probe("/");
+    round(probe, (hints + "HTTP/1.1 503 Busy\r\n\r\n").getBytes(ISO_8859_1));
+    assertThat(probe.result()).isEmpty();
+    round(probe, (hints + "HTTP/1.1 200 OK\r\n\r\n").getBytes(ISO_8859_1));
+    assertThat(probe.result()).containsExactly(PASSES);
+  }
 }

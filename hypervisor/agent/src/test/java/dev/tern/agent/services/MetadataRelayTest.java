@@ -77,6 +77,16 @@ class MetadataRelayTest {
   }
 
   @Test
+  void itKeepsToHttp() throws IOException {
+    assertThat(send("POST /401 HTTP/1.1\r\nContent-Length: 1\r\n\r\na")).endsWith("xxx");
+    assertThat(send("GET /302 HTTP/1.1\r\n\r\n")).contains("\r\nLocation: /200\r\n");
+    assertThat(send("POST /200 HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\na"))
+        .startsWith("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200");
+    assertThat(send("HEAD /../200 HTTP/1.1\r\n\r\n")).endsWith("\r\n\r\n");
+    assertThat(send("PUT /200 HTTP/1.1\r\n\r\n")).contains("Allow: GET, HEAD, POST");
+  }
+
+  @Test
   void whatCouldLeaveTheUrlOrIsTooLargeIsNotPassedOn() throws IOException {
     for (String target :
         List.of(
@@ -132,7 +142,8 @@ class MetadataRelayTest {
     for (int i = 0; i < 20_000 * Integer.getInteger("tern.seeds", 1); i++) {
       byte[] bytes = Mutations.of(sound.get(i % 3).getBytes(ISO_8859_1), random);
       try {
-        GuestRequest request = GuestRequest.read(new ByteArrayInputStream(bytes));
+        GuestRequest request =
+            GuestRequest.read(new ByteArrayInputStream(bytes), new ByteArrayOutputStream());
         assertThat(URI.create("http://a.invalid/nova" + request.target()).normalize().toString())
             .startsWith("http://a.invalid/nova/");
         assertThat(request.headers().toString()).doesNotContain("\r", "\n");

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.agent.services.NameServer.Host;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.CookieOption;
@@ -35,6 +41,8 @@ class NameServerTest implements NameServer.Names {
               new Host("web.shop.test", 2, ofLiteral("10.0.2.2")),
               new Host("db.shop.test", 2, ofLiteral("10.0.1.2"))));
   private final List<Message> forwarded = new ArrayList<>();
+  private int upstreamCode = Rcode.NOERROR;
+  private int mtu = 1450;
   private NameServer server = new NameServer(this::upstream);
 
   @Test
@@ -80,7 +88,7 @@ class NameServerTest implements NameServer.Names {
     assertThat(forwarded).allMatch(sent -> sent.getOPT().getOptions().isEmpty());
     server =
         new NameServer(
-            _ -> {
+            (_, _) -> {
               throw new IOException("no answer");
             });
     assertThat(answers("example.com.", Type.A)).isEqualTo("SERVFAIL []");
@@ -96,6 +104,53 @@ class NameServerTest implements NameServer.Names {
     assertThat(ask(query, false).getHeader().getFlag(Flags.TC)).isTrue();
     assertThat(ask(query, false).numBytes()).isLessThanOrEqualTo(NameServer.MOST_BYTES);
     assertThat(ask(query, true).getSection(Section.ANSWER)).hasSize(200);
+  }
+
+  @Test
+  void anOwnDomainIsNeverDenied() throws IOException {
+    upstreamCode = Rcode.NXDOMAIN;
+    assertThat(answers("shop.test.", Type.A)).isEqualTo("NOERROR []");
+    assertThat(answers("eu.shop.test.", Type.A)).isEqualTo("NOERROR []");
+    assertThat(answers("other.test.", Type.A)).startsWith("NXDOMAIN");
+  }
+
+  @Test
+  void aDatagramFitsTheNetwork() throws IOException {
+    mtu = 576;
+    IntStream.range(0, 50)
+        .forEach(i -> hosts.add(new Host("many.shop.test", NETWORK, ofLiteral("10.0.0." + i))));
+    Message reply = ask(query("many.shop.test.", Type.A), false);
+    assertThat(reply.getHeader().getFlag(Flags.TC)).isTrue();
+    assertThat(reply.numBytes()).isLessThanOrEqualTo(576 - 28);
+  }
+
+  /** The resolver takes no connections, and its answer's records cannot be parsed. */
+  @Test
+  void aResolversTruncatedAnswerIsPassedOnUnread() throws IOException {
+    try (var resolver = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      resolver.setSoTimeout(60_000);
+      server =
+          NameServer.using(
+              Collections.nCopies(30, (InetSocketAddress) resolver.getLocalSocketAddress()));
+      byte[] query = query("example.com.", Type.MX);
+      var answer = CompletableFuture.supplyAsync(() -> server.answer(query, this, NETWORK, false));
+      Thread.startVirtualThread(() -> truncateAll(resolver));
+      assertThat(answer.join()).hasSize(100).startsWith(0, 7, 0x83, 0x80, 0, 1, 0, 99);
+    }
+  }
+
+  private static void truncateAll(DatagramSocket resolver) {
+    try {
+      while (true) {
+        var packet = new DatagramPacket(new byte[100], 100);
+        resolver.receive(packet);
+        packet.setData(
+            ByteBuffer.wrap(packet.getData()).put(2, (byte) 0x87).put(7, (byte) 99).array());
+        resolver.send(packet);
+      }
+    } catch (IOException _) {
+      // The test is over.
+    }
   }
 
   @Test
@@ -135,12 +190,18 @@ class NameServerTest implements NameServer.Names {
     return query.toWire();
   }
 
-  private Message upstream(Message query) {
+  private byte[] upstream(Message query, boolean whole) {
     forwarded.add(query);
     var reply = new Message();
     reply.addRecord(
         new TXTRecord(query.getQuestion().getName(), DClass.IN, 60, "upstream"), Section.ANSWER);
-    return reply;
+    reply.getHeader().setRcode(upstreamCode);
+    return reply.toWire();
+  }
+
+  @Override
+  public int mtu() {
+    return mtu;
   }
 
   @Override
@@ -155,6 +216,6 @@ class NameServerTest implements NameServer.Names {
 
   @Override
   public boolean hasDomain(String name) {
-    return name.equals("shop.test");
+    return List.of("shop.test", "eu.shop.test").contains(name);
   }
 }

@@ -238,6 +238,12 @@ class NoisyNeighbourTest {
                 "ovs-vsctl set interface %1$s ingress_policing_rate=0 -- clear port %1$s qos"
                     .formatted(bully.device())));
     awaitLimits(5000, "ceil 3Mbit");
+    if (Rack.KERNEL) {
+      bully.onHypervisor("tc qdisc del dev %s root");
+      awaitLimits(5000, "ceil 3Mbit");
+    } else {
+      assertThat(site.shell("hv-2", "ovs-vsctl list qos")).as("a queue would stall all").isBlank();
+    }
     site.startControllers();
 
     bully.port().patch("'limits':null");
@@ -255,7 +261,7 @@ class NoisyNeighbourTest {
         "it is policed at " + policed + ", and shaped by " + shaped,
         () ->
             policing(bully) == policed
-                && bully.onHypervisor("tc class show dev %s").contains(shaped));
+                && (!Rack.KERNEL || bully.onHypervisor("tc class show dev %s").contains(shaped)));
   }
 
   private static int policing(Vm vm) {

@@ -12,6 +12,7 @@ import dev.tern.system.Rack;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -202,6 +203,19 @@ class ServicesTest {
             "domain=shop.internal",
             "dns=" + SERVICE,
             "staticroutes=" + SERVICE + "/32 0.0.0.0 0.0.0.0/0 10.0.1.1");
+  }
+
+  @Test
+  void aNameThatManyPortsShareStaysFresh() {
+    Vm vm = guest("red", "web", "10.0.1.2", "hv-0");
+    String port =
+        "{'op':'put','kind':'port','tenant':'red','name':'p%d','subnet':'a','switch':'hv-1','hostname':'many'}";
+    site.install(IntStream.range(0, 20).mapToObj(port::formatted).collect(Collectors.joining(",")));
+    for (int i = 0; i < 3; i++) {
+      assertThat(dig(vm, "+short many.shop.internal")).hasLineCount(20);
+    }
+    site.install(port.formatted(20));
+    assertThat(dig(vm, "+short many.shop.internal")).hasLineCount(21);
   }
 
   @Test

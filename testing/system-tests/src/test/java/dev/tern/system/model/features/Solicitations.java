@@ -33,6 +33,7 @@ final class Solicitations implements Feature {
   private static final int ROUTER_ADVERTISEMENT = 134;
   private static final int SOLICITATION = 135;
   private static final int ADVERTISEMENT = 136;
+  private static final int OVERRIDE = 0x20;
   private static final int HOP_LIMIT = 255;
   private static final String ROUTER = "fe80::1";
 
@@ -170,8 +171,8 @@ final class Solicitations implements Feature {
   }
 
   /**
-   * Agents advertise the router unasked, and gateways ask for their next hops. Neither has a
-   * serial.
+   * Agents advertise the router unasked, and gateways ask for their next hops and announce
+   * addresses. None has a serial.
    */
   @Override
   public Optional<List<Frame>> overhear(World world, Frame frame) {
@@ -189,6 +190,12 @@ final class Solicitations implements Feature {
               _ ->
                   type == ROUTER_ADVERTISEMENT
                       && sender.equals(new End(World.GATEWAY_MAC, ROUTER)));
+    }
+    if (type == ADVERTISEMENT
+        && message[4] == OVERRIDE
+        && sender.mac().startsWith(ExternalNetwork.OUTSIDE_MACS)) {
+      return Optional.of(List.<Frame>of())
+          .filter(_ -> PublicPrefix.isFromThePool(sender.address()));
     }
     if (type != SOLICITATION || !sender.mac().startsWith(ExternalNetwork.OUTSIDE_MACS)) {
       return Optional.empty();
