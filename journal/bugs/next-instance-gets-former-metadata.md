@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** When a port's `instance_id` changes or goes, it gets a new seat and a new zone on each of its switches, as a new port does. So the former instance's tracked connections do not pass on either. Giving a port its first `instance_id` changes neither.
 A second look-up in the relay would have missed the kernel's retransmissions, and a hash of the id in the alias has only 12 bits.
+The first version also dropped `migrated_from`, which the checked record of requests found.
 
 **Cost.** It takes effect at feature level 8. A running guest whose `instance_id` is changed is down until the agent has mapped it again.
 

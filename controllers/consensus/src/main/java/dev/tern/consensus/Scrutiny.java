@@ -26,6 +26,7 @@ import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -141,7 +142,7 @@ final class Scrutiny {
   }
 
   /** A witness that was down has no late receipt, but its cluster file may tell of a growth. */
-  private void weigh(ShownReceipts shown, Runnable judged) {
+  void weigh(ShownReceipts shown, Runnable judged) {
     List<String> inputs = shown.inputs();
     shown.receipts().forEach(alibi::shown);
     long cluster = folder.promises().cluster();
@@ -156,7 +157,9 @@ final class Scrutiny {
           .ifPresent(name -> stranger = name);
     }
     judge();
-    judged.run();
+    if (Collections.disjoint(shown.receipts(), alibi.lacked(folder.promises(), voters()))) {
+      judged.run();
+    }
   }
 
   void start() {

@@ -1,6 +1,7 @@
 package dev.tern.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +32,22 @@ class SoleMemberTest {
       assertThat(named).contains("b");
       members.stop("a");
       assertThat(members.read("b")).containsExactly("before");
+    }
+  }
+
+  /** A start with a cluster file that lists more members cuts the log, and only then is refused. */
+  @Test
+  void aLogThatWasCutAtDamageBeginsANewHistory() throws IOException {
+    try (var members = new Members(root, Map.of(), "a").found()) {
+      members.save("a", "kept");
+      members.save("a", "damaged");
+      members.losePower();
+      members.damage("a", "damaged");
+      members.describe("a", "b", "c");
+      assertThatThrownBy(() -> members.start("a")).hasMessageContaining("the only member");
+      members.describe("a");
+      members.start("a");
+      assertThat(members.read("a")).containsExactly("kept", ListMachine.BREAK);
     }
   }
 }

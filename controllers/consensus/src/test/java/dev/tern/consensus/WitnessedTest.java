@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.NoteFile;
+import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Pause;
 import dev.tern.node.receipt.Receipt;
+import dev.tern.node.receipt.ShownReceipts;
 import dev.tern.node.receipt.WitnessLinks;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterEach;
@@ -305,5 +308,23 @@ class WitnessedTest {
       answers.add(members.log(name).witnessBarrier());
     }
     assertThat(answers).allMatch(answer -> answer.handle((_, failure) -> failure != null).join());
+  }
+
+  /** A witness that the followers reach long before the leader must keep what refutes them all. */
+  @Test
+  void aFollowerDoesNotCoverAReceiptThatItLacks() throws Exception {
+    found("a", "b", "c");
+    String follower = members.followers().getFirst();
+    var disk = members.part(follower, "folder", DataFolder.class).promises();
+    var lost = Receipt.of(disk.cluster(), follower, false, disk.term(), 1000, 7, 1000);
+    Scrutiny scrutiny = members.part(follower, "scrutiny", Scrutiny.class);
+    var mayGive = new AtomicBoolean();
+    CompletableFuture.runAsync(
+            () ->
+                scrutiny.weigh(
+                    new ShownReceipts(List.of(lost), List.of(), true), () -> mayGive.set(true)),
+            members.part(follower, "loop", Loop.class))
+        .join();
+    assertThat(mayGive).isFalse();
   }
 }

@@ -125,9 +125,10 @@ public abstract class ControllerCommand implements Callable<Integer> {
   abstract static class Lower extends ControllerCommand {
     @Option(
         names = "--data",
+        defaultValue = "${env:STATE_DIRECTORY}",
         paramLabel = "FOLDER",
         description =
-            "Its own folder, for receipts of saved changes. Without it, a restart loses them.")
+            "Its own folder, for receipts of saved changes. The default is the unit's StateDirectory. With neither, a restart loses them.")
     @Nullable Path data;
 
     Lower(Function<ClusterFile, List<Member>> layer) {

@@ -5,8 +5,10 @@ import dev.tern.node.receipt.Receipts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +23,13 @@ public final class Alibi {
     boolean has(Receipt receipt);
   }
 
+  private static final int MOST_UNFOUND = 128;
+
   private final Log log;
   private final Receipts shown = new Receipts();
+
+  /** Kept beside each giver's latest, which another witness may have from after the loss. */
+  private final Set<Receipt> unfound = new LinkedHashSet<>();
 
   /** A committed entry stays, so it is read once. */
   private final Set<Receipt> found = new HashSet<>();
@@ -33,6 +40,9 @@ public final class Alibi {
 
   public void shown(Receipt receipt) {
     shown.add(receipt);
+    if (unfound.size() < MOST_UNFOUND) {
+      unfound.add(receipt);
+    }
   }
 
   /**
@@ -48,7 +58,13 @@ public final class Alibi {
   /** All such receipts. */
   public List<Receipt> lacked(Promises disk, List<String> voters) {
     found.retainAll(shown.all());
-    return lackedOf(shown.all(), disk, voters);
+    List<Receipt> lacked =
+        lackedOf(
+            Stream.concat(shown.all().stream(), unfound.stream()).distinct().toList(),
+            disk,
+            voters);
+    unfound.retainAll(lacked);
+    return lacked;
   }
 
   public List<Receipt> lackedOf(List<Receipt> receipts, Promises disk, List<String> voters) {

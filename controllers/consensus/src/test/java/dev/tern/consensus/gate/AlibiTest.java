@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.receipt.Receipt;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,5 +35,16 @@ class AlibiTest {
     assertThat(alibi.refutation(disk, List.of(voters.split(" "))) != null)
         .as(from)
         .isEqualTo(counts);
+  }
+
+  @Test
+  void aGiversLaterReceiptAtAnotherWitnessHidesNoLostOne() {
+    var alibi = new Alibi(receipt -> receipt.term() == 3);
+    var disk = new Promises(1, 3, "", new LogEnd(3, 9));
+    List<String> voters = List.of("a", "b", "c");
+    var lost = Receipt.of(1, "b", false, 2, 5, 7, 5);
+    alibi.shown(Receipt.of(1, "b", false, 3, 9, 7, 9));
+    alibi.shown(lost);
+    assertThat(alibi.refutation(disk, voters)).isEqualTo(lost);
   }
 }

@@ -39,8 +39,8 @@ public final class WitnessLinks {
     /**
      * Takes one answer.
      *
-     * @param judged to be run, from any thread, once a member that this refutes would give no
-     *     receipt. Until then a new link is given none, since that could cover the evidence
+     * @param judged to be run, from any thread, if the log has all of those entries. Until then a
+     *     new link is asked at each tick, and given no receipt, since that could cover the evidence
      */
     void weigh(ShownReceipts shown, Runnable judged);
   }
@@ -173,6 +173,7 @@ public final class WitnessLinks {
 
   private void tick() {
     give(calls.stream());
+    calls.stream().filter(call -> !call.judged).forEach(Call::ask);
     tickConsultation();
     if (asks) {
       turn = (turn + 1) % calls.size();
