@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only the agent's memory knew the former one.
 
-**Fix.** `OfferedPrefixes` leaves them for the next agent, and keeps them while a port has no rules.
+**Fix.** `GuestNotes` leaves them for the next agent, and keeps them while a port has no rules.
 
 **Cost.** One small file.
 

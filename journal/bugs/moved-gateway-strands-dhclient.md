@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** The agent confirmed the lease, and dhclient sets routes only when its address changes.
 
-**Fix.** A lease's server is its gateway. A renewal that is sent to any other address gets a NAK, so the guest takes the lease afresh. A guest whose renewals all go unanswered until it broadcasts, as while the agent is down, still keeps its old route.
+**Fix.** The agent notes the gateway that each guest was given, also for the next agent. A guest with a former one gets a NAK, and takes its lease afresh. One that migrates before it has asked again is missed.
+The first attempt refused renewals that were sent to the former gateway, but the rules never show the agent those.
 
 **Cost.** When the gateway changes, every guest drops its address for a moment.
 
-**Test.** `DhcpServerTest.aRenewalAtAFormerGatewayIsRefused`.
+**Test.** `DhcpServerTest.aGuestWhoseGatewayHasMovedMustTakeItsLeaseAfresh`.

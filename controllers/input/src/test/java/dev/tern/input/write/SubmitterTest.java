@@ -77,7 +77,7 @@ class SubmitterTest {
               if (method.getName().equals("applyThread")) {
                 return (Executor) Runnable::run;
               }
-              if (method.getName().equals("readBarrier")) {
+              if (method.getName().endsWith("Barrier")) {
                 return CompletableFuture.completedFuture(null);
               }
               var done = (Consumer<Outcome<Result>>) arguments[2];

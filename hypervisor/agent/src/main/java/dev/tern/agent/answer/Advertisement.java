@@ -4,6 +4,8 @@ import dev.tern.openflow.Bits;
 import dev.tern.universal.Lease6;
 import io.netty.buffer.ByteBuf;
 import java.util.Collection;
+import java.util.HexFormat;
+import java.util.Optional;
 
 /** What the router tells the guest with this MAC. */
 record Advertisement(long mac, Lease6 lease, int mtu) {
@@ -25,7 +27,17 @@ record Advertisement(long mac, Lease6 lease, int mtu) {
   private static final int MTU = 0x05_01;
 
   /** A /64, and whether the guest may make its address from it. */
-  record Prefix(long high, boolean slaac) {}
+  record Prefix(long high, boolean slaac) {
+    String word() {
+      return HexFormat.of().toHexDigits(high) + (slaac ? "+" : "");
+    }
+
+    static Optional<Prefix> parse(String word) {
+      return Optional.of(word)
+          .filter(it -> it.matches("\\p{XDigit}{16}[+]?"))
+          .map(it -> new Prefix(HexFormat.fromHexDigitsToLong(it, 0, 16), it.endsWith("+")));
+    }
+  }
 
   /** SLAAC is offered only where it gives the port's address. */
   Prefix prefix() {

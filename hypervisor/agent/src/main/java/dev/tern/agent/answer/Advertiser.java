@@ -2,10 +2,7 @@ package dev.tern.agent.answer;
 
 import dev.tern.agent.answer.Advertisement.Prefix;
 import dev.tern.agent.ovs.TableWatch;
-import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.Match;
-import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
@@ -13,10 +10,8 @@ import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Lease6;
 import dev.tern.universal.Question;
-import dev.tern.universal.Seat;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +19,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Sends the router advertisements that nobody asked for: each minute, and a few soon after a
@@ -41,30 +37,6 @@ final class Advertiser {
 
   private static final int REPEATS = 2;
   private static final int MOST_FORMER = 4;
-
-  /** A port, as the rules know its frames. */
-  private record Guest(long mark, int number, long mac) {
-    static Guest in(Match match) {
-      return new Guest(
-          match.value(InterfaceMap.MARK),
-          (int) match.value(MatchField.IN_PORT),
-          match.value(MatchField.ETH_SRC));
-    }
-
-    String name() {
-      return mark + "/" + number + "/" + mac;
-    }
-
-    /** A tap that has not spoken yet gets nothing, since it would keep that until it is stale. */
-    List<Action> way() {
-      return mark == Seat.UNMARKED
-          ? List.of(Action.output(number))
-          : List.of(
-              Action.set(InterfaceMap.MARK, mark),
-              Action.set(InterfaceMap.ARRIVING, 1),
-              Action.resubmit(InterfaceMap.TO));
-    }
-  }
 
   private record Link(long network, Lease6 lease) {}
 
@@ -104,19 +76,19 @@ final class Advertiser {
   }
 
   private final Outbox out;
-  private final OfferedPrefixes offered;
+  private final GuestNotes offered;
   private final TableWatch watch;
-  private final Map<Guest, Link> links = new HashMap<>();
+  private final Map<GuestId, Link> links = new HashMap<>();
   private final Map<Long, Integer> mtus = new HashMap<>();
-  private final Map<Guest, Told> told = new HashMap<>();
+  private final Map<GuestId, Told> told = new HashMap<>();
 
   /** Those whose rule has gone, until the switch has said if their ports are still here. */
-  private final Map<Guest, Told> lost = new HashMap<>();
+  private final Map<GuestId, Told> lost = new HashMap<>();
 
   private int asking;
 
-  Advertiser(Desk desk, OfferedPrefixes offered) {
-    this.offered = offered;
+  Advertiser(Desk desk, GuestNotes offered) {
+    this.offered = offered.keptBy(desk);
     out = desk.out;
     desk.reads(Question.MTUS, this::mtusAre);
     watch = desk.reads(Lease6.TABLE, this::linksAre);
@@ -139,7 +111,7 @@ final class Advertiser {
   /** Takes a solicited one. Its rule may be gone again before the table is read. */
   void answered(PacketIn asked, Advertisement said, long now) {
     if (!watch.current()) {
-      told.computeIfAbsent(sender(asked), _ -> new Told(said, now)).change(said, now);
+      told.computeIfAbsent(GuestId.of(asked), _ -> new Told(said, now)).change(said, now);
     }
     toldTo(asked).ifPresent(it -> it.leases = false); // It may have booted another system.
   }
@@ -153,13 +125,7 @@ final class Advertiser {
   }
 
   private Optional<Told> toldTo(PacketIn asked) {
-    return Optional.ofNullable(told.get(sender(asked)));
-  }
-
-  private static Guest sender(PacketIn asked) {
-    long mark = asked.fields().value(InterfaceMap.MARK);
-    int number = mark == Seat.UNMARKED ? (int) asked.fields().value(MatchField.IN_PORT) : 0;
-    return new Guest(mark, number, Packet6.in(asked.frame()).from().mac());
+    return Optional.ofNullable(told.get(GuestId.of(asked)));
   }
 
   private void mtusAre(List<EncodedRule> rules, long now) {
@@ -179,14 +145,14 @@ final class Advertiser {
           .ifPresent(
               lease ->
                   links.put(
-                      Guest.in(rule.match()),
+                      GuestId.in(rule.match()),
                       new Link(Question.loadedBy(rule, Question.NETWORK.field()), lease)));
     }
-    List<Guest> gone = told.keySet().stream().filter(guest -> !links.containsKey(guest)).toList();
+    List<GuestId> gone = told.keySet().stream().filter(guest -> !links.containsKey(guest)).toList();
     gone.forEach(guest -> lost.put(guest, told.remove(guest)));
     if (!gone.isEmpty()) {
       // A port may have lost only the MAC of one of its pairs.
-      var served = links.keySet().stream().map(Guest::way).collect(Collectors.toSet());
+      var served = links.keySet().stream().map(GuestId::way).collect(Collectors.toSet());
       lost.keySet().removeIf(guest -> served.contains(guest.way()));
       asking++;
       Messages.dumpFlows(out.bytes(), XID, InterfaceMap.ADMIT);
@@ -199,7 +165,7 @@ final class Advertiser {
     links.forEach(
         (guest, link) -> {
           int mtu = mtus.getOrDefault(link.network, mtus.getOrDefault(0L, Packet6.LEAST_MTU));
-          var next = new Advertisement(guest.mac, link.lease, mtu);
+          var next = new Advertisement(guest.mac(), link.lease, mtu);
           Told before = told.get(guest);
           if (before != null) {
             before.change(next, now);
@@ -212,7 +178,7 @@ final class Advertiser {
   /** A port that is still here has lost IPv6. One that has migrated must keep its router. */
   private void admitted(Reply.Flows part, long now) {
     for (Rule rule : decoded(part.rules())) {
-      Guest guest = Guest.in(rule.match());
+      GuestId guest = GuestId.in(rule.match());
       Told before = lost.remove(guest);
       if (before != null) {
         Advertisement last = before.latest;
@@ -237,12 +203,12 @@ final class Advertiser {
         .limit(MOST_AT_ONCE)
         .toList()
         .forEach(each -> tell(each.getKey(), each.getValue(), now));
-    offered.keep();
   }
 
-  private void tell(Guest guest, Told what, long now) {
+  private void tell(GuestId guest, Told what, long now) {
     if (what.repeats == REPEATS) {
-      offered.of(guest.name()).stream()
+      offered.of(guest).stream()
+          .flatMap(word -> Prefix.parse(word).stream())
           .filter(prefix -> !prefix.equals(what.latest.prefix()))
           .limit(MOST_FORMER - what.former.size())
           .forEach(what.former::add);
@@ -258,12 +224,14 @@ final class Advertiser {
       what.dueAt = now + PERIOD_MILLIS;
     } else {
       told.remove(guest);
-      offered.put(guest.name(), Set.of());
+      offered.put(guest, Set.of());
       return;
     }
-    Set<Prefix> preferred = new HashSet<>(what.former);
-    preferred.add(what.latest.prefix());
-    offered.put(guest.name(), preferred);
+    offered.put(
+        guest,
+        Stream.concat(what.former.stream(), Stream.of(what.latest.prefix()))
+            .map(Prefix::word)
+            .collect(Collectors.toSet()));
   }
 
   private static List<Rule> decoded(List<EncodedRule> rules) {

@@ -4,9 +4,11 @@ import dev.tern.universal.Lease;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.util.NetUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** DHCP, after RFC 2131. A port has just one address, so the server remembers nothing. */
@@ -75,17 +77,34 @@ final class DhcpServer {
 
   private DhcpServer() {}
 
-  static void register(Desk desk) {
+  static void register(Desk desk, GuestNotes notes) {
+    GuestNotes gateways = notes.keptBy(desk);
     desk.answers(
         Question.DHCP,
         (packet, _) -> {
           Lease lease = Lease.decode(packet.note());
-          desk.out.reply(packet, answer(packet.frame(), lease, (int) packet.get(Question.MTU)));
+          GuestId guest = GuestId.of(packet);
+          Set<String> gateway = Set.of(NetUtil.intToIpAddress(lease.gateway()));
+          boolean moved = !gateway.containsAll(gateways.of(guest));
+          desk.out.reply(
+              packet,
+              answer(
+                  packet.frame(),
+                  lease,
+                  (int) packet.get(Question.MTU),
+                  moved,
+                  () -> gateways.put(guest, gateway)));
         });
   }
 
-  /** The frame to send back, if any. A request that is cut short may throw. */
-  static byte @Nullable [] answer(byte[] bytes, Lease lease, int mtu) {
+  /**
+   * The frame to send back, if any. A request that is cut short may throw.
+   *
+   * @param hasFormerGateway if so, the guest's lease is not renewed, since dhclient takes a new
+   *     gateway only with a new lease
+   */
+  static byte @Nullable [] answer(
+      byte[] bytes, Lease lease, int mtu, boolean hasFormerGateway, Runnable granted) {
     ByteBuf frame = Unpooled.wrappedBuffer(bytes);
     int start = Headers.payload(frame) + UDP_BYTES;
     ByteBuf request = frame.slice(start, bytes.length - start);
@@ -98,13 +117,8 @@ final class DhcpServer {
     Map<Integer, ByteBuf> options = options(request.slice().skipBytes(COOKIE + 4));
     int asked = options.getOrDefault(TYPE, Unpooled.EMPTY_BUFFER).getByte(0);
     int has = request.getInt(CLIENT_IP);
-    // A lease's server is its gateway, and dhclient takes a new gateway only with a new lease.
-    int server = frame.getInt(Headers.IP_DESTINATION);
     boolean current =
-        address(options, REQUESTED_IP, has) == lease.ip()
-            && (server == lease.gateway()
-                || server == -1
-                || Headers.mac(frame, 0) == Headers.BROADCAST);
+        address(options, REQUESTED_IP, has) == lease.ip() && (has == 0 || !hasFormerGateway);
     int type =
         switch (asked) {
           case DISCOVER -> OFFER;
@@ -116,6 +130,9 @@ final class DhcpServer {
       return null;
     }
     boolean leases = type != NAK && asked != INFORM;
+    if (leases && type == ACK) {
+      granted.run();
+    }
     ByteBuf reply =
         Unpooled.buffer().writeMedium(ETHERNET_REPLY).writeByte(0).writeBytes(request, XID, 4);
     reply

@@ -62,8 +62,8 @@ public final class Responder implements Runnable {
   /** A desk at which every feature has registered. */
   Desk desk(ByteBuf unsent) {
     var desk = new Desk(unsent);
-    DhcpServer.register(desk);
-    Solicitations.register(desk, new OfferedPrefixes(new Bequest(ovs.ownFile("prefixes"))));
+    DhcpServer.register(desk, new GuestNotes(new Bequest(ovs.ownFile("gateways"))));
+    Solicitations.register(desk, new GuestNotes(new Bequest(ovs.ownFile("prefixes"))));
     PathMtu.register(desk);
     BalancedPackets.register(desk);
     Quotes.register(desk);

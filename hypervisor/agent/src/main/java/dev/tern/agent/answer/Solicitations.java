@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Solicitations {
   private Solicitations() {}
 
-  static void register(Desk desk, OfferedPrefixes offered) {
+  static void register(Desk desk, GuestNotes offered) {
     var advertiser = new Advertiser(desk, offered);
     desk.answers(
         Question.SOLICITED,

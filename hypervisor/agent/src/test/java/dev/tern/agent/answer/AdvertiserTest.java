@@ -42,7 +42,7 @@ class AdvertiserTest {
   @BeforeEach
   void register() {
     desk = new Desk(out);
-    Solicitations.register(desk, new OfferedPrefixes(new Bequest(folder.resolve("prefixes"))));
+    Solicitations.register(desk, new GuestNotes(new Bequest(folder.resolve("prefixes"))));
     mtuIs(1450);
     tableHas(Lease6.TABLE);
   }

@@ -3,10 +3,17 @@ package dev.tern.agent.answer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.services.Mutations;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.PacketIn;
 import dev.tern.universal.Lease;
+import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,9 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.io.TempDir;
 
 class DhcpServerTest {
   private static final int OPTIONS = Headers.IP + Headers.IP_BYTES + 8 + 240;
@@ -46,11 +53,9 @@ class DhcpServerTest {
     String domain = "d".repeat(189);
     var routes = Collections.nCopies(10, new Lease.Route(1, 32, 1));
     var lease = new Lease(2, 24, 1, true, List.of(), routes, "web", domain);
-    assertThat(
-            new String(
-                DhcpServer.answer(discover(), Lease.decode(lease.encode()), 1450), ISO_8859_1))
+    assertThat(new String(answer(discover(), Lease.decode(lease.encode()), 1450), ISO_8859_1))
         .contains("web", domain);
-    assertThat(new String(DhcpServer.answer(discover(), lease, 576), ISO_8859_1))
+    assertThat(new String(answer(discover(), lease, 576), ISO_8859_1))
         .contains("web")
         .hasSizeLessThanOrEqualTo(Headers.IP + 576);
   }
@@ -62,7 +67,7 @@ class DhcpServerTest {
     Set<Integer> given = new HashSet<>();
     for (int i = 0; i < 20_000; i++) {
       try {
-        byte[] reply = DhcpServer.answer(Mutations.of(discover(), random), lease, 1450);
+        byte[] reply = answer(Mutations.of(discover(), random), lease, 1450);
         given.add(reply == null ? 0 : Unpooled.wrappedBuffer(reply).getInt(OPTIONS - 224));
       } catch (IndexOutOfBoundsException | IllegalArgumentException _) {
         given.add(0); // It was cut short.
@@ -75,32 +80,52 @@ class DhcpServerTest {
   void anAnswerIsNoLongerThanTheClientSaysThatItTakes() {
     var routes = Collections.nCopies(20, new Lease.Route(1, 32, 1));
     var lease = new Lease(2, 24, 1, true, List.of(), routes, "h".repeat(63), "d".repeat(52));
-    assertThat(DhcpServer.answer(request(-1, 0, "35010139020240ff"), lease, 1450))
+    assertThat(answer(request(0, "35010139020240ff"), lease, 1450))
         .hasSizeLessThanOrEqualTo(Headers.IP + 576);
   }
 
-  /** Types 5 and 6 are ACK and NAK. */
-  @ParameterizedTest
-  @CsvSource({"1, 5", "-1, 5", "9, 6"})
-  void aRenewalAtAFormerGatewayIsRefused(int server, int type) {
-    var lease = new Lease(2, 24, 1, true, List.of(), List.of(), "", "");
-    byte[] answer = DhcpServer.answer(request(server, 2, "350103ff"), lease, 1450);
-    assertThat(Unpooled.wrappedBuffer(answer).getByte(OPTIONS + 2)).isEqualTo((byte) type);
+  /** Each request meets a new agent. Types 5 and 6 are ACK and NAK. */
+  @Test
+  void aGuestWhoseGatewayHasMovedMustTakeItsLeaseAfresh(@TempDir Path folder) throws IOException {
+    Path notes = folder.resolve("gateways");
+    assertThat(
+            List.of(
+                typeOfAnswer(notes, 1, 2),
+                typeOfAnswer(notes, 9, 2),
+                typeOfAnswer(notes, 9, 2),
+                typeOfAnswer(notes, 9, 0),
+                typeOfAnswer(notes, 9, 2)))
+        .containsExactly("05", "06", "06", "05", "05");
   }
 
-  private static byte[] request(int to, int has, String options) {
+  private static String typeOfAnswer(Path notes, int gateway, int has) throws IOException {
+    ByteBuf out = Unpooled.buffer();
+    var desk = new Desk(out);
+    DhcpServer.register(desk, new GuestNotes(new Bequest(notes)));
+    var lease = new Lease(2, 24, gateway, true, List.of(), List.of(), "", "");
+    Match fields = Match.ANY.with(Question.CODE, Question.DHCP.code()).with(Question.MTU, 1450);
+    desk.handle(new PacketIn(0, request(has, "350103320400000002ff"), fields, lease.encode()), 0);
+    desk.tick(0);
+    return ByteBufUtil.hexDump(out).replaceFirst(".*638253633501(..).*", "$1");
+  }
+
+  private static byte @Nullable [] answer(byte[] request, Lease lease, int mtu) {
+    return DhcpServer.answer(request, lease, mtu, false, () -> {});
+  }
+
+  private static byte[] request(int has, String options) {
     ByteBuf request = Unpooled.buffer().writeZero(8).writeInt(0x0101_0600).writeZero(8);
     request.writeInt(has).writeZero(220).writeInt(0x6382_5363);
-    return Headers.ip(1, 0, to, has, 17, request.writeBytes(HexFormat.of().parseHex(options)));
+    return Headers.ip(1, 0, -1, has, 17, request.writeBytes(HexFormat.of().parseHex(options)));
   }
 
   private static byte[] discover() {
-    return request(-1, 0, "350101ff");
+    return request(0, "350101ff");
   }
 
   private static int offered(int option) {
     var lease = new Lease(2, 24, 1, true, List.of(), List.of(), "web", "shop.internal");
-    ByteBuf offer = Unpooled.wrappedBuffer(DhcpServer.answer(discover(), lease, 1450));
+    ByteBuf offer = Unpooled.wrappedBuffer(answer(discover(), lease, 1450));
 
     Map<Integer, ByteBuf> options = new HashMap<>();
     for (offer.readerIndex(OPTIONS); offer.getByte(offer.readerIndex()) != -1; ) {
