@@ -37,7 +37,7 @@ class RulesVersionTest {
     METADATA_AND_NAMES("b1a67c6b072ee3c4", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "9c169777f5f91cc",
+        "73ce90da4bc6fe39",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -47,21 +47,21 @@ class RulesVersionTest {
         Table.CLAIM,
         Table.ADDRESSES),
 
-    ROUTING("d260c02b3d51d12d", EnumSet.range(Table.ROUTER, Table.ECHO)),
+    ROUTING("8ecab40f5e6c37b0", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("57ebf2544640ee65", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("e27ee6b620793648", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
     SHARED_ADDRESSES("dd22fcb8f6a73a2a", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
         "895cbf57d9b66bcd", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
-    SIZES("ab228d8414bf2b04", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
+    SIZES("46349ac27c335d3c", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
     QUESTIONS("8ee80452511163a2", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "6bc8f0130b7133c1",
+        "f3823b196dfe39d3",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -77,10 +77,10 @@ class RulesVersionTest {
 
     IPV6("a266640d5ce2f50a", EnumSet.range(Table.ADMIT6, Table.TARGET)),
 
-    BALANCERS("98df2bf5a46cfae6", EnumSet.range(Table.PINNED, Table.ONWARD)),
+    BALANCERS("6d07b9e0037fdd70", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("f2487243894a6a40"),
+    CONNECTIONS("c45413b9cac3da7d"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

@@ -1,6 +1,7 @@
 package dev.tern.pipeline;
 
 import static dev.tern.openflow.CtState.NEW;
+import static dev.tern.openflow.CtState.RELATED;
 import static dev.tern.openflow.CtState.REPLY;
 import static dev.tern.openflow.CtState.TRACKED;
 import static dev.tern.openflow.MatchField.IP_DST;
@@ -49,7 +50,7 @@ import java.util.stream.Stream;
  * <p>A connection's mark holds the port's key, and whether the tracker has it back to front. Its
  * label holds the identity of the remote port or of the outside, or 0 if that is not known, or one
  * of the {@link Guesses}, and a note for {@link IcmpErrors}. A connection with another mark counts
- * for nothing.
+ * for nothing. One through a balancer has its listener's mark in place of the key.
  *
  * <p>The user-space tracker holds fragments back, and may hand them out among the packets of any
  * later visit, with that visit's registers. So every visit ends in {@link Table#TRACKED}, which
@@ -67,7 +68,6 @@ final class Connections {
   /** Stands in the label for an address that no port has. */
   private static final long NOBODY = Packets.GATEWAY_MAC | 0x04_0000;
 
-  private static final Slice MARKED_OWNER = MatchField.CT_MARK.slice(0, OWNER.slice().bits());
   static final Slice MARKED_REVERSED = MatchField.CT_MARK.slice(OWNER.slice().bits(), 1);
   static final Action TRACK = Action.track(ZONE.slice(), Table.TRACKED.id());
 
@@ -76,7 +76,8 @@ final class Connections {
    * share its address. Open vSwitch makes a true copy only for a clone that itself names the
    * tracker.
    */
-  static final Action TRACK_FRAGMENT = new Action.Clone(List.of(Register.FRAGMENTED.set(1), TRACK));
+  static final Action TRACK_FRAGMENT =
+      new Action.Clone(List.of(Register.FRAGMENTED.set(1), Register.COUNTED.set(0), TRACK));
 
   private Connections() {}
 
@@ -96,7 +97,7 @@ final class Connections {
                 tracked(0, Match.ANY),
                 tracked(
                     1, translating.and(Register.LEAVING.is(0)), Asking.count(Question.RECEIVED)),
-                Table.CONNECTION.rule(9, DIFFERENT.is(1)),
+                Table.CONNECTION.rule(11, DIFFERENT.is(1)),
                 Table.CONNECTION.rule(8, lateSyn.and(translating), Table.TRANSLATED.call()),
                 Table.CONNECTION.rule(7, NOT_VALID.and(translating)),
                 Table.CONNECTION.rule(6, translating, Table.TRANSLATED.call()),
@@ -106,6 +107,12 @@ final class Connections {
                 Table.CONNECTION.rule(2, NOT_VALID),
                 Table.CONNECTION.rule(1, JUDGED.is(1), Table.PASSED.call()),
                 store(allowed.and(Register.STORE.is(1))),
+                // An error may be about a packet that went astray, so it settles no guess.
+                Table.VERDICT.rule(
+                    6,
+                    Register.STORE.is(1).withCtState(RELATED, 0),
+                    Register.STORE.set(0),
+                    Table.VERDICT.call()),
                 Table.VERDICT.rule(1, allowed.with(Fragment.YES), rejoin()),
                 Table.VERDICT.rule(allowed, Table.NOTE.call(), Table.PASSED.call())));
     for (int inbound = 0; inbound <= 1; inbound++) {
@@ -305,11 +312,12 @@ final class Connections {
     return List.of(
         Table.RECALL.rule(
             VALID,
+            Table.MARKED.call(),
             Register.PROTOCOL.copyFrom(MatchField.CT_NW_PROTO),
             LEFT.set(0),
             RIGHT.set(0),
             LEFT.copyFrom(OWNER),
-            RIGHT.copyFrom(MARKED_OWNER),
+            RIGHT.copyFrom(Tracking.MARKED_OWNER),
             Table.COMPARE.call(),
             UNKNOWN.copyFrom(DIFFERENT),
             Register.GROUP.set(0),

@@ -35,15 +35,15 @@ final class FirstFragments {
   private FirstFragments() {}
 
   static List<Rule> base() {
-    return Stream.concat(carryingTheClaim().stream(), toldByPorts().stream()).toList();
+    return Stream.concat(carryingTheClaim().stream(), pickedUp().stream()).toList();
   }
 
   /**
    * TCP fragments have just made a new entry that names their sender as the opener. If the first is
-   * like a server's, and allowed as a reply at both ends, copies turn the entry round. The tracker
-   * acts on them only once the first's has come. Otherwise they expire, once for a connection.
+   * no SYN, and allowed as a reply at both ends, copies make the entry contested. The tracker acts
+   * on them only once the first's has come. Otherwise they expire, once for a connection.
    */
-  private static List<Rule> toldByPorts() {
+  private static List<Rule> pickedUp() {
     Match learnt =
         Tracking.VALID
             .and(Register.JUDGED.is(1))
@@ -54,17 +54,19 @@ final class FirstFragments {
             .and(Register.UNKNOWN.is(1))
             .and(Register.STORE.is(1));
     Match first =
-        learnt
-            .with(Fragment.NOT_LATER)
-            .with(EITHER, 1)
-            .with(MatchField.IP_PROTO, Packets.TCP)
-            .with(MatchField.CT_NW_PROTO, Packets.TCP);
-    Action turn = Tracking.note(Connections.MARKED_REVERSED);
+        learnt.with(Fragment.NOT_LATER).with(EITHER, 1).with(MatchField.IP_PROTO, Packets.TCP);
+    Action turn =
+        Tracking.byCopy(
+            Action.commit(
+                Register.ZONE.slice(),
+                Action.Ct.NO_TABLE,
+                Action.set(Connections.MARKED_REVERSED, 1),
+                Action.set(Tracking.LABEL, Guesses.CONTESTED)));
     return List.of(
         Table.CONNECTION.rule(2, learnt.with(Fragment.LATER), turn, Table.PASSED.call()),
         Table.CONNECTION.rule(
             2,
-            Packets.likeAServers(first, MatchField.CT_TP_SRC, MatchField.CT_TP_DST),
+            Packets.inTheMiddle(first),
             Register.INGRESS.set(0),
             Table.JUDGE.call(),
             Table.TURN.call(),

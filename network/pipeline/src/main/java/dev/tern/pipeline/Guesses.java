@@ -10,6 +10,7 @@ import static dev.tern.pipeline.core.Tracking.LABEL;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
+import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -25,13 +26,14 @@ import java.util.stream.Stream;
  * Connections that a port has only sent on. Its switch cannot know that it opened them: it may have
  * forgotten the other end's first packet. The first answer settles that, unless the other end has
  * only a guess too. Then each has sent before it heard, and either may be the opener. So the
- * connection is contested, and needs the rules for both parts: revoking either stops it.
+ * connection is contested, and needs the rules for both parts: revoking either stops it. So is TCP
+ * that neither end has seen opened, if both parts are allowed.
  */
 final class Guesses {
   /** What the label has for an identity, if the port's groups allowed its packet in both parts. */
   static final long TWO_WAY = Packets.GATEWAY_MAC | 0x03_0000;
 
-  private static final long CONTESTED = TWO_WAY + 1;
+  static final long CONTESTED = TWO_WAY + 1;
 
   /** Above the rules of {@link Roles} for an entry that is not a guess. */
   private static final int PRIORITY = 8;
@@ -52,9 +54,27 @@ final class Guesses {
     var rules =
         new ArrayList<>(
             List.of(
+                // The guess that fragments make of TCP is never that of a new connection.
+                Table.VERDICT.rule(
+                    4,
+                    INBOUND
+                        .is(0)
+                        .and(IDENTITY.is(0))
+                        .and(STORE.is(1))
+                        .and(Register.PROTOCOL.is(Packets.TCP))
+                        .and(Packets.IP)
+                        .with(Fragment.YES),
+                    IDENTITY.set(TWO_WAY),
+                    Table.VERDICT.call()),
                 Table.REMOTE.rule(1, Match.ANY.with(LABEL, TWO_WAY)),
                 Table.REMOTE.rule(1, Match.ANY.with(LABEL, CONTESTED)),
                 Table.ROLE.rule(PRIORITY, unvouched.with(LABEL, TWO_WAY), contest),
+                Table.ROLE.rule(
+                    PRIORITY,
+                    Packets.inTheMiddle(in.and(Packets.WHOLE_TCP))
+                        .and(Register.ONLY_REPLY.is(1))
+                        .with(LABEL, TWO_WAY),
+                    contest),
                 // A guess that fragments made does not say which parts were allowed.
                 Table.ROLE.rule(
                     PRIORITY, unvouched.with(LABEL, 0).and(outside).and(whole), contest),
@@ -72,7 +92,7 @@ final class Guesses {
                 Table.ROLE.rule(
                     PRIORITY,
                     guess.and(INBOUND.is(0)).with(LABEL, CONTESTED),
-                    inBothParts(both, orSwapped)),
+                    inBothParts(both, orSwapped, Register.SURE.set(1))),
                 Table.PEERS.rule(1, Match.ANY.with(MatchField.ETH_DST, Packets.EXIT_MAC))));
     // A gateway has no rules to lose, and only repeats what it has heard.
     Stream.concat(Stream.of(outside), FirstFragments.MAY_REPLY.stream())

@@ -90,6 +90,7 @@ record LoadBalancerRecipe(LoadBalancer balancer) implements Recipe {
             .reduce(0L, Math::max);
     return (int) mostOnOneSwitch
         * (1
+            + 2 * families()
             + (balancer.check() == null ? 0 : HealthChecks.PER_MEMBER)
             + 2 * families() * balancer.listeners().size());
   }

@@ -21,6 +21,7 @@ import dev.tern.model.Port;
 import dev.tern.model.Subnet;
 import dev.tern.node.Wire;
 import dev.tern.openflow.Action;
+import dev.tern.openflow.CtState;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -29,6 +30,7 @@ import dev.tern.pipeline.core.Aliases;
 import dev.tern.pipeline.core.Asking;
 import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.VouchedRole;
@@ -92,7 +94,13 @@ final class PublicPrefixes {
                 hop(IPV6_DST),
                 VouchedRole.EITHER.make(),
                 find));
-    return Stream.of(ways, tracking(), formerOwners(), neighbours(), Connections.countingPrefixes())
+    return Stream.of(
+            ways,
+            tracking(),
+            formerOwners(),
+            behindAppliances(),
+            neighbours(),
+            Connections.countingPrefixes())
         .flatMap(List::stream)
         .toList();
   }
@@ -101,7 +109,7 @@ final class PublicPrefixes {
     var rules =
         new ArrayList<>(
             List.of(
-                Table.TRANSLATE.rule(OUT, commit(NOTE_OPENING, NOTE_SENDER)),
+                Table.TRANSLATE.rule(OUT, commit(NOTE_OPENING)),
                 Table.TRANSLATE.rule(
                     1, OUT.and(VouchedRole.REPLY.made()), commit(NOTE_OUTSIDE_OPENER, NOTE_SENDER)),
                 Table.TRANSLATE.rule(IN, commit()),
@@ -113,14 +121,36 @@ final class PublicPrefixes {
     return rules;
   }
 
-  /** An entry vouches for nothing once its address has passed to another port. */
+  /**
+   * An entry counts for nothing once its address has passed to another port. So its label is
+   * written only after it has been compared, by a copy, or for a reply that the port's own switch
+   * vouches for. A packet that may open a connection starts a former owner's entry afresh.
+   */
   private static List<Rule> formerOwners() {
     int priority = 5;
-    Match unchecked = IN.and(Register.SURE.is(0));
-    Match stale = IN.and(Register.SURE.is(1)).and(Register.DIFFERENT.is(1));
+    Match unchecked = IP6.and(Register.SURE.is(0)).withCtState(CtState.TRACKED, 0);
+    Match unowned = unchecked.with(Tracking.LABEL, 0);
+    Match stale = IP6.and(Register.SURE.is(1)).and(Register.DIFFERENT.is(1));
+    Match opens = VouchedRole.mayOpen().withCtState(0, CtState.RELATED);
     Action[] again = {Register.SURE.set(1), Table.TRANSLATED.call()};
+    Action same = Register.DIFFERENT.set(0);
+    Action either = VouchedRole.EITHER.make();
+    Action own = Tracking.note(NOTE_SENDER);
+    Action renew =
+        Tracking.byCopy(
+            new Action.Ct(
+                /* commit= */ true,
+                /* force= */ true,
+                Register.ZONE.slice(),
+                0,
+                Action.Ct.NO_TABLE,
+                List.of(Action.set(MatchField.CT_MARK, 0), NOTE_OPENING, NOTE_SENDER)));
     return List.of(
-        Table.TRANSLATED.rule(priority + 1, unchecked.with(Tracking.LABEL, 0), again),
+        Table.TRANSLATED.rule(priority + 2, unowned.and(opens), List.of(own), again),
+        Table.TRANSLATED.rule(priority + 1, unowned, again),
+        // An appliance may send one about another's flow.
+        Table.TRANSLATED.rule(
+            priority + 2, unchecked.and(OUT).withCtState(CtState.RELATED, 0), again),
         Table.TRANSLATED.rule(
             priority,
             unchecked,
@@ -130,11 +160,43 @@ final class PublicPrefixes {
                 Table.COMPARE.call()),
             again),
         Table.TRANSLATED.rule(
-            priority,
-            stale.and(VouchedRole.mayOpen()),
-            VouchedRole.EITHER.make(),
-            Table.INWARD.call()),
-        Table.TRANSLATED.rule(priority, stale.and(VouchedRole.onlyReplies())));
+            priority + 2,
+            stale.and(opens).and(OUT),
+            List.of(renew, same, either, Register.NOTED.set(1)),
+            again),
+        Table.TRANSLATED.rule(
+            priority + 2, stale.and(opens).and(IN), renew, either, Table.INWARD.call()),
+        Table.TRANSLATED.rule(
+            priority + 1, stale.and(VouchedRole.mayOpen()).and(IN), either, Table.INWARD.call()),
+        Table.TRANSLATED.rule(priority, stale));
+  }
+
+  /** An address that no port has belongs to the next hop of its static route, if it has one. */
+  private static List<Rule> behindAppliances() {
+    Match looking = Register.LOOKING.is(1);
+    Match nobody = IDENTITY.is(Packets.GATEWAY_MAC).and(Register.FORWARDED.is(0));
+    Match routed = IP6.and(Register.FORWARDED.is(1));
+    Action[] admit = {Register.ALLOWED.set(1), Register.NETWORK.set(0), Table.ROUTE.call()};
+    return List.of(
+        Table.HOP.rule(2, looking, Table.NEXT_HOP.call()),
+        Table.GATEWAY.rule(2, looking),
+        Table.TRANSLATE.rule(5, IN.and(nobody), byRoute(IPV6_DST), Table.TRANSLATE.call()),
+        Table.TRANSLATE.rule(5, OUT.and(nobody), byRoute(IPV6_SRC), Table.TRANSLATE.call()),
+        Table.BEHIND.rule(0, LinkMessages.NEIGHBOUR_SOLICITATION.and(nobody), byRoute(ND_TARGET)),
+        Table.SOURCE.rule(2, routed.and(Register.NETWORK.is(0)), admit),
+        Table.SOURCE.rule(3, routed.withCtState(CtState.RELATED, 0), admit));
+  }
+
+  /** Loads the identity of the port to which the router would send a packet for the address. */
+  private static List<Action> byRoute(MatchField address) {
+    return Steps.keeping(
+        List.of(
+            Register.FORWARDED.set(1),
+            Action.move(address, IPV6_DST),
+            Register.LOOKING.set(1),
+            Table.ROUTE.call(),
+            Register.LOOKING.set(0)),
+        IPV6_DST.all());
   }
 
   /** An outside MAC ends in its IPv4 address, by which {@link Table#OUTSIDE} finds its router. */
@@ -168,6 +230,7 @@ final class PublicPrefixes {
             List.of(new Action.Push(mark), new Action.Push(IDENTITY.slice())),
             lookingUp(
                 ND_TARGET,
+                Table.BEHIND.call(),
                 Register.RIGHT.copyFrom(IDENTITY),
                 new Action.Pop(IDENTITY.slice()),
                 new Action.Pop(mark),

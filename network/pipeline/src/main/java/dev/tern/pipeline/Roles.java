@@ -46,9 +46,8 @@ final class Roles {
   private static final Match WE_OPENED = UNKNOWN.is(0).and(INGRESS.is(0));
   private static final Match THEY_OPENED = UNKNOWN.is(0).and(INGRESS.is(1));
 
-  private static final Match LIKE_A_SERVERS =
-      Packets.likeAServers(Packets.WHOLE_TCP, MatchField.TCP_SRC, MatchField.TCP_DST)
-          .and(Register.FRAGMENTED.is(0));
+  private static final Match PICKED_UP =
+      Packets.inTheMiddle(Packets.WHOLE_TCP).and(Register.FRAGMENTED.is(0));
 
   private static final Action JUDGE = Table.JUDGE.call();
   private static final Action VERDICT = Table.VERDICT.call();
@@ -88,7 +87,14 @@ final class Roles {
         Table.ROLE.rule(
             5, ours.and(VouchedRole.REPLY.made()).with(IN_TRANSIT, 1), accept, JUDGE, VERDICT),
         bothWays(5, unknown.and(VouchedRole.REPLY.made()).and(Register.FRAGMENTED.is(1)), 0),
-        bothWays(5, unknown.and(VouchedRole.EITHER.made()).and(LIKE_A_SERVERS), 1),
+        bothWays(5, unknown.and(VouchedRole.EITHER.made()).and(PICKED_UP), 1),
+        Table.DOUBT.rule(
+            6,
+            in.and(ALLOWED.is(1)).and(ALLOWED_AS_REPLY.is(1)).and(STORE.is(1)),
+            INGRESS.set(0),
+            JUDGE,
+            IDENTITY.set(Guesses.CONTESTED),
+            VERDICT),
         Table.DOUBT.rule(
             5, in.and(ALLOWED.is(1)).and(ALLOWED_AS_REPLY.is(1)), INGRESS.set(0), JUDGE, VERDICT),
         Table.DOUBT.rule(
@@ -181,11 +187,33 @@ final class Roles {
     Action[] asOpeners = {INGRESS.set(0), opener, JUDGE, ifUnknown, asGuess, VERDICT};
     Match leaving = Match.ANY.with(MatchField.ETH_DST, Packets.EXIT_MAC);
     Action mark = Action.move(ALLOWED.slice(), BOTH_PARTS);
+    Match toAnother = INGRESS.is(1).and(Tracking.DIRECT);
+    List<Action> findHeir =
+        List.of(
+            Register.LEFT.set(0),
+            Register.RIGHT.set(0),
+            Register.LEFT.copyFrom(Register.MAC),
+            Register.RIGHT.copyFrom(MatchField.ETH_DST),
+            Register.DIFFERENT.set(0),
+            Table.COMPARE.call(),
+            Table.HEIR.call());
+    List<Action> inBothParts =
+        List.of(
+            INGRESS.set(1),
+            SUPPOSING.set(1),
+            JUDGE,
+            ALLOWED_AS_REPLY.copyFrom(ALLOWED),
+            SUPPOSING.set(0),
+            INGRESS.set(0),
+            JUDGE,
+            ifUnknown,
+            asGuess,
+            Table.DOUBT.call());
     return List.of(
         // Reading the client's port would cost a cache miss for each, so only rules for all count.
         Table.ROLE.rule(
             6,
-            theirs.and(leaving),
+            theirs.and(leaving).and(Register.DIFFERENT.is(0)),
             INGRESS.set(0),
             SUPPOSING.set(1),
             Register.SERVICE_PORT.set(0),
@@ -203,8 +231,13 @@ final class Roles {
             JUDGE,
             OR_SWAPPED,
             VERDICT),
-        // The opener's address leads to another port now, to which this switch vouches for nothing.
-        Table.ROLE.rule(4, theirs, JUDGE, VERDICT),
+        // It goes to another than the opener, so this switch vouches for nothing. An appliance may
+        // be
+        // on the way back, but the address's heir has called nobody.
+        Table.ROLE.rule(4, theirs, findHeir),
+        Table.HEIR.rule(2, INGRESS.is(1), JUDGE, VERDICT),
+        Table.HEIR.rule(3, toAnother.and(Register.DIFFERENT.is(0)), inBothParts),
+        Table.HEIR.rule(4, toAnother.and(leaving), inBothParts),
         // An appliance passes on to one port what it had from another, and will hear from both.
         // This packet claims nothing, so if the entry is backwards, the answer to it says so.
         Table.ROLE.rule(
@@ -219,13 +252,7 @@ final class Roles {
         Table.ROLE.rule(
             4,
             sure.and(Register.DIFFERENT.is(1)).and(Register.FORWARDED.is(0)).with(IN_TRANSIT, 0),
-            Register.LEFT.set(0),
-            Register.RIGHT.set(0),
-            Register.LEFT.copyFrom(Register.MAC),
-            Register.RIGHT.copyFrom(MatchField.ETH_DST),
-            Register.DIFFERENT.set(0),
-            Table.COMPARE.call(),
-            Table.HEIR.call(),
+            findHeir,
             opener,
             JUDGE,
             VERDICT),
@@ -245,18 +272,7 @@ final class Roles {
         Table.ROLE.rule(
             1, filtered.with(Fragment.FIRST), afterTrial(FirstFragments.NOTE_TRIAL, asOpeners)),
         Table.ROLE.rule(1, filtered.with(Fragment.LATER), asOpeners),
-        Table.ROLE.rule(
-            out,
-            INGRESS.set(1),
-            SUPPOSING.set(1),
-            JUDGE,
-            ALLOWED_AS_REPLY.copyFrom(ALLOWED),
-            SUPPOSING.set(0),
-            INGRESS.set(0),
-            JUDGE,
-            ifUnknown,
-            asGuess,
-            Table.DOUBT.call()),
+        Table.ROLE.rule(0, out, inBothParts),
         Table.DOUBT.rule(2, ALLOWED_AS_REPLY.is(0), opener, VERDICT),
         Table.DOUBT.rule(1, ALLOWED.is(0), VouchedRole.UNPROVEN_REPLY.make(), Table.PASSED.call()),
         Table.DOUBT.rule(Match.ANY, IDENTITY.set(Guesses.TWO_WAY), VERDICT));

@@ -41,6 +41,12 @@ final class Sizes {
             new Rule(Table.SIZE.id(), 0, Match.ANY, measure(Network.DEFAULT_MTU)),
             Table.SIZED.rule(
                 1, tooLarge.and(Register.LEAVING.is(0)), Asking.ask(Question.TOO_LARGE)),
+            // Open vSwitch counts it for the rules that a small one would meet, up to the tracker.
+            Table.SIZED.rule(
+                2,
+                tooLarge.and(Register.LEAVING.is(0)).and(IP).with(Fragment.YES),
+                List.of(Register.COUNTED.set(1)),
+                Asking.ask(Question.TOO_LARGE)),
             // What is for another address of this gateway never meets the external network's limit.
             Table.UPLINK.rule(2, tooLarge, Asking.ask(Question.TOO_LARGE)),
             Table.SIZED.rule(

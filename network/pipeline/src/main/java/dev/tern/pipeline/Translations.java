@@ -52,6 +52,9 @@ final class Translations {
   /** Another guest's reply has come in, so the tracker's direction does not show the opener. */
   private static final Slice ANSWERED = MatchField.CT_MARK.slice(4, 1);
 
+  /** The entry began in the middle of a TCP connection that the guest's switch did not know. */
+  private static final Slice PICKED_UP = MatchField.CT_MARK.slice(5, 1);
+
   private static final Match IN = IP.and(LEAVING.is(0));
   private static final Match OUT = IP.and(LEAVING.is(1));
   static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
@@ -103,10 +106,11 @@ final class Translations {
                 // flow.
                 Table.SOURCE.rule(1, IP.withCtState(CtState.RELATED, 0), admit)));
     rules.addAll(firstAnswers());
+    rules.addAll(pickedUp());
     rules.addAll(turnedRound(opener.with(OPENED_OUTSIDE, 1)));
     rules.addAll(betweenGuests());
     rules.addAll(reopening());
-    return Stream.of(Twins.AT_A_GATEWAY.both(rules), sourceNat(), renumbering())
+    return Stream.of(Twins.AT_A_GATEWAY.both(rules), sourceNat(), renumbering(), lateSyns())
         .flatMap(List::stream)
         .toList();
   }
@@ -157,6 +161,41 @@ final class Translations {
         noting(whole.and(opener), note(OPENED_INSIDE)),
         noting(fragment, Tracking.noteByFragment(Action.set(OPENED_INSIDE, 1))),
         noting(Twins.twin(fragment), note(OPENED_INSIDE)));
+  }
+
+  /**
+   * The tracker's direction then says nothing, so what comes back needs the rules for both parts.
+   */
+  private static List<Rule> pickedUp() {
+    return List.of(
+        Table.TRANSLATED.rule(
+            REFUSAL_PRIORITY,
+            Packets.inTheMiddle(OUT.and(Packets.WHOLE_TCP))
+                .and(VouchedRole.EITHER.made())
+                .and(Register.NOTED.is(0))
+                .withCtState(CtState.NEW, CtState.REPLY),
+            note(PICKED_UP),
+            Register.NOTED.set(1),
+            Table.TRANSLATED.call()),
+        Table.TRANSLATED.rule(
+            2,
+            IN.and(VouchedRole.mayOpen()).with(PICKED_UP, 1).with(OPENED_INSIDE, 0),
+            VouchedRole.EITHER.make(),
+            Register.ONLY_REPLY.set(1),
+            Table.INWARD.call()));
+  }
+
+  /**
+   * The kernel translates no SYN that it calls invalid, as when the entry has the server for its
+   * opener. A floating IP needs no tracker for that.
+   */
+  private static List<Rule> lateSyns() {
+    Match late = Tracking.NOT_VALID.and(Packets.TCP_SYN).and(Register.TRANSLATING.is(1));
+    Action goOn = Table.TRANSLATED.call();
+    return List.of(
+        Table.CONNECTION.rule(10, late.and(Register.TALLIES.is(0)), goOn),
+        Table.CONNECTION.rule(9, late.and(OUT), Register.TALLIES.copyTo(MatchField.IP_SRC), goOn),
+        Table.CONNECTION.rule(9, late.and(IN), Register.TALLIES.copyTo(MatchField.IP_DST), goOn));
   }
 
   private static Rule noting(Match match, Action note) {
@@ -261,7 +300,7 @@ final class Translations {
             REFUSAL_PRIORITY + 1, shutOut.with(Fragment.YES).withCtState(0, CtState.RELATED), ask),
         Asking.resume(Question.PING_ID, OUT, Register.RENUMBERED.set(1), Table.DEPART.call()),
         Table.SIZED.rule(
-            2,
+            3,
             IN.and(Register.TRANSLATING.is(1)).with(RENUMBERED, 1),
             Asking.ask(Question.PING_ID)),
         Asking.resume(Question.PING_ID, IN, Table.SIZED.call()));
@@ -299,7 +338,11 @@ final class Translations {
             3,
             OUT.and(zone).and(VouchedRole.REPLY.made()),
             commit(new Action.Nat(/* source= */ true, outside), NOTE_OUTSIDE_OPENER)),
-        Table.TRANSLATE.rule(1, IN.and(zone), commit(new Action.Nat(/* source= */ false, inside))),
+        Table.TRANSLATE.rule(
+            1,
+            IN.and(zone),
+            Register.TALLIES.set(Packets.unsigned(inside)),
+            commit(new Action.Nat(/* source= */ false, inside))),
         Table.INWARD.rule(
             IP.and(zone).with(MatchField.IP_DST, Packets.unsigned(inside)),
             lookingUp(MatchField.IP_SRC, Table.SOURCE.call())));

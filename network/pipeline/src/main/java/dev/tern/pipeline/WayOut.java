@@ -155,6 +155,7 @@ final class WayOut {
                 Register.choose(router, at),
                 Register.beginTranslating(/* leaving= */ true),
                 Register.LABEL_MARK.set(Seat.mark(outlet.label())),
+                Register.TALLIES.set(0),
                 Table.FLOATING.call(),
                 Table.DEPART.call())));
   }
@@ -168,6 +169,7 @@ final class WayOut {
             own.and(Register.LABEL_MARK.is(Seat.mark(outlet.label()))),
             Register.beginTranslating(/* leaving= */ false),
             Register.QUESTION.set(0),
+            Register.TALLIES.set(0),
             Table.TRANSLATE.call()));
     rules.add(
         onLink(0, router.key(), Objects.requireNonNullElse(outlet.firstRange(), outlet.cidr())));
@@ -185,7 +187,8 @@ final class WayOut {
             IP.and(Register.LABEL_MARK.is(Seat.mark(outlet.label())))
                 .with(Packets.SOURCE_NETWORK, subnet.network())
                 .with(MatchField.IP_SRC, unsigned(ip)),
-            Register.choose(floating, at)));
+            Register.choose(floating, at),
+            Register.TALLIES.set(unsigned(outlet.ip()))));
     rules.addAll(Translations.floating(zone(at), outlet.ip(), ip));
     return rules;
   }

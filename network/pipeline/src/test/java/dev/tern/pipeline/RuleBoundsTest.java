@@ -80,7 +80,7 @@ class RuleBoundsTest {
           .forEach(rule -> rule.appendTo(text));
     }
     assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
-        .isEqualTo("29d123e911c2adf4");
+        .isEqualTo("274826cff795c46f");
   }
 
   /** Stored logs were accepted and refused by these figures. */

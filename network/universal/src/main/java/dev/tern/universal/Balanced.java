@@ -36,6 +36,9 @@ public final class Balanced {
   /** Each value costs a switch one cache miss for each client. */
   public static final Slice CLIENT_PORT = MatchField.XREG7.slice(32, 8);
 
+  /** The client's port and the server's, as they were read. */
+  public static final Slice PORTS = MatchField.REG8.all();
+
   /** Linux connects from even ports. */
   public static final int FIRST_PORT_BIT = 1;
 

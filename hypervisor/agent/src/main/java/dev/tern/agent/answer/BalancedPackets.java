@@ -45,6 +45,8 @@ final class BalancedPackets {
     Action[] found = {
       Action.set(Balanced.PROTOCOL, flow.protocol()),
       Action.set(Balanced.SERVICE, flow.port(server)),
+      Action.set(
+          Balanced.PORTS, (long) flow.port(server.other()) << Short.SIZE | flow.port(server)),
       Action.set(Balanced.CLIENT_ADDRESS, client.getUnsignedInt(client.capacity() - Integer.BYTES)),
       Action.set(Balanced.CLIENT_PORT, portBits % (1 << Balanced.CLIENT_PORT.bits()))
     };

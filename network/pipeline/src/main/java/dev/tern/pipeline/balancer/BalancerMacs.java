@@ -39,7 +39,9 @@ final class BalancerMacs {
   private static final Slice PREFIX = ETH_SRC.slice(33, 15);
   private static final Slice ABOVE_NETWORK = ETH_SRC.slice(Packets.NETWORK_BITS, 24);
 
-  /** The pin of the member that answers. A request has none. */
+  /**
+   * The pin of the member that answers. A request has the member's place, and no {@link #PINNED}.
+   */
   static final Slice ANSWERED_BY = ETH_SRC.slice(Packets.NETWORK_BITS, PIN_BITS);
 
   static final Slice HAIRPIN = ETH_SRC.slice(31, 1);

@@ -4,8 +4,9 @@ import dev.tern.model.IpAddress;
 import dev.tern.model.LoadBalancer;
 import dev.tern.model.Port;
 import dev.tern.openflow.Rule;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +22,12 @@ public final class Balancing {
 
   public static List<Rule> base() {
     return Stream.of(
-            BalancerMacs.base(), Pins.base(), Draws.base(), Rewrites.base(), MemberSide.base())
+            BalancerMacs.base(),
+            Pins.base(),
+            Draws.base(),
+            Rewrites.base(),
+            MemberSide.base(),
+            ListenerMarks.base())
         .flatMap(List::stream)
         .toList();
   }
@@ -35,12 +41,14 @@ public final class Balancing {
   /** For the switch of one of the member's seats. */
   public static List<Rule> wayBack(
       LoadBalancer balancer, LoadBalancer.Member member, Port.Binding seat) {
-    var rules = new ArrayList<>(List.of(MemberSide.tracking(member, seat)));
+    Set<Rule> rules = new LinkedHashSet<>();
     for (IpAddress address : balancer.address().addresses()) {
-      balancer
-          .listeners()
-          .forEach(each -> rules.addAll(MemberSide.serving(member, seat, each, address)));
+      rules.add(ListenerMarks.ofFragments(balancer, member, seat, address));
+      for (LoadBalancer.Listener listener : balancer.listeners()) {
+        rules.add(MemberSide.tracking(member, seat, listener, address));
+        rules.addAll(MemberSide.serving(balancer, member, seat, listener, address));
+      }
     }
-    return rules;
+    return List.copyOf(rules);
   }
 }

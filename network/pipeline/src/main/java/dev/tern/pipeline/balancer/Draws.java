@@ -115,7 +115,7 @@ final class Draws {
                 0,
                 drawn.contains(member) ? slot : slot.with(EVEN_IF_DOWN, 1),
                 Carrier.loadServer(own),
-                Register.RIGHT.set(member.end().port()),
+                Rewrites.choose(member),
                 Action.set(MatchField.ETH_DST, member.end().mac())));
       }
     }

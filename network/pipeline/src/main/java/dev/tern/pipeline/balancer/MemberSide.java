@@ -11,11 +11,11 @@ import static dev.tern.pipeline.core.Register.INGRESS;
 import static dev.tern.pipeline.core.Register.MAYBE_BALANCED;
 
 import dev.tern.model.IpAddress;
+import dev.tern.model.LoadBalancer;
 import dev.tern.model.LoadBalancer.Listener;
 import dev.tern.model.LoadBalancer.Member;
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
-import dev.tern.openflow.Bits;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
@@ -33,8 +33,8 @@ import java.util.stream.Stream;
 
 /**
  * A member's switch. It filters a balanced connection like a direct one, and remembers by one bit
- * of the label that the answers go back through the balancer. A target port serves one listener, so
- * that says through which.
+ * of the label that the answers go back through the balancer. A target port serves one listener at
+ * a time, and {@link ListenerMarks} tell whether the client called that one.
  *
  * <p>A switch that has forgotten sends an answer both ways. Nobody vouches for it, so only the end
  * that remembers the connection takes it.
@@ -51,12 +51,6 @@ final class MemberSide {
         .toList();
   }
 
-  private static Match labelled(long balanced) {
-    int place = Tracking.BALANCED.offset() - Long.SIZE;
-    return Match.ANY.with(
-        MatchField.CT_LABEL, new Bits(balanced << place, 0), new Bits(1L << place, 0));
-  }
-
   /** A sender's switch that lags may still choose a port that is no member any more. */
   private static List<Rule> arrivals() {
     Action network = Register.NETWORK.copyFrom(Packets.SOURCE_NETWORK);
@@ -65,10 +59,8 @@ final class MemberSide {
         new ArrayList<>(
             List.of(
                 Table.ARRIVE.rule(3, BalancerMacs.ANSWER, network, filter),
-                Table.ARRIVE.rule(3, REQUEST, network, BALANCED.set(1), filter),
-                Table.SERVED.rule(
-                    INBOUND.is(1), Register.PIN.set(0), Register.TALLIES.set(0), filter),
-                Table.SERVED.rule(INBOUND.is(0), Table.TAG.call(), Table.WRITE_FLOW.call()),
+                Table.ARRIVE.rule(
+                    3, REQUEST, network, BALANCED.set(1), Table.CALLED.call(), filter),
                 Tracking.ofFragments(2, BalancerMacs.TAGGED),
                 Tracking.ofFragments(3, TO_A_BALANCER)));
     for (Carrier each : Carrier.ALL) {
@@ -85,48 +77,39 @@ final class MemberSide {
   }
 
   private static List<Rule> remembering() {
-    Match answer = THEY_OPENED.and(INBOUND.is(0)).and(labelled(1));
+    Match answer = THEY_OPENED.and(INBOUND.is(0)).and(Tracking.THROUGH_A_BALANCER);
     Match toItself = TO_A_BALANCER.and(INBOUND.is(0)).and(INGRESS.is(1));
     Action allow = Register.ALLOWED.set(1);
-    var rules =
-        new ArrayList<>(
-            List.of(
-                Table.PASSED.rule(
-                    4, answer.and(BALANCED.is(0)), BALANCED.set(1), Table.PASSED.call()),
-                // A member that has drawn itself needs no ingress rule. Its answer reaches only
-                // itself.
-                Table.GROUPS.rule(1, toItself, allow),
-                Table.PASSED.rule(
-                    2,
-                    TO_A_BALANCER
-                        .and(VouchedRole.onlyReplies())
-                        .and(BALANCED.is(0))
-                        .and(MAYBE_BALANCED.is(0))),
-                Table.PASSED.rule(
-                    2,
-                    toItself.and(VouchedRole.mayOpen()),
-                    VouchedRole.UNPROVEN_REPLY.make(),
-                    Table.PASSED.call()),
-                Table.GROUPS.rule(
-                    1,
-                    REQUEST.with(BalancerMacs.HAIRPIN, 1).and(INBOUND.is(1)).and(INGRESS.is(1)),
-                    allow)));
-    // One socket may call the member directly and through the balancer in turn.
-    for (int now = 0; now <= 1; now++) {
-      rules.add(
-          Table.VERDICT.rule(
-              5,
-              THEY_OPENED
-                  .withCtState(0, RELATED)
-                  .and(INBOUND.is(1))
-                  .and(Register.PROTOCOL.is(Packets.UDP))
-                  .and(Register.STORE.is(0))
-                  .and(BALANCED.is(now))
-                  .and(labelled(1 - now)),
-              Register.STORE.set(1),
-              Table.VERDICT.call()));
-    }
-    return rules;
+    return List.of(
+        Table.PASSED.rule(4, answer.and(BALANCED.is(0)), BALANCED.set(1), Table.PASSED.call()),
+        // A member that has drawn itself needs no ingress rule. Its answer reaches only
+        // itself.
+        Table.GROUPS.rule(1, toItself, allow),
+        Table.PASSED.rule(
+            2,
+            TO_A_BALANCER
+                .and(VouchedRole.onlyReplies())
+                .and(BALANCED.is(0))
+                .and(MAYBE_BALANCED.is(0))),
+        Table.PASSED.rule(
+            2,
+            toItself.and(VouchedRole.mayOpen()),
+            VouchedRole.UNPROVEN_REPLY.make(),
+            Table.PASSED.call()),
+        Table.GROUPS.rule(
+            1, REQUEST.with(BalancerMacs.HAIRPIN, 1).and(INBOUND.is(1)).and(INGRESS.is(1)), allow),
+        // Rules 6 marked balanced connections like direct ones, and one socket may make both.
+        Table.VERDICT.rule(
+            5,
+            THEY_OPENED
+                .withCtState(0, RELATED)
+                .and(INBOUND.is(1))
+                .and(Register.PROTOCOL.is(Packets.UDP))
+                .and(Register.STORE.is(0))
+                .and(BALANCED.is(0))
+                .and(Tracking.THROUGH_A_BALANCER),
+            Register.STORE.set(1),
+            Table.VERDICT.call()));
   }
 
   /**
@@ -192,18 +175,29 @@ final class MemberSide {
   }
 
   /** Not by its key, which a migration's destination erases. */
-  private static Match at(Port.Binding seat) {
+  static Match at(Port.Binding seat) {
     return Register.SEAT.is(seat.seat()).and(Register.ZONE.is(seat.zone()));
   }
 
-  /** Whether an unfiltered member's fragments are answers is known only to the tracker. */
-  static Rule tracking(Member member, Port.Binding seat) {
-    return Tracking.ofFragments(4 + member.end().place(), at(seat));
+  /**
+   * Whether an unfiltered member's fragments are answers is known only to the tracker. The later
+   * ones of IPv6 do not show their protocol.
+   */
+  static Rule tracking(Member member, Port.Binding seat, Listener listener, IpAddress address) {
+    Match possible =
+        address.isV6()
+            ? Packets.IP6
+            : Packets.IP.with(MatchField.IP_PROTO, listener.protocol().number());
+    return Tracking.ofFragments(4 + member.end().place(), at(seat).and(possible));
   }
 
   /** What a member's switch has for one listener at one of the balancer's addresses. */
   static List<Rule> serving(
-      Member member, Port.Binding seat, Listener listener, IpAddress address) {
+      LoadBalancer balancer,
+      Member member,
+      Port.Binding seat,
+      Listener listener,
+      IpAddress address) {
     var carrier = new Carrier(address.family(), listener.protocol().number());
     Match own = at(seat);
     return List.of(
@@ -215,6 +209,8 @@ final class MemberSide {
             Carrier.loadServer(address),
             Register.SERVICE_PORT.set(listener.port()),
             Register.PIN.set(BalancerMacs.PINNED | member.slot()),
+            Table.MIRROR.call(),
+            ListenerMarks.load(balancer, member, listener, address),
             Table.SERVED.call()),
         Table.PASSED.rule(
             6,

@@ -10,11 +10,14 @@ import static dev.tern.pipeline.core.Register.HAIRPIN;
 import static dev.tern.pipeline.core.Register.LEFT;
 import static dev.tern.pipeline.core.Register.RIGHT;
 
+import dev.tern.model.IpAddress;
+import dev.tern.model.LoadBalancer.Member;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.openflow.Slice;
 import dev.tern.pipeline.core.Aliases;
 import dev.tern.pipeline.core.Asking;
 import dev.tern.pipeline.core.Packets;
@@ -44,12 +47,24 @@ final class Rewrites {
   private static final Match REQUEST = BALANCED.is(0);
   private static final Match ANSWER = BALANCED.is(1);
 
+  private static final Slice PLACE = RIGHT.bits(Integer.SIZE, BalancerMacs.PIN_BITS);
+  private static final Slice OWN_PIN = RIGHT.bits(Integer.SIZE + Byte.SIZE, BalancerMacs.PIN_BITS);
+
   private Rewrites() {}
 
   static List<Rule> base() {
-    return Stream.of(Twins.AT_A_PORT.both(entrances()), reading(), hairpins(), writing())
+    return Stream.of(
+            Twins.AT_A_PORT.both(entrances()), reading(), hairpins(), mirrored(), writing())
         .flatMap(List::stream)
         .toList();
+  }
+
+  /** Leaves the member's key, place and pin for {@link Table#CHOSEN}. */
+  static Action choose(Member member) {
+    return RIGHT.set(
+        member.end().port()
+            | PLACE.place(member.end().place())
+            | OWN_PIN.place(BalancerMacs.PINNED | member.slot()));
   }
 
   private static List<Rule> entrances() {
@@ -117,15 +132,17 @@ final class Rewrites {
     Match own = DIFFERENT.is(0);
     Action flag = Table.OWN_CLIENT.call();
     return List.of(
-        Table.CHOSEN.rule(1, TO_A_BALANCER),
+        Table.CHOSEN.rule(2, TO_A_BALANCER),
         Table.CHOSEN.rule(
             Match.ANY,
+            Register.PIN.copyFrom(PLACE),
+            Register.GROUP.copyFrom(OWN_PIN),
+            Action.set(RIGHT.bits(Integer.SIZE, Integer.SIZE), 0),
             DIFFERENT.copyFrom(Register.TRANSLATING),
             LEFT.set(0),
             LEFT.copyFrom(Register.OWNER),
             compare,
             Table.OWN_ADDRESS.call(),
-            Register.PIN.set(0),
             Table.TAG.call(),
             Table.WRITE_FLOW.call()),
         Table.OWN_ADDRESS.rule(
@@ -143,7 +160,47 @@ final class Rewrites {
             RIGHT.copyFrom(Balanced.SERVER_LOW),
             compare,
             flag),
-        Table.OWN_CLIENT.rule(own, HAIRPIN.set(1)));
+        Table.OWN_CLIENT.rule(own, HAIRPIN.set(1), Table.MIRROR.call(), flag));
+  }
+
+  /**
+   * A member's datagram for itself, from and to the listener's port, is the same as a request and
+   * as an answer, and both ends are one connection. It always leaves as a request, and comes back
+   * as the answer. {@link Table#MIRROR} sets {@link Register#DIFFERENT} for all other packets.
+   */
+  private static List<Rule> mirrored() {
+    Match udp = HAIRPIN.is(1).and(Register.PROTOCOL.is(Packets.UDP));
+    Action[] compare = {
+      RIGHT.set(0),
+      RIGHT.copyFrom(Register.SERVICE_PORT),
+      move(Register.SERVICE_PORT.slice(), RIGHT.bits(Short.SIZE, Short.SIZE)),
+      DIFFERENT.set(0),
+      Table.COMPARE.call()
+    };
+    var rules =
+        new ArrayList<>(
+            List.of(
+                Table.MIRROR.rule(Match.ANY, DIFFERENT.set(1)),
+                Table.MIRROR.rule(
+                    2,
+                    udp.and(Register.BY_AGENT.is(1)),
+                    List.of(LEFT.set(0), LEFT.copyFrom(Balanced.PORTS)),
+                    compare),
+                Table.OWN_CLIENT.rule(
+                    1,
+                    DIFFERENT.is(0).and(HAIRPIN.is(1)),
+                    Register.PIN.copyFrom(Register.GROUP.lowBits(BalancerMacs.PIN_BITS)),
+                    VouchedRole.REPLY.make())));
+    for (IpAddress.Family family : IpAddress.Family.values()) {
+      var each = new Carrier(family, Packets.UDP);
+      List<Action> ports =
+          List.of(
+              LEFT.set(0),
+              LEFT.copyFrom(each.sourcePort()),
+              move(each.destinationPort().all(), LEFT.bits(Short.SIZE, Short.SIZE)));
+      rules.add(Table.MIRROR.rule(1, udp.and(each.whole()), ports, compare));
+    }
+    return rules;
   }
 
   private static List<Rule> writing() {

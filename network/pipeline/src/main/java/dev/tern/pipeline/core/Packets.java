@@ -87,14 +87,9 @@ public final class Packets {
     return WHOLE_TCP.with(MatchField.TCP_FLAGS, flags, SYN | ACK | FIN | RST);
   }
 
-  /**
-   * A segment in the middle of a connection, to a port of the range that clients draw from, and
-   * from one below it. Where both ends have forgotten the opener, that is the best sign left.
-   */
-  public static Match likeAServers(Match tcp, MatchField sourcePort, MatchField destinationPort) {
-    return tcp.with(MatchField.TCP_FLAGS, ACK, SYN | ACK)
-        .with(sourcePort, 0, 0x8000)
-        .with(destinationPort, 0x8000, 0x8000);
+  /** A segment that says nothing of who opened its connection. */
+  public static Match inTheMiddle(Match tcp) {
+    return tcp.with(MatchField.TCP_FLAGS, ACK, SYN | ACK);
   }
 
   /** A match sees no type in a fragment. */

@@ -48,8 +48,11 @@ public enum Register {
   ARRIVING(MatchField.REG4.slice(13, 1), "The port is migrating to this switch"),
   TRANSLATING(MatchField.REG4.slice(14, 1), "The packet is crossing a gateway"),
   LEAVING(MatchField.REG4.slice(15, 1), "It is on its way out"),
-  LOOKING(MatchField.REG4.slice(16, 1), "The gateway asks who has an address, and routes nothing"),
-  FORWARDED(MatchField.REG4.slice(17, 1), "The port sends it from a range among its pairs"),
+  LOOKING(
+      MatchField.REG4.slice(16, 1), "The rules ask who has an address or a pin, and send nothing"),
+  FORWARDED(
+      MatchField.REG4.slice(17, 1),
+      "The port sends it from a range among its pairs. At a gateway, no port has its inside address"),
   OPENING(MatchField.REG4.slice(18, 1), "It is a SYN on its way out"),
   RENUMBERED(MatchField.REG4.slice(19, 1), "It is a ping to which the agent has given another id"),
   NARROWING(MatchField.REG4.slice(20, 1), "It is routed to a network with a smaller MTU"),
@@ -84,7 +87,9 @@ public enum Register {
   PROTOCOL(Quote.PROTOCOL, "The connection's IP protocol"),
   INGRESS(Association.SERVING, "The remote end opened the connection"),
   PIN(MatchField.REG7.slice(25, 7), "A member's slot, and a bit that makes it a pin"),
-  OWNER(Question.OWNER, "The port's key, with which its connections are marked"),
+  OWNER(
+      Question.OWNER,
+      "What the connection is marked with: the port's key, or a hash of that and a balancer's listener"),
   REVERSED(MatchField.REG2.slice(31, 1), "The first packet that the tracker saw was a reply"),
   CLAIM(Association.CLAIM, "What the sender's switch says of the packet"),
   TURNED(MatchField.REG9.slice(2, 1), "The packet may go back into the tunnel"),
@@ -93,13 +98,16 @@ public enum Register {
   TOO_LARGE(MatchField.REG9.slice(12, 1), "It exceeds the MTU"),
   MEASURED(MatchField.REG9.slice(13, 1), "This switch has measured it against its network's MTU"),
   ONLY_REPLY(
-      MatchField.REG9.slice(14, 1), "A guest sent it as a reply, which the gateway has forgotten"),
+      MatchField.REG9.slice(14, 1), "It may be only a reply, which the gateway cannot vouch for"),
+  COUNTED(
+      MatchField.REG9.slice(15, 1),
+      "It was cut from a fragment, which an unfiltered port has counted"),
   DIGIT(MatchField.REG9.slice(4, 4), "One hexadecimal digit of the port number"),
   TALLY(MatchField.REG9.slice(16, 16), "That digit in unary"),
   ERROR_FOR(MatchField.REG9.slice(16, 16), "The zone of the port whose packet an error quotes"),
   TALLIES(
       MatchField.XREG5.all(),
-      "All four digits in unary; or the high half of an IPv6 next hop or server"),
+      "All four digits in unary; the high half of an IPv6 next hop or server; or what a floating IP translates to"),
   LABEL_MARK(
       InterfaceMap.MARK.all(), "The hash of an interface's label, as a packet enters or leaves"),
   LEFT(Quote.REMOTE_HIGH, "One side of a comparison, or the high half of an IPv6 address"),

@@ -7,6 +7,7 @@ import static dev.tern.pipeline.core.Register.LEFT;
 import static dev.tern.pipeline.core.Register.ZONE;
 
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Bits;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -22,11 +23,19 @@ public final class Tracking {
 
   public static final Slice LABEL = MatchField.CT_LABEL.slice(0, Long.SIZE);
 
+  public static final Slice MARKED_OWNER =
+      MatchField.CT_MARK.slice(0, Register.OWNER.slice().bits());
+
   /** Marks a frame that has been judged, for its next visit. */
   public static final Slice STAMP = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT, 1);
 
   /** Set where a load balancer has led the connection to the port. */
   public static final Slice BALANCED = MatchField.CT_LABEL.slice(122, 1);
+
+  /** The connection is direct, or none is known. */
+  public static final Match DIRECT = labelled(0);
+
+  public static final Match THROUGH_A_BALANCER = labelled(1);
 
   /** OpenFlow's number for no port at all. */
   private static final long NO_PORT = 0xffff_ffffL;
@@ -36,6 +45,12 @@ public final class Tracking {
       List.of(Action.CT_CLEAR, LEFT.set(NO_PORT), LEFT.copyTo(MatchField.IN_PORT));
 
   private Tracking() {}
+
+  private static Match labelled(long balanced) {
+    int place = BALANCED.offset() - Long.SIZE;
+    return Match.ANY.with(
+        MatchField.CT_LABEL, new Bits(balanced << place, 0), new Bits(1L << place, 0));
+  }
 
   /** Has these fragments of an unfiltered port tracked. */
   public static Rule ofFragments(int priority, Match match) {
@@ -51,11 +66,12 @@ public final class Tracking {
   }
 
   public static Action note(Action toTheMark, Action... toTheCopy) {
-    return new Action.Clone(
-        Steps.of(
-            List.of(toTheCopy),
-            Action.set(STAMP, 1),
-            Action.commit(ZONE.slice(), Action.Ct.NO_TABLE, toTheMark)));
+    return byCopy(Action.commit(ZONE.slice(), Action.Ct.NO_TABLE, toTheMark), toTheCopy);
+  }
+
+  /** The same for any visit that leads to no table. */
+  public static Action byCopy(Action.Ct visit, Action... toTheCopy) {
+    return new Action.Clone(Steps.of(List.of(toTheCopy), Action.set(STAMP, 1), visit));
   }
 
   /**

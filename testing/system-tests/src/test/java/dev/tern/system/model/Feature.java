@@ -106,16 +106,6 @@ public interface Feature {
     default boolean sequenced() {
       return false;
     }
-
-    /** Whether switches that have both forgotten it tell its opener by the ports. */
-    default boolean toldByPorts() {
-      return false;
-    }
-
-    /** Whether they would take its client for the server by that. */
-    default boolean misledByPorts() {
-      return false;
-    }
   }
 
   /** A kind of packet within a conversation. */

@@ -22,8 +22,8 @@ final class KnownFaults {
       Map.of(
           "openers-fragments-teach-no-gateway",
           KnownFaults::fragmentsCorrectAGateway,
-          "syn-against-a-turned-entry-is-lost",
-          KnownFaults::synMeetsATurnedEntry,
+          "revocation-goes-by-a-guess",
+          KnownFaults::onlyARivalGatewayKnows,
           "filtering-stalls-tcp-that-had-fragments",
           packet -> Rack.KERNEL && packet.memory.filtersAstray());
 
@@ -39,13 +39,13 @@ final class KnownFaults {
         .findAny();
   }
 
-  private static boolean synMeetsATurnedEntry(Case packet) {
-    Way way = packet.way;
-    return Rack.KERNEL
-        && way.family().name().equals("IPv4")
-        && way.sent.body().starts()
-        && way.stations.stream().anyMatch(each -> each.kind() == Station.Kind.ENTRANCE)
-        && packet.memory.mayBeBackToFront();
+  /** That gateway may have heard the server first, while the former one still served. */
+  private static boolean onlyARivalGatewayKnows(Case packet) {
+    List<Station> stations = packet.way.stations;
+    return !packet.reply
+        && stations.size() > 1
+        && !packet.memory.mayKnow(stations.getFirst())
+        && packet.memory.heardOnlyAsARival(stations.get(1));
   }
 
   private static boolean fragmentsCorrectAGateway(Case packet) {

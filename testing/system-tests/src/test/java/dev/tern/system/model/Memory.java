@@ -60,7 +60,7 @@ final class Memory {
 
   private final Set<Station> touched = new HashSet<>();
   private boolean touchedUnknown;
-  private boolean backToFront;
+  private final Set<String> rivals = new HashSet<>();
   private int upsets;
   private Instant refreshed = Instant.now();
   private List<Station> stations = List.of();
@@ -132,14 +132,20 @@ final class Memory {
 
   /** Notes where a packet may have left a trace. One with no way may have done so anywhere. */
   void touch(List<Way> ways, boolean reply) {
-    backToFront |= reply && !every(i -> holds(i) || !is(i, Kind.ENTRANCE));
+    if (reply && ways.stream().anyMatch(this::mirrors)) {
+      ways.stream()
+          .filter(way -> !mirrors(way))
+          .flatMap(way -> way.stations.stream())
+          .filter(each -> each.kind() == Kind.ENTRANCE && !mayKnow(each))
+          .forEach(each -> rivals.add(each.place()));
+    }
     ways.forEach(way -> touched.addAll(way.stations));
     touchedUnknown |= ways.isEmpty();
   }
 
-  /** Whether the first packet that an outside address saw may have been the server's. */
-  boolean mayBeBackToFront() {
-    return backToFront;
+  /** Whether the first that a gateway saw was a reply which another gateway carried. */
+  boolean heardOnlyAsARival(Station gateway) {
+    return rivals.contains(gateway.place());
   }
 
   /** Whether a port that is filtered now has missed a part of the sequence while it was not. */
@@ -222,11 +228,6 @@ final class Memory {
   /** A packet that was not promised may have passed some stations untracked. */
   void mayHaveMissed() {
     witnesses.clear();
-  }
-
-  /** The client's switch has told the opener by the ports. */
-  void clientGuessedRight() {
-    entries.put(keys.getFirst(), true);
   }
 
   /**

@@ -48,6 +48,12 @@ final class Verdicts {
    */
   private OptionalInt contested = OptionalInt.empty();
 
+  /**
+   * A sequence has gone on where nobody knew its opener, and the rules allowed either. It may need
+   * the rules for both directions from then on.
+   */
+  private boolean pickedUp;
+
   /** An end, an address or a translation has changed, so the two ends may know different flows. */
   private boolean inherited;
 
@@ -80,8 +86,11 @@ final class Verdicts {
     if (contested.isPresent()) {
       turned |= contested.getAsInt() != memory.upsets() || ways.stream().anyMatch(Way::inPieces);
     } else if (!reply && !memory.rolesKnown()) {
-      turned |= guessed || (dialogue.misledByPorts() && dialogue.owed().isEmpty());
+      turned |= guessed;
     }
+    pickedUp |=
+        !memory.rolesKnown()
+            && ways.stream().anyMatch(way -> inTheMiddle(way) && fitsBothParts(way, reply));
     // An unfiltered port's fragments say nothing of their part.
     turned |=
         !reply
@@ -120,7 +129,12 @@ final class Verdicts {
       return Verdict.of(Groups.letInAnything(way), false);
     }
     boolean unread = body.isError() && missesErrors(way, way.stations.getLast(), reply);
-    return verdict == Verdict.REQUIRED && (unread || !due(way) || (reply && mayBeBalanced(way)))
+    boolean needsMore =
+        pickedUp
+            && !way.balanced()
+            && (body.isError() || !leaves(way, reply, true) || !enters(way, reply, true));
+    return verdict == Verdict.REQUIRED
+            && (unread || needsMore || !due(way) || (reply && mayBeBalanced(way)))
         ? Verdict.PERMITTED
         : verdict;
   }
@@ -195,7 +209,7 @@ final class Verdicts {
     }
     boolean toClient = !reply || muddled || way.receiver.stream().allMatch(isClient);
     boolean mixed =
-        (inherited || muddled || !toClient)
+        (muddled || (inherited && toClient))
             && (leaves(way, reply, false) || leaves(way, reply, true))
             && (enters(way, reply, true) || (toClient && enters(way, reply, false)));
     // Between two outside addresses each tenant sees only the outside, and may have called it.
@@ -312,8 +326,8 @@ final class Verdicts {
       guessed |=
           ways.stream().allMatch(way -> leaves(way, true, true))
               && !(trusted && memory.serverIsSure());
-      if (unknown && ways.size() == 1 && !due.isEmpty() && toldByPorts(due.getFirst())) {
-        memory.clientGuessedRight();
+      if (unknown && ways.size() == 1 && !due.isEmpty() && picksUp(due.getFirst())) {
+        contested = OptionalInt.of(memory.upsets());
         return;
       }
       if (contested.isEmpty() && due.size() == 1 && contests(due.getFirst())) {
@@ -346,13 +360,25 @@ final class Verdicts {
         && reversed(back, true);
   }
 
-  private boolean toldByPorts(Way back) {
-    return dialogue.toldByPorts()
+  private boolean inTheMiddle(Way way) {
+    Body body = way.sent.body();
+    return dialogue.sequenced() && body.opens() && !body.starts();
+  }
+
+  /** Between two outside addresses, each guest's rules count by themselves. */
+  private boolean fitsBothParts(Way way, boolean reply) {
+    boolean leaves = leaves(way, reply, false) && leaves(way, reply, true);
+    boolean enters = enters(way, reply, false) && enters(way, reply, true);
+    return way.stations.size() > 2 ? leaves || enters : leaves && enters;
+  }
+
+  /** Whether a segment of the server's, which nobody knows, must leave the connection contested. */
+  private boolean picksUp(Way back) {
+    return inTheMiddle(back)
         && !back.translated()
         && memory.mirrors(back)
         && !back.stations.getLast().arriving()
-        && leaves(back, true, false)
-        && enters(back, true, false);
+        && fitsBothParts(back, true);
   }
 
   @Override

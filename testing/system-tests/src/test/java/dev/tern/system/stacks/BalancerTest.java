@@ -10,7 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
+import dev.tern.system.packets.Datagram.End;
+import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.stacks.Connection.Way;
+import dev.tern.system.stacks.RawFlow.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +29,7 @@ class BalancerTest extends AtAGateway {
   private static final String ADDRESS = "10.0.2.100";
   private static final String ADDRESS6 = "2001:db8:100:b::100";
   private static final String UPSTREAM6 = "2001:db8:ff::1";
+  private static final int UDP = 17;
   private static final List<String> PROTOCOLS = List.of("tcp", "udp");
   private static final String[] SERVING = dual(in("tcp", 8080), in("udp", 8080));
   private static final String[] CALLING = dual(out("tcp", 80), out("udp", 80));
@@ -206,6 +210,105 @@ class BalancerTest extends AtAGateway {
   }
 
   @Test
+  void aMembersFlowsDoNotResumeThroughAnotherListenerOfItsTargetPort() {
+    patch("'members':['m0']");
+    silenced(client).port().allow(ALL_OUT);
+    Vm member = silenced(members.getFirst());
+    List<Talk> talks = new ArrayList<>();
+    for (int fragments : List.of(1, 3)) {
+      Talk talk = udp(client, 5000 + fragments, 80, member);
+      assertThat(talk.asks().arrives(fragments)).isTrue();
+      talks.add(talk);
+    }
+    forget("hv-0");
+    assertThat(talks).as("vouched for").allMatch(talk -> talk.answers().arrives(1));
+
+    patch("'listeners':[{'protocol':'udp','port':81,'target_port':8080}]");
+    assertThat(talks).noneMatch(talk -> talk.answers().passes());
+
+    site.port("red", "other", "10.0.2.101");
+    patch("'port':'other','listeners':[{'protocol':'udp','port':80,'target_port':8080}]");
+    assertThat(talks).noneMatch(talk -> talk.answers().passes());
+  }
+
+  @Test
+  void aStalledMembersLateAnswerTakesNoFlowFromAnother() {
+    Vm stalled = silenced(members.getLast());
+    for (Kind kind : List.of(Kind.SYN, Kind.UDP)) {
+      for (boolean inside : List.of(true, false)) {
+        int source = nextSource += 2;
+        End from = inside ? client.port().end(source) : Outside.as(Outside.UPSTREAM, source);
+        End to = inside ? new End(GATEWAY_MAC, ADDRESS, 80) : Outside.floating(80);
+        Wire wire = inside ? Wire.of(client) : Wire.of(outside);
+        patch("'draining_members':['m0']");
+        stalled.overheard();
+        wire.in().accept(packet(kind, from, to).bytes());
+        Site.await("it is called", () -> stalled.overheard().stream().anyMatch(Frames::isIp));
+
+        patch("'draining_members':['m1']");
+        forget("hv-0", "hv-1");
+        var route = new Route(inside ? client.device() : MACHINE, to.ip(), "");
+        Connection open =
+            attempt(kind == Kind.SYN ? "tcp" : "udp", route, source, 80, 8080)
+                .orElseThrow()
+                .connection;
+        assertThat(open.backwards().carries(100)).isTrue();
+        patch("'draining_members':[]");
+
+        stalled.inject(
+            packet(kind, from.withMac(GATEWAY_MAC), stalled.port().end(8080)).reply().bytes());
+        assertThat(open.forwards().carries(100)).as("%s", open).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aMemberThatHasForgottenAndIsToldOffKeepsItsClient() {
+    patch("'members':['m0']");
+    Vm member = members.getFirst();
+    member.port().allow(in("udp", 8080), ALL_OUT);
+    Call call = call("udp", new Route(MACHINE, FLOATING, ""));
+    silenced(member);
+    forget("hv-2");
+    End far = new End(GATEWAY_MAC, Outside.UPSTREAM, call.source);
+    var answers =
+        new RawFlow(
+            UDP, packet(Kind.UDP, member.port().end(8080), far), Wire.of(member), Wire.of(outside));
+    member.overheard();
+    assertThat(answers.passes()).as("it goes both ways").isFalse();
+    Site.await(
+        "the direct one is refused",
+        () -> member.overheard().stream().anyMatch(frame -> Frames.hasProtocol(frame, 1)));
+    call.connection.forwards().say(10);
+    Site.await(
+        "the client is heard",
+        () -> member.overheard().stream().anyMatch(frame -> Frames.hasProtocol(frame, UDP)));
+    assertThat(answers.arrives(1)).isTrue();
+  }
+
+  @Test
+  void aMemberCallsItsBalancerFromTheServicesOwnPort() {
+    members.forEach(each -> silenced(each).port().allow(ALL_IN, ALL_OUT));
+    Vm caller = members.getFirst();
+    patch("'draining_members':['m1'],'listeners':[{'protocol':'udp','port':8080}]");
+    RawFlow toItself = udp(caller, 8080, 8080, caller).asks();
+    assertThat(List.of(1, 1, 3, 1, 1)).allMatch(toItself::arrives);
+
+    patch("'draining_members':['m0']");
+    udp(caller, 8080, 8080, members.getLast()).isOpen();
+    forget("hv-2");
+    assertThat(toItself.passes()).as("a request for another member comes back").isFalse();
+  }
+
+  @Test
+  void anUnfilteredMembersOtherFragmentsAreNotTracked() {
+    Vm member = members.getFirst();
+    List.of(client, member)
+        .forEach(each -> each.port().patch("'filtered':false,'security_groups':[]"));
+    assertThat(client.pings(member.port().ip(), 60_000)).isTrue();
+  }
+
+  @Test
   void errorsReachTheSenderAndQuoteWhatItSent() {
     Vm member = members.getFirst();
     patch("'members':['m0']");
@@ -255,6 +358,18 @@ class BalancerTest extends AtAGateway {
         call.connection.close();
       }
     }
+  }
+
+  /** Its stack answers nothing from now on. */
+  private static Vm silenced(Vm vm) {
+    vm.run("ip address flush dev eth0");
+    return vm;
+  }
+
+  private static Talk udp(Vm from, int source, int listener, Vm member) {
+    return new Talk(
+        RawFlow.routed(UDP, from, source, member, ADDRESS, listener),
+        RawFlow.routed(UDP, member, 8080, from, from.port().ip(), source));
   }
 
   private List<Route> routes() {

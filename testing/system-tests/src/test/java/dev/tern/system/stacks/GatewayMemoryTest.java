@@ -22,8 +22,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -282,17 +280,8 @@ class GatewayMemoryTest extends AtAGateway {
   }
 
   @Test
-  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   void aSynLeavesThoughTheServerSpokeFirstAfterAFailover() {
     assertThat(synLeavesAgainstTheEntry()).isTrue();
-  }
-
-  @Test
-  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  @KnownBug("syn-against-a-turned-entry-is-lost")
-  void onTheKernelASynLeavesThoughTheServerSpokeFirstAfterAFailover() {
-    boolean left = synLeavesAgainstTheEntry();
-    KnownBugs.demand(() -> assertThat(left).isTrue());
   }
 
   /** It is from the port of an open connection, as after a crash. */

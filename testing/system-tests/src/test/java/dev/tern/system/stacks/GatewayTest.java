@@ -294,6 +294,22 @@ class GatewayTest extends AtAGateway {
     site.rack().attachWith("hv-1", "--limits-only", "--metrics", "none");
   }
 
+  @Test
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  void aFragmentThatIsCutForAnUnfilteredPortCountsOnce() {
+    site.rack().attachWith("hv-1", "--limits-only", "--metrics", "127.0.0.1:9472");
+    Vm vm = silent("vm", "10.0.1.2", "hv-1");
+    vm.port().patch("'filtered':false");
+    outside.floatTo("vm");
+    site.install("{'op':'patch','kind':'network','tenant':'red','name':'a','mtu':600}");
+    String line = "tern_port_received_packets_total{iface_id=\"" + vm.port().label() + "\"} ";
+    Site.await("it counts", () -> metricsPage().contains(line + "0.0"));
+    assertThat(Talk.fromOutside(17, outside, vm).asks().fragmentsPassing()).isEqualTo(6);
+    site.forgetCachedVerdicts();
+    Site.await("three fragments are counted", () -> metricsPage().contains(line + "3.0"));
+    site.rack().attachWith("hv-1", "--limits-only", "--metrics", "none");
+  }
+
   private static void awaitCounts(Vm vm, int sent, int received) throws IOException {
     List<String> lines =
         Stream.of(

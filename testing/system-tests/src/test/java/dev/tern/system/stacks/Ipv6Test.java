@@ -318,6 +318,37 @@ class Ipv6Test extends AtAGateway {
   }
 
   @Test
+  void aPortThatGetsAnAddressInheritsNoFlowWithTheOutside() {
+    Vm former = answering();
+    former.port().delete();
+    Vm heir = site.vm("red", "heir", "10.0.1.3", "hv-0", IN6);
+    heir.port().patch("'ip6':'%s'".formatted(ip(former)));
+    heir.inject(answerOf(heir));
+    assertThat(hasHeardTheSign(Outside.MACHINE)).as("it leaves with no egress rule").isFalse();
+
+    heir.port().allow(OUT6);
+    awaitPassing(heir::inject, Outside.MACHINE, answerOf(heir));
+    forget("hv-0");
+    awaitPassing(
+        outside::inject,
+        heir.device(),
+        inward(heir, CLIENT6).plain(UDP, "00090035000cSSSS" + SIGN));
+  }
+
+  @Test
+  void theOutsideFollowsAStaticRouteToARangeOfThePrefix() {
+    Vm box = guest("box", "10.0.1.2", "hv-0", IN6, OUT6);
+    String range = A + "aaaa::/80";
+    String behind = A + "aaaa::5";
+    box.port().patch("'allowed_address_pairs':[{'ip':'%s'}]".formatted(range));
+    site.install(
+        "{'op':'patch','kind':'router','tenant':'red','name':'r','routes':[{'destination':'%s','nexthop':'%s'}]}"
+            .formatted(range, ip(box)));
+    box.run("ip address add %s dev eth0 nodad".formatted(behind));
+    assertThat(outside.pings(behind, 56, Site.PATIENCE_SECONDS)).isTrue();
+  }
+
+  @Test
   void aRoutersErrorPassesForAnAllowedConnection() {
     Vm server = answering();
     for (String from : List.of(CLIENT6, UPSTREAM)) {

@@ -252,6 +252,41 @@ class OpenersTest extends AtAGateway {
     KnownBugs.demand(talk::isShut);
   }
 
+  @ParameterizedTest(name = "the {0} speaks first, in {1} pieces")
+  @CsvSource({"client,1", "server,1", "client,3", "server,3"})
+  void tcpThatBothEndsHaveForgottenEndsWithItsRuleWhateverItsPorts(String speaker, int fragments) {
+    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+    Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN, ALL_OUT);
+    Talk talk = Talk.between(TCP, /* client= */ server, 45000, /* server= */ client).reversed();
+    assertThat((speaker.equals("client") ? talk.asks() : talk.answers()).arrives(fragments))
+        .isTrue();
+    talk.isOpen();
+    server.port().allow(ALL_OUT);
+    talk.isShut();
+  }
+
+  @Test
+  void tcpFromOutsideThatBothEndsHaveForgottenEndsWithItsRule() {
+    Vm vm = floating(ALL_IN, ALL_OUT);
+    Talk talk = Talk.fromOutside(TCP, outside, vm);
+    talk.reversed().isOpen();
+    vm.port().allow(ALL_OUT);
+    talk.isShut();
+  }
+
+  @Test
+  void aServerNeedsItsOwnRuleToReachTheHeirOfItsClientsAddress() {
+    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN);
+    Talk.between(UDP, client, 9, server).isOpen();
+    client.port().delete();
+    Vm heir = silent("heir", "10.0.1.2", "hv-1", ALL_IN);
+    Talk talk = Talk.between(UDP, heir, 9, server).reversed();
+    talk.isShut();
+    server.port().allow(ALL_OUT);
+    talk.isOpen();
+  }
+
   @ParameterizedTest(name = "it first speaks in {0} pieces")
   @ValueSource(ints = {1, 3})
   void aTcpServerThatBothEndsHaveForgottenIsToldByItsPort(int fragments) {

@@ -23,7 +23,7 @@ final class Tcp implements Feature.Protocol {
   private static final int ACK = 0x10;
   private static final int HEADER = 20;
   private static final int CHECKSUM = 16;
-  private static final int LOWEST_CLIENT_PORT = 32_768;
+
   private static final List<String> ONLY_TCP = List.of("UDP", "ping", "portless");
 
   /**
@@ -161,16 +161,6 @@ final class Tcp implements Feature.Protocol {
     @Override
     public boolean sequenced() {
       return true;
-    }
-
-    @Override
-    public boolean toldByPorts() {
-      return ports[1] < LOWEST_CLIENT_PORT && ports[0] >= LOWEST_CLIENT_PORT;
-    }
-
-    @Override
-    public boolean misledByPorts() {
-      return ports[0] < LOWEST_CLIENT_PORT && ports[1] >= LOWEST_CLIENT_PORT;
     }
   }
 
