@@ -66,13 +66,10 @@ All of these draw both families and balancers. The rules changed twice after `96
 | kernel | just before those | 7311 | stopped after 135 rounds. A member lost its answer to itself, which `32cabed2` mends |
 | kernel | the same | 7313 | stopped after about 55 rounds. One wrong verdict of the model, since corrected |
 | user space | the same | 101, and part of 102 | five wrong verdicts, since corrected. Not played again |
-| user space | `32cabed2` | 201 | **failed:** 15 packets in 174 rounds, of the three kinds below |
+| user space | `32cabed2` | 201 | **failed:** 15 packets in 174 rounds, of the kinds below |
 | user space | `32cabed2` | 202 | stopped after 64 rounds, with no finding |
 
-By their stories, the model forbids in each of the three what the manual allows. None was replayed, and the model is not mended.
-
-- Conversations 3083 and 5077. After a failover that the old gateway has not heard of, the server speaks first to the new one, and the client then migrates. Its packets pass as replies under its ingress rules, though its egress rule is gone. The model remembers only the old gateway.
-- 30039, 34026 and 35069. A port that has replaced a TCP client guesses by the ports that it is the opener. The connection then outlives its ingress rule, since [revocations go by that guess](bugs/revocation-goes-by-a-guess.md).
+- Five conversations outlived a revoked rule. All were replayed: [three were leaks that are mended, and two remain](bugs/revocation-goes-by-a-guess.md).
 - Ten in rounds 147 to 150, of which two were read. A sender is told of the MTU, though no switch delivers to the port at that moment. `Way.deliver` forgets that the packet was measured.
 
 ## The suite on the kernel datapath

@@ -14,3 +14,5 @@ flush and limit a datapath's connections, but not add one. A reply in fragments 
 a guest with no egress rule reached port 22 of one with no ingress rule, by sending from port 53.
 
 **Test.** `SwitchCachesTest.aServerReachesItsClientAfterBothSwitchesHaveForgotten`, which is expected to fail.
+
+If the groups allow both directions, TCP goes on at once, but [needs the rules for both](revocation-goes-by-a-guess.md) from then on. `theClientOfAConnectionThatBothSwitchesHaveForgottenNeedsNoIngressRule` is expected to fail for that.

@@ -12,7 +12,7 @@ connection open, and revoking the client's ended it.
 **Fix.** Where both readings are allowed, a segment in the middle of a connection that goes from a port below 32768 to a higher one counts as a reply.
 It must still pass as a first packet too, so nothing gets in that did not before.
 
-**What is left.** It is a guess. Other pairs of ports, and UDP, still go by who speaks first, and a client on a low port of a server on a high one is
-now guessed wrongly. See [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md).
+**Since then.** That was a guess, and wrong for a client on a low port of a server on a high one. Such a connection now [needs the rules for both directions](revocation-goes-by-a-guess.md).
+So revoking the server's rule ends it, but [so does revoking the client's](connection-stalls-when-both-ends-forget.md) again.
 
-**Test.** `SwitchCachesTest.aServerThatSpeaksFirstAfterBothSwitchesHaveForgottenStaysTheServer`. It fails without the fix.
+**Test.** `SwitchCachesTest.aServerThatSpeaksFirstAfterBothSwitchesHaveForgottenStillNeedsItsIngressRule`.

@@ -9,7 +9,7 @@ No packet passes that today's rules forbid: the server may open that very flow. 
 
 **When.** The groups must allow the flow in reverse, and its server must speak first. Then either of these leaves no end that knows:
 
-- Both ends forget, by migration, restart or failover, with no packet in between. A migration counts from its first step. For TCP the guess goes by the ports, and is wrong if the client's is below 32768.
+- Both ends forget, by migration, restart or failover, with no packet in between. A migration counts from its first step. For TCP the rule must be gone by then.
 - The flow was never answered, and the server's end forgets. The rule is revoked before the server first speaks, or the server speaks only in fragments. The opener's end knows only that it
   has sent, and not that anything was let in.
 
@@ -22,6 +22,13 @@ Two more cases are fixed, since an end still knew. Their tests in `OpenersTest` 
 
 - A contested flow's client forgot it, and took itself for the server. The other end believed its claim. A contested end now stays so.
 - A server that had forgotten sent fragments to an unfiltered client, whose switch did not track those. [It now does](unfiltered-fragments-contest-a-flow.md).
+
+**TCP no longer guesses.** It went by the ports. The packet model's seed 201 showed what that cost: in its conversations 30039, 34026 and 35069, a port that had replaced a client was taken for the opener, and
+heard from the server after it had lost its ingress rule. Each was replayed alone, and was a real leak. A segment with no SYN that neither end knows now makes the connection contested, also in fragments and at a gateway.
+So revoking either direction stops it, [even the one that it never needed](connection-stalls-when-both-ends-forget.md). `OpenersTest.tcpThatBothEndsHaveForgottenEndsWithItsRuleWhateverItsPorts` and `tcpFromOutsideThatBothEndsHaveForgottenEndsWithItsRule` fail without that.
+
+Conversations 3083 and 5077 of that seed were replayed too, and are what is left. The egress rule went first. Then a new gateway heard the server, and the client migrated, so its packets left as replies under its ingress rule.
+To refuse every segment that nobody knows would end this for TCP, but also every connection between two guests of one hypervisor whose switch restarts. The model's `KnownFaults` ends such a conversation.
 
 **Remedy.** Revoke the reverse too, or disable the port.
 

@@ -1,6 +1,6 @@
 # On the kernel datapath, a crashed client cannot reconnect from its port through a floating IP whose gateway heard the server first
 
-Status: open
+Status: fixed
 
 **Found by** the packet model.
 
@@ -10,10 +10,9 @@ A connection from any other port opens. A client outside meets the same.
 **Cause.** The new gateway's entry has the server as its opener. The kernel calls a SYN from the other side of an open connection invalid, and then translates nothing. The rules let an invalid SYN go on,
 but this one still has its inside source, and is dropped. The user-space tracker translates it all the same, and IPv6 needs no translation.
 
-**Why it stays.** No fix was built. These were weighed:
+**Fix.** A floating IP's rules leave its address in a register, from which an invalid SYN is translated without the tracker. These were weighed too:
 
-- To write the address without the tracker. Only a floating IP's own rules know it, so that changes the rules of every tenant that has one, which 0.6.0 keeps as they were. It is the right fix for the next version of the rules.
 - To end the entry by `ct(commit,force)`. The kernel finds no entry for an invalid packet.
 - To have the agent end it. Then anybody outside who guessed the ports could make a gateway forget who opened a connection.
 
-**Test.** `GatewayMemoryTest.onTheKernelASynLeavesThoughTheServerSpokeFirstAfterAFailover` is expected to fail, and its twin passes in user space. On the kernel datapath the packet model ends a conversation before such a SYN.
+**Test.** `GatewayMemoryTest.aSynLeavesThoughTheServerSpokeFirstAfterAFailover`, which failed on the kernel datapath. The packet model no longer avoids such a SYN.

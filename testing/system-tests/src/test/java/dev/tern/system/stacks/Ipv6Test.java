@@ -359,7 +359,10 @@ class Ipv6Test extends AtAGateway {
   /** A server with no stack, which lets in only its client's range and has answered it. */
   private static Vm answering() {
     Vm server = site.vm("red", "server", "10.0.1.2", "hv-0", ofRange(CLIENT6 + "/128"));
-    byte[] question = inward(server, CLIENT6).plain(UDP, "00090035000cSSSS" + SIGN);
+    // It reaches both gateways, wherever the outside's bridge has last seen the router.
+    byte[] question =
+        new Frames6(Outside.MAC, CLIENT6, "ff:ff:ff:ff:ff:ff", ip(server))
+            .plain(UDP, "00090035000cSSSS" + SIGN);
     awaitPassing(outside::inject, server.device(), question);
     awaitPassing(server::inject, Outside.MACHINE, answerOf(server));
     return server;

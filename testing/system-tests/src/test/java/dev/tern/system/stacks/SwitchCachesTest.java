@@ -211,17 +211,28 @@ class SwitchCachesTest {
   }
 
   @Test
-  void aServerThatSpeaksFirstAfterBothSwitchesHaveForgottenStaysTheServer() {
-    client.port().allow(ALL_IN, ALL_OUT);
+  void aServerThatSpeaksFirstAfterBothSwitchesHaveForgottenStillNeedsItsIngressRule() {
     Vm far = site.vm("blue", "far", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
+    Connection open = pickedUpFromItsServer(far);
+    far.port().allow(ALL_OUT);
+    assertThat(Connection.leaking(open.ways())).isEmpty();
+  }
+
+  @Test
+  @KnownBug("connection-stalls-when-both-ends-forget")
+  void theClientOfAConnectionThatBothSwitchesHaveForgottenNeedsNoIngressRule() {
+    Connection open =
+        pickedUpFromItsServer(site.vm("blue", "far", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT));
+    client.port().allow(ALL_OUT);
+    KnownBugs.demand(() -> assertThat(Connection.leaking(open.ways())).isEqualTo(open.ways()));
+  }
+
+  private Connection pickedUpFromItsServer(Vm far) {
+    client.port().allow(ALL_IN, ALL_OUT);
     Connection open = client.connect("tcp", 45_000, far, 5432);
     Rack.SWITCHES.forEach(name -> site.rack().appctl(name, "dpctl/flush-conntrack"));
     assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
-    client.port().allow(ALL_OUT);
-    assertThat(open.ways()).allMatch(way -> way.carries(100));
-    client.port().allow(ALL_IN, ALL_OUT);
-    far.port().allow(ALL_OUT);
-    assertThat(Connection.leaking(open.ways())).isEmpty();
+    return open;
   }
 
   /** One of the two fragments of a datagram from UDP port 53. */
