@@ -34,7 +34,7 @@ class RulesVersionTest {
 
     DHCP("6a330f345746151f", Table.LEASE, Table.DHCP, Table.MTU),
 
-    METADATA_AND_NAMES("b1a67c6b072ee3c4", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
+    METADATA_AND_NAMES("cbea2e645637fcff", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
         "73ce90da4bc6fe39",

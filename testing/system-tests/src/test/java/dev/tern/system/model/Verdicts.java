@@ -209,7 +209,7 @@ final class Verdicts {
     }
     boolean toClient = !reply || muddled || way.receiver.stream().allMatch(isClient);
     boolean mixed =
-        (muddled || (inherited && toClient))
+        (muddled || (toClient ? inherited : way.stations.size() > 2))
             && (leaves(way, reply, false) || leaves(way, reply, true))
             && (enters(way, reply, true) || (toClient && enters(way, reply, false)));
     // Between two outside addresses each tenant sees only the outside, and may have called it.
