@@ -28,8 +28,7 @@ class TooLarge(Exception):
 
 
 class Change:
-    def __init__(self, tern: Tern, project: str, keys: list[Key], changed: set[Key], refused: set[Key]) -> None:
-        """`changed` and `refused` say which strays it may delete."""
+    def __init__(self, tern: Tern, project: str, keys: list[Key]) -> None:
         self._tern = tern
         self._project = project
         self.keys = keys
@@ -38,7 +37,7 @@ class Change:
         self._tenant = self._find_tenant() or self._create_tenant()
         with snapshot.transaction() as db:
             pairs = comparison.compare(db, project, keys, self._read)
-            comparison.spare_strays(pairs, changed, refused)
+            comparison.spare_strays(db, project, pairs)
             self.plan = Plan(project, db.cloud, pairs)
             self._abandoned = comparison.is_owned(self._tenant, db.cloud) and not db.has_networks(project)
 

@@ -4,6 +4,8 @@ import json
 from typing import Any, Callable, Iterable
 
 from networking_tern import model, translate
+from networking_tern.db import marks
+from networking_tern.db.marks import Stage
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Fields, Key, Unsupported
 from networking_tern.translate import ports, scope
@@ -62,15 +64,24 @@ def compare(db: Snapshot, project: str, keys: Iterable[Key],
     return pairs
 
 
-def spare_strays(pairs: dict[Key, Pair], changed: set[Key], refused: set[Key]) -> None:
-    """Leaves each stray alone, unless it has changed or was refused, or Tern's copy of what has changed names it."""
-    doomed, due = set(), changed & pairs.keys()
+def spare_strays(db: Snapshot, project: str, pairs: dict[Key, Pair]) -> None:
+    """Leaves alone each stray that no mark accounts for, since Neutron's database may have lost it.
+
+    A group or a router leaves a tenant with no mark of its own, when a marked resource stops naming it.
+    """
+    strays = {key for key, pair in pairs.items() if pair.stray}
+    if not strays:
+        return
+    pending = [mark.key for owner in (project, marks.ANY_PROJECT) for mark in marks.oldest(db, Stage.SEND, owner)
+               if mark.reason != marks.SPARING]
+    changed = due = scope.reached_by(db, pending) & pairs.keys()
+    named: set[Key] = set()
     while due:
-        doomed |= due
-        due = {named for key in due for named in model.references(pairs[key].held or {})} - doomed
-    for key in pairs.keys() - doomed - refused:
-        if pairs[key].stray:
-            pairs[key].held = None
+        due = {other for key in due for other in model.references(pairs[key].held or {})} - named
+        named |= due
+    strays -= changed | {key for key in named if key.kind in (model.GROUP, model.ROUTER)}
+    for key in strays - {mark.key for mark in marks.oldest(db, Stage.REFUSED, project)}:
+        pairs[key].held = None
 
 
 def _pair(db: Snapshot, key: Key, belongs: bool, held: Fields | None) -> Pair:

@@ -49,7 +49,7 @@ class Pass:
         # The marked come first, so that each pass gets further.
         marked = [mark.key for mark in self._taken if mark.key in self._reached]
         self.keys = list(dict.fromkeys([*marked, *self._reached, *retried]))[:MAX_KEYS]
-        self._whole = self._change(self.keys)
+        self._whole = Change(tern, project, self.keys)
         # For each resource that was compared, why Tern does not hold it, if it does not.
         self._outcomes: dict[Key, str | None] = {}
         self._oversized: dict[Key, str] = {}
@@ -75,9 +75,6 @@ class Pass:
             marks.remove(db, self._taken + judged)
         return bool(turned)
 
-    def _change(self, keys: list[Key]) -> Change:
-        return Change(self._tern, self._project, keys, self._changed, {mark.key for mark in self._refused})
-
     def _send(self, change: Change) -> None:
         try:
             change.send()
@@ -93,7 +90,7 @@ class Pass:
         """Does not give way to another server, since two that each began again could both fail to end."""
         while True:
             with contextlib.suppress(Overtaken):
-                part = self._change(keys)
+                part = Change(self._tern, self._project, keys)
                 for key in self._oversized.keys() & part.plan.operations().keys():
                     part.plan.refuse(key, self._oversized[key])
                 return self._send(part)

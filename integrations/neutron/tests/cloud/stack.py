@@ -13,7 +13,6 @@ from oslo_config import cfg
 
 from networking_tern import config
 from networking_tern.client import Unavailable
-from networking_tern.sync.change import Overtaken
 from tests.cloud import api, database, keystone, nova
 from tests.cloud.machines import Guest, Machine
 from tests.cloud.processes import DRIVER, FOLDER, LONG_RUN, PATIENCE, Daemon, answers, run, until
@@ -127,6 +126,16 @@ def await_delivery():
     until(lambda: not database.sql("SELECT 1 FROM tern_marks WHERE stage != 'refused' LIMIT 1"), 'all is delivered')
 
 
+def with_room(send):
+    """Repeats a change of the test's own for as long as Tern is too busy to judge it."""
+    def is_judged():
+        with contextlib.suppress(Unavailable):
+            send()
+            return True
+
+    until(is_judged, 'Tern has room for the change')
+
+
 class CloudTest(unittest.TestCase):
     """Each test has a project of its own."""
 
@@ -164,14 +173,6 @@ class CloudTest(unittest.TestCase):
             yield
         finally:
             self.tern.call('PATCH', f'tenants/{self.project.id}', {'quota': None})
-
-    def assert_overtaken(self, slow):
-        def is_judged():
-            with contextlib.suppress(Unavailable):
-                self.assertRaises(Overtaken, slow.send)
-                return True
-
-        until(is_judged, 'Tern has room for the late change')
 
     def assert_in_step(self):
         """By the driver's own comparison."""

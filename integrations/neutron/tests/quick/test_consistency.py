@@ -4,10 +4,11 @@ import uuid
 from networking_tern.client import Tern, Unavailable
 from networking_tern.db import snapshot
 from networking_tern.sync import delivery, sweep
+from networking_tern.sync.change import Overtaken
 from tests.cloud import database
 from tests.cloud.api import Project
 from tests.cloud.processes import FOLDER, PATIENCE, until
-from tests.cloud.stack import CloudTest, await_delivery
+from tests.cloud.stack import CloudTest, await_delivery, with_room
 
 
 class ConsistencyTest(CloudTest):
@@ -32,7 +33,7 @@ class ConsistencyTest(CloudTest):
             self.assertIn(('security_group', self.group['id']), slow.keys)
             self.project.delete('security_group_rule', rule)
         await_delivery()
-        self.assert_overtaken(slow)
+        self.assertRaises(Overtaken, with_room, slow.send)
         self.assertFalse(self.is_open())
 
     def test_changes_outlive_a_neutron_that_never_sent_them(self):
@@ -94,7 +95,7 @@ class ConsistencyTest(CloudTest):
             project.delete('security_group_rule', rule)
             with snapshot.transaction() as db:
                 delivery.spread(db)
-            delivery.deliver(client, project.id)
+            with_room(lambda: delivery.deliver(client, project.id))
             refused = database.sql("SELECT name FROM tern_marks WHERE stage = 'refused' AND project = %s", project.id)
             is_open, port = self.is_open(), self.tern.get(project, 'ports', self.port)
         project.await_status('network', {'id': self.subnet['network_id']}, 'ERROR')

@@ -1,7 +1,13 @@
 """What an operator sets in Tern holds, and what Neutron has revoked goes all the same."""
+from unittest import mock
+
+from networking_tern.db import marks, snapshot
+from networking_tern.db.marks import Mark, Stage
+from networking_tern.model import Key
 from networking_tern.sync import delivery
+from networking_tern.sync.change import Change, Overtaken
 from tests.cloud import database
-from tests.cloud.stack import CloudTest, await_delivery
+from tests.cloud.stack import CloudTest, await_delivery, with_room
 
 QUARANTINE = {'locked': True, 'enabled': False}
 
@@ -40,7 +46,7 @@ class OperatorTest(CloudTest):
             self.project.update('port', port, dns_name='renamed')
             slow = delivery.Pass(client, self.project.id)
             self.tern.call('PATCH', path, QUARANTINE)
-            self.assert_overtaken(slow)
+            self.assertRaises(Overtaken, with_room, slow.send)
         self.assert_quarantined(path)
         self.assertEqual('renamed', self.tern.call('GET', path)['hostname'])
 
@@ -90,3 +96,20 @@ class OperatorTest(CloudTest):
             await_delivery()
             self.assertEqual(port['security_groups'], self.tern.call('GET', path)['security_groups'])
             self.assertEqual(left, [stray for stray in strays if self.tern.call('GET', stray)])
+
+    def test_a_repair_that_meets_a_newer_change_deletes_what_that_has_dropped(self):
+        router, client = self.project.create('router'), self.stack.driver_client()
+        subnet = self.project.subnet(router=router)
+        await_delivery()
+        with self.stack.driver_locked_out():
+            with snapshot.transaction() as db:
+                marks.add(db, [Mark(Stage.SEND, self.project.id, Key('subnet', subnet['id']), marks.SPARING)])
+
+            def detach_first(*arguments):
+                self.project.detach(router, subnet_id=subnet['id'])
+                return Change(*arguments)
+
+            with mock.patch.object(delivery, 'Change', detach_first):
+                repair = delivery.Pass(client, self.project.id)
+            with_room(repair.send)
+        self.assert_in_step()
