@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix** A resource that differs only in its revision is passed over, and so are the ways back of members that stay as they were. What is still rebuilt is counted, and its tenants wait once 250,000 such rules are outstanding. A tenant at whose changes the late bulk lane keeps standing is restrained, whatever was estimated. A tenant with many unbound ports now joins a switch through the bulk lane too.
 
-**Test** `StreamCostTest`, `CostTest` and `AdmissionTest`.
+**Test** `StreamCostTest`, `CostTest` and `AdmissionTest`. The last at first compared milliseconds with nanoseconds, and passed without the fix.
 
 **Cost** The logical layer encodes each replaced resource twice, and admission keeps a note of each change. The holds differ from those of rules version 6.

@@ -151,4 +151,17 @@ class StreamCostTest {
                 .both(Lanes.ALL))
         .isEmpty();
   }
+
+  @Test
+  void aBalancersWaysBackAreRebuiltOnlyForTheMembersThatChange() {
+    change(
+        "{'op':'put','kind':'port','tenant':'t','name':'vip','subnet':'s'},"
+            + "{'op':'put','kind':'load_balancer','tenant':'t','name':'b','port':'vip','members':[%s],'listeners':[%s]}"
+                .formatted(
+                    each(64, i -> "'p" + i + "'"),
+                    each(16, i -> "{'protocol':'tcp','port':" + (1 + i) + "}")));
+    Lanes lanes = change("{'op':'patch','kind':'port','tenant':'t','name':'p40','enabled':false}");
+    assertThat(lanes.prompt(Lanes.ALL)).hasSizeGreaterThan(32);
+    assertThat(lanes.bulk(Lanes.ALL)).isEmpty();
+  }
 }

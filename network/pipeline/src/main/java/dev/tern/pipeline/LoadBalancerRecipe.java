@@ -11,12 +11,36 @@ import dev.tern.pipeline.core.Aliases;
 import dev.tern.pipeline.core.Table;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
-/** A balancer's address and its choice are on the whole span, and the way back with each member. */
-record LoadBalancerRecipe(LoadBalancer balancer) implements Recipe {
+/**
+ * A balancer's address and its choice are on the whole span, and the way back with each member.
+ *
+ * @param omitted the members whose ways back it leaves out
+ */
+record LoadBalancerRecipe(LoadBalancer balancer, Set<Member> omitted) implements Recipe {
+  LoadBalancerRecipe(LoadBalancer balancer) {
+    this(balancer, Set.of());
+  }
+
+  /** The ways back are nearly all of its rules, and none depends on a fact or on another member. */
+  @Override
+  public Recipe apartFrom(Recipe other) {
+    if (other instanceof LoadBalancerRecipe(LoadBalancer that, _)
+        && that.enabled() == balancer.enabled()
+        && that.address().equals(balancer.address())
+        && that.listeners().equals(balancer.listeners())) {
+      Set<Member> same = new HashSet<>(balancer.members());
+      same.retainAll(new HashSet<>(that.members()));
+      return new LoadBalancerRecipe(balancer, same);
+    }
+    return this;
+  }
 
   @Override
   public List<Source> reads() {
@@ -66,7 +90,9 @@ record LoadBalancerRecipe(LoadBalancer balancer) implements Recipe {
     for (Member member : balancer.members()) {
       for (Port.Binding seat : member.seats()) {
         if (balancer.enabled() && seat.switchKey() == site.switchKey()) {
-          rules.addAll(Balancing.wayBack(balancer, member, seat));
+          if (!omitted.contains(member)) {
+            rules.addAll(Balancing.wayBack(balancer, member, seat));
+          }
           Fact subnet = facts.get(subnets.indexOf(new Source(Kind.SUBNET, member.end().subnet())));
           rules.addAll(HealthChecks.of(balancer, member, seat, (Segment) subnet));
         }
@@ -82,17 +108,14 @@ record LoadBalancerRecipe(LoadBalancer balancer) implements Recipe {
 
   @Override
   public int mostLocal() {
-    long mostOnOneSwitch =
-        seats()
-            .collect(Collectors.groupingBy(Port.Binding::switchKey, Collectors.counting()))
-            .values()
-            .stream()
-            .reduce(0L, Math::max);
-    return (int) mostOnOneSwitch
-        * (1
-            + 2 * families()
-            + (balancer.check() == null ? 0 : HealthChecks.PER_MEMBER)
-            + 2 * families() * balancer.listeners().size());
+    int check = balancer.check() == null ? 0 : HealthChecks.PER_MEMBER;
+    int wayBack = 1 + 2 * families() + 2 * families() * balancer.listeners().size();
+    Map<Integer, Integer> bySwitch = new HashMap<>();
+    for (Member member : balancer.members()) {
+      int rules = check + (omitted.contains(member) ? 0 : wayBack);
+      member.seats().forEach(seat -> bySwitch.merge(seat.switchKey(), rules, Integer::sum));
+    }
+    return bySwitch.values().stream().reduce(0, Math::max);
   }
 
   private Stream<Port.Binding> seats() {

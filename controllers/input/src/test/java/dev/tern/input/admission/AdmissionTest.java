@@ -315,7 +315,7 @@ class AdmissionTest {
     cluster.run(40_000);
     assertThat(modest)
         .noneMatch(Sent::refused)
-        .allMatch(it -> (it.installed() ? it.endMs : cluster.ms) - it.startMs < 5 * SECOND);
+        .allMatch(it -> (it.installed() ? it.endMs : cluster.ms) - it.startMs < 5000);
     assertThat(busy.stream().filter(Sent::installed).count()).isGreaterThan(20_000 / eachMs);
   }
 
