@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** No member gives a witness anything until its log has all that this witness has shown. A receipt that is lacked is remembered beside later ones.
 
-Once a snapshot of a later term has passed a lost entry's index, its receipt refutes nothing, since a snapshot does not say which terms its entries had.
+A snapshot [hid the same evidence](snapshot-hides-the-loss.md).
 
 **Cost.** A member that is catching up asks each witness every 100 ms.
 

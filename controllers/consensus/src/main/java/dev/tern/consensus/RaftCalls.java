@@ -37,6 +37,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,6 +193,11 @@ final class RaftCalls {
     return reply instanceof RequestVoteResponse response && response.getGranted();
   }
 
+  private Message vote(RequestVoteRequest request) {
+    return Uncheck.get(
+        () -> folder.answeringCandidate(() -> node.handleRequestVoteRequest(request)));
+  }
+
   private Message preVote(PeerLink from, RequestVoteRequest vote) {
     Message response = Replies.toPreVote(node, vote, folder.promises().term());
     if (granted(response)) {
@@ -221,8 +227,7 @@ final class RaftCalls {
         applyCommit();
       }
       case RequestVoteRequest vote ->
-          answer(
-              done, vote.getPreVote() ? preVote(from, vote) : node.handleRequestVoteRequest(vote));
+          answer(done, vote.getPreVote() ? preVote(from, vote) : vote(vote));
       case TimeoutNowRequest now -> answer(done, node.handleTimeoutNowRequest(now, done));
       case ReadIndexRequest read -> readIndex(read, done);
       case InstallSnapshotRequest install ->

@@ -222,7 +222,9 @@ final class Scrutiny {
     LogEntry entry = Internals.log(node).getEntry(shown.index());
     if (entry == null) {
       LogEnd snapshot = applier.snapshotEnd();
-      return shown.index() <= snapshot.index() && shown.term() <= snapshot.term();
+      return shown.index() <= snapshot.index()
+          && shown.term() <= snapshot.term()
+          && applier.terms.allow(new LogEnd(shown.term(), shown.index()));
     }
     return entry.getId().getTerm() == shown.term()
         && entry.getData() != null

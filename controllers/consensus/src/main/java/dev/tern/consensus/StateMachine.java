@@ -105,6 +105,11 @@ public interface StateMachine<R> {
    */
   long group();
 
+  /** It moves with each change of the lower layers' map, which forms no group. */
+  default long mapNumber() {
+    return 0;
+  }
+
   /** The logical and chassis controllers that the log names, if any. Any thread may call this. */
   default List<Member> lowerNodes() {
     return List.of();

@@ -327,4 +327,39 @@ class WitnessedTest {
         .join();
     assertThat(mayGive).isFalse();
   }
+
+  @Test
+  void aSnapshotPastTheLostEntryHidesNothing() throws IOException {
+    members =
+        new Members(root, Map.of("snapshot_after_bytes", 1024L, "log_segment_bytes", 1024L), "a");
+    members.startWitness("logical");
+    members.found().save("a", "before");
+    members.stop("a");
+    copy("a");
+    members.start("a");
+    for (int i = 0; i < 10; i++) {
+      members.save("a", "lost");
+    }
+    members.awaitReceipt("a");
+    long index = members.log("a").status().lastIndex();
+    members.losePower();
+    putBack("a");
+    members.hideWitness();
+    members.start("a");
+    members.read("a");
+    members.stop("a");
+    members.start("a"); // In a later term than the lost entries'.
+    DataFolder folder = members.part("a", "folder", DataFolder.class);
+    members.await(
+        "a snapshot past the entry",
+        () -> {
+          members.save("a", "x".repeat(500));
+          return folder.promises().log().index() > index
+              && Uncheck.get(() -> folder.entry(index)) == null;
+        });
+    members.stop("a");
+    members.showWitness();
+    members.start("a");
+    assertStopped("a");
+  }
 }

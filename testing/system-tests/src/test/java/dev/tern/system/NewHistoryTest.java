@@ -297,6 +297,7 @@ class NewHistoryTest {
       cluster.chaos().inflict(Fault.WIPE, lowerLayers());
     }
     cluster.chaos().mend(current(stopped));
+    awaitProblem("the log has lost saved changes");
     awaitProblem("see trust-disk");
     cluster.cli("members", "trust-disk", "input-0", "--force").ok();
     assertNothingCarriesOver(lost);
@@ -371,6 +372,7 @@ class NewHistoryTest {
     goBackBefore(
         () -> client.send("DELETE", path, null, "revoke").orThrow(), cluster.local().controllers());
     cluster.chaos().mend(cluster.local().controllers());
+    awaitProblem("the log has lost saved changes");
     awaitProblem("see trust-disk");
     cluster.cli("members", "trust-disk", "input-0", "--force").ok();
     installed(port("next", ""), "next");

@@ -162,7 +162,7 @@ final class RaftStorage implements JRaftServiceFactory {
 
     @Override
     public long getTerm() {
-      return folder.promises().term();
+      return Math.max(folder.promises().term(), folder.unsavedTerm());
     }
 
     @Override

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Promises;
+import dev.tern.consensus.net.PeerNames;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.node.Member;
@@ -372,5 +374,21 @@ class DataFolderTest {
     assertThat(scan.end).isEqualTo(new LogEnd(1, ENTRIES));
     scan.repair();
     assertThat(segments()).hasSize(2);
+  }
+
+  @Test
+  void aCandidatesTermIsSavedWithTheVoteOrElseAlone() throws IOException {
+    try (var folder = open(false)) {
+      var votes = folder.storage(Assertions::fail).createRaftMetaStorage("", new RaftOptions());
+      folder.answeringCandidate(
+          () -> {
+            votes.setTermAndVotedFor(2, PeerId.emptyPeer());
+            assertThat(folder.promises().term()).isOne();
+            return votes.setVotedFor(PeerNames.id("c"));
+          });
+      assertThat(Vote.read(data.resolve(Vote.FILE))).isEqualTo(new Vote("a", 0, 2, "c"));
+      folder.answeringCandidate(() -> votes.setTermAndVotedFor(3, PeerId.emptyPeer()));
+      assertThat(Vote.read(data.resolve(Vote.FILE))).isEqualTo(new Vote("a", 0, 3, ""));
+    }
   }
 }

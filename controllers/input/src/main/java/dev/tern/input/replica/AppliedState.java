@@ -173,6 +173,11 @@ public final class AppliedState implements StateMachine<Result> {
   }
 
   @Override
+  public long mapNumber() {
+    return maps.get().number();
+  }
+
+  @Override
   public List<Member> lowerNodes() {
     return maps.get().members();
   }

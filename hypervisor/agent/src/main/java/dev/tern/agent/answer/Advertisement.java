@@ -61,7 +61,7 @@ record Advertisement(long mac, Lease6 lease, int mtu) {
     return frame(to, former, true);
   }
 
-  byte[] frame(Packet6.End to, Collection<Prefix> former, boolean withSlaac) {
+  byte[] frame(Packet6.End to, Collection<Prefix> former, boolean preferSlaac) {
     ByteBuf out = Discovery.begin(Discovery.ROUTER_ADVERTISEMENT).writeByte(Headers.TTL);
     out.writeByte(lease.advertised() ? USE_DHCP : 0);
     out.writeShort(lease.advertised() && lease.routed() ? VALID_SECONDS : 0);
@@ -69,11 +69,7 @@ record Advertisement(long mac, Lease6 lease, int mtu) {
     Discovery.withMac(out, Discovery.SENDERS_MAC, Discovery.ROUTER.mac());
     former.forEach(prefix -> write(out, prefix, 0, 0));
     if (lease.advertised()) {
-      write(
-          out,
-          withSlaac ? prefix() : new Prefix(prefix().high, false),
-          VALID_SECONDS,
-          PREFERRED_SECONDS);
+      write(out, prefix(), VALID_SECONDS, preferSlaac ? PREFERRED_SECONDS : 0);
     }
     return Discovery.frame(Discovery.ROUTER, to, out);
   }

@@ -12,10 +12,10 @@ import dev.tern.universal.Lease6;
 import dev.tern.universal.Question;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -38,6 +38,15 @@ final class Advertiser {
   private static final int REPEATS = 2;
   private static final int MOST_FORMER = 4;
 
+  /**
+   * A guest that draws an address keeps it if the agent is away just then, and prefers it. So if it
+   * also leases its port's address, it is told to prefer none that SLAAC has made.
+   */
+  enum Habit {
+    DRAWS,
+    LEASES
+  }
+
   private record Link(long network, Lease6 lease) {}
 
   private static final class Told {
@@ -45,14 +54,6 @@ final class Advertiser {
     Advertisement latest;
     int repeats = REPEATS;
     long dueAt;
-
-    /**
-     * The guest draws addresses that its port may not use. It would keep one that it drew while the
-     * agent was away, so it is offered no SLAAC if it {@link #leases} the right one.
-     */
-    boolean draws;
-
-    boolean leases;
 
     Told(Advertisement first, long now) {
       latest = first;
@@ -77,6 +78,7 @@ final class Advertiser {
 
   private final Outbox out;
   private final GuestNotes offered;
+  private final GuestNotes habits;
   private final TableWatch watch;
   private final Map<GuestId, Link> links = new HashMap<>();
   private final Map<Long, Integer> mtus = new HashMap<>();
@@ -87,7 +89,8 @@ final class Advertiser {
 
   private int asking;
 
-  Advertiser(Desk desk, GuestNotes offered) {
+  Advertiser(Desk desk, GuestNotes offered, GuestNotes habits) {
+    this.habits = habits.keptBy(desk);
     this.offered = offered.keptBy(desk);
     out = desk.out;
     desk.reads(Question.MTUS, this::mtusAre);
@@ -113,19 +116,15 @@ final class Advertiser {
     if (!watch.current()) {
       told.computeIfAbsent(GuestId.of(asked), _ -> new Told(said, now)).change(said, now);
     }
-    toldTo(asked).ifPresent(it -> it.leases = false); // It may have booted another system.
+    noteHabit(asked, Habit.LEASES, false); // It may have booted another system.
   }
 
-  void drew(PacketIn probe) {
-    toldTo(probe).ifPresent(it -> it.draws = true);
-  }
-
-  void leased(PacketIn request) {
-    toldTo(request).ifPresent(it -> it.leases = true);
-  }
-
-  private Optional<Told> toldTo(PacketIn asked) {
-    return Optional.ofNullable(told.get(GuestId.of(asked)));
+  void noteHabit(PacketIn from, Habit habit, boolean has) {
+    GuestId guest = GuestId.of(from);
+    Set<String> words = new HashSet<>(habits.of(guest));
+    if (has ? words.add(habit.name()) : words.remove(habit.name())) {
+      habits.put(guest, words);
+    }
   }
 
   private void mtusAre(List<EncodedRule> rules, long now) {
@@ -215,7 +214,8 @@ final class Advertiser {
     }
     out.send(
         guest.way(),
-        what.latest.frame(Discovery.ALL_NODES, what.former, !(what.draws && what.leases)));
+        what.latest.frame(
+            Discovery.ALL_NODES, what.former, habits.of(guest).size() < Habit.values().length));
     if (what.repeats > 0) {
       what.repeats--;
       what.dueAt = now + REPEAT_MILLIS;

@@ -20,7 +20,7 @@ final class GuestNotes {
   GuestNotes(Bequest bequest) {
     this.bequest = bequest;
     for (String line : bequest.lines()) {
-      List<String> words = List.of(line.split(" ", -1));
+      List<String> words = List.of(line.strip().split(" ", -1));
       byGuest.put(words.getFirst(), Set.copyOf(words.subList(1, words.size())));
     }
   }

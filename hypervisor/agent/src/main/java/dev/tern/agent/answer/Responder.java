@@ -62,8 +62,8 @@ public final class Responder implements Runnable {
   /** A desk at which every feature has registered. */
   Desk desk(ByteBuf unsent) {
     var desk = new Desk(unsent);
-    DhcpServer.register(desk, new GuestNotes(new Bequest(ovs.ownFile("gateways"))));
-    Solicitations.register(desk, new GuestNotes(new Bequest(ovs.ownFile("prefixes"))));
+    DhcpServer.register(desk, notes("gateways"));
+    Solicitations.register(desk, this::notes);
     PathMtu.register(desk);
     BalancedPackets.register(desk);
     Quotes.register(desk);
@@ -71,6 +71,10 @@ public final class Responder implements Runnable {
     AssociationTracker.register(desk, onKernel);
     SharingAnswers.register(desk, sharers, ovs, claims);
     return desk;
+  }
+
+  private GuestNotes notes(String file) {
+    return new GuestNotes(new Bequest(ovs.ownFile(file)));
   }
 
   private void serve(SwitchLink link) throws IOException {

@@ -6,14 +6,15 @@ import dev.tern.universal.Lease6;
 import dev.tern.universal.Question;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers what IPv6 asks of its link: for a neighbour, for a router, or for a lease. */
 final class Solicitations {
   private Solicitations() {}
 
-  static void register(Desk desk, GuestNotes offered) {
-    var advertiser = new Advertiser(desk, offered);
+  static void register(Desk desk, Function<String, GuestNotes> notes) {
+    var advertiser = new Advertiser(desk, notes.apply("prefixes"), notes.apply("habits"));
     desk.answers(
         Question.SOLICITED,
         (packet, now) -> {
@@ -28,10 +29,10 @@ final class Solicitations {
   private static void noteHabits(PacketIn answered, Advertiser advertiser) {
     Packet6 packet = Packet6.in(answered.frame());
     if (packet.protocol() == Packet6.UDP && Dhcp6Server.renews(packet)) {
-      advertiser.leased(answered);
+      advertiser.noteHabit(answered, Advertiser.Habit.LEASES, true);
     } else if (Discovery.is(packet, Discovery.SOLICITATION)
         && packet.from().ip().equals(Discovery.UNSPECIFIED)) {
-      advertiser.drew(answered);
+      advertiser.noteHabit(answered, Advertiser.Habit.DRAWS, true);
     }
   }
 

@@ -42,7 +42,7 @@ class AdvertiserTest {
   @BeforeEach
   void register() {
     desk = new Desk(out);
-    Solicitations.register(desk, new GuestNotes(new Bequest(folder.resolve("prefixes"))));
+    Solicitations.register(desk, file -> new GuestNotes(new Bequest(folder.resolve(file))));
     mtuIs(1450);
     tableHas(Lease6.TABLE);
   }
@@ -76,7 +76,7 @@ class AdvertiserTest {
   }
 
   @Test
-  void aGuestThatDrawsAddressesAndHoldsALeaseIsOfferedNoMoreSlaac() throws Exception {
+  void aGuestThatDrawsAddressesAndHoldsALeaseIsToldToPreferThat() throws Exception {
     linksAre(link(1, lease(OLD, true)));
     var guest = new Packet6.End(MAC, Discovery.UNSPECIFIED);
     ByteBuf probe =
@@ -90,6 +90,9 @@ class AdvertiserTest {
     ByteBuf server = Dhcp6Server.serverId();
     renewal.writeShort(2).writeShort(server.readableBytes()).writeBytes(server);
     guestSends(Packet6.frame(guest, Discovery.ALL_NODES, 1, Packet6.UDP, renewal));
+    sentWithin(1);
+    register();
+    linksAre(link(1, lease(OLD, true)));
     byte[] without =
         new Advertisement(MAC, lease(OLD, true), 1450).frame(Discovery.ALL_NODES, List.of(), false);
     assertThat(sentWithin(60).getLast())

@@ -100,7 +100,7 @@ class SolicitationsTest {
   void noDamagedFrameEndsItAndAFloodShutsOutOnlyItsSender() {
     ByteBuf out = Unpooled.buffer();
     var desk = new Desk(out);
-    Solicitations.register(desk, new GuestNotes(new Bequest(folder.resolve("prefixes"))));
+    Solicitations.register(desk, file -> new GuestNotes(new Bequest(folder.resolve(file))));
     byte[] solicitation = frame(LOCAL, Packet6.ICMP, "8700000000000000" + CHOSEN);
     byte[] request =
         frame(LOCAL, Packet6.UDP, "022202230000000005123456" + CLIENT + SERVER + holding(CHOSEN));

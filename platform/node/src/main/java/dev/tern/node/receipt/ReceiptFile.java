@@ -35,6 +35,7 @@ final class ReceiptFile {
           Thread.ofPlatform().name("receipt-file").daemon().factory());
   private final AtomicBoolean writeQueued = new AtomicBoolean();
   private boolean syncQueued;
+  private boolean loaded;
   private boolean failing;
   private int half;
 
@@ -67,6 +68,7 @@ final class ReceiptFile {
     ByteBuf file = Unpooled.wrappedBuffer(Arrays.copyOf(Files.readAllBytes(path), 2 * HALF_BYTES));
     readHalf(file.readSlice(HALF_BYTES));
     half = readHalf(file) ? 0 : 1;
+    loaded = true;
   }
 
   /** Says whether it had any news. */
@@ -84,7 +86,10 @@ final class ReceiptFile {
 
   private void write() throws IOException {
     writeQueued.set(false);
-    byte[] bytes = Wire.toBytes(out -> kept.all().reversed().forEach(each -> each.write(out)));
+    if (!loaded) {
+      read();
+    }
+    byte[] bytes = Wire.toBytes(out -> kept.all().forEach(each -> each.write(out)));
     try (var file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       file.write(ByteBuffer.wrap(bytes), (long) half * HALF_BYTES);
     }
@@ -115,6 +120,9 @@ final class ReceiptFile {
         LOG.warn("cannot keep receipts in {}, so a restart loses them: {}", path, e.toString());
       }
       failing = true;
+      if (!writeQueued.getAndSet(true)) {
+        var _ = thread.schedule(() -> attempt(this::write), SYNC_MILLIS, TimeUnit.MILLISECONDS);
+      }
     }
   }
 }

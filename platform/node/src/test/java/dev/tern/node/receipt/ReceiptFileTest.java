@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReceiptFileTest {
@@ -42,8 +43,18 @@ class ReceiptFileTest {
   }
 
   @Test
-  void aFolderThatCannotBeMadeStopsNothing() throws IOException {
-    folder = Files.createFile(folder.resolve("file"));
-    assertThat(afterRestart()).isEmpty();
+  @Timeout(60)
+  void aWriteThatFailsIsTriedAgain() throws IOException, InterruptedException {
+    folder = Files.createFile(folder.resolve("obstacle"));
+    var kept = new Receipts();
+    var file = new ReceiptFile(folder, kept);
+    kept.add(RECEIPT);
+    file.saveSoon();
+    file.load().join();
+    Files.delete(folder);
+    while (!Files.exists(folder.resolve("receipts")) || afterRestart().isEmpty()) {
+      Thread.sleep(50);
+    }
+    assertThat(afterRestart()).containsExactly(RECEIPT);
   }
 }
