@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A vote costs four syncs, and the candidate gave up after a time that followed only the gaps between pings.
 
-**Fix.** `VoteTimer` ends no candidacy while a request for a vote is unanswered and none was refused. That needs no estimate of anybody's disk. A voter also saves the term and its vote together, which halves the syncs.
+**Fix.** `VoteTimer` ends no candidacy while a request for a vote is unanswered and none was refused. That needs no estimate of anybody's disk. A voter also saves the term and its vote together, which halves the syncs. And such a candidate grants no pre-vote; without that, one slow follower still cost two elections and up to 10.8 s.
 
 **Cost.** A voter that pauses just between its pre-vote and its vote can hold an election until its link closes, if no other vote decides it.
 

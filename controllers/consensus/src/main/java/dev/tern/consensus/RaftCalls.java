@@ -2,6 +2,7 @@ package dev.tern.consensus;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
@@ -200,6 +201,12 @@ final class RaftCalls {
 
   private Message preVote(PeerLink from, RequestVoteRequest vote) {
     Message response = Replies.toPreVote(node, vote, folder.promises().term());
+    if (granted(response)
+        && node.getNodeState() == State.STATE_CANDIDATE
+        && voteTimer.awaitsVotes()) {
+      // The asker has yet to get this member's request, and would only begin the election again.
+      return ((RequestVoteResponse) response).toBuilder().setGranted(false).build();
+    }
     if (granted(response)) {
       preVotes.granted(from.name(), vote.getTerm(), System.nanoTime());
     }

@@ -45,7 +45,7 @@ public final class VoteTimer implements Timer {
   }
 
   /** A candidate saves its own vote before it asks. */
-  synchronized boolean awaitsVotes() {
+  public synchronized boolean awaitsVotes() {
     return askedInTerm < currentTerm.getAsLong() || (unanswered > 0 && !refused);
   }
 
