@@ -62,6 +62,8 @@ def corruptions(lines, logs):
             "a token works",
             lambda: [l for l in lines if l["what"] == "use" and l["status"] == 401][0].update(status=200),
         ),
+        ("only a fault takes", lambda: [l.update(words=["none"]) for l in lines if l["what"] == "fault"]),
+        ("a lost switch is taken", lambda: [l.update(since=l["since"] - 5) for l in lines if l["what"] == "loss"]),
     ]
 
 
@@ -96,7 +98,7 @@ def main():
         return 2
     if options.corruptions:
         missed = 0
-        for i in range(12):
+        for i in range(len(corruptions([], {}))):
             lines, logs = load()
             promise, spoil = corruptions(lines, logs)[i]
             spoil()

@@ -7,6 +7,7 @@ import re
 from collections import Counter, defaultdict
 
 from model import ANY, OWNED, UNKNOWN, Refused, address, apply, body, differences, home, key_of, sources, violations
+from own_changes import judge_own_changes
 
 
 class Judge:
@@ -27,6 +28,7 @@ class Judge:
         self.replay()
         for step in (self.answers, self.reads, self.feeds, self.members, self.switches):
             step()
+        judge_own_changes(self)
         return self
 
     def order(self):

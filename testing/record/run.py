@@ -1,5 +1,6 @@
 """Starts a cluster, plays traffic and faults against it, and gathers how it ends."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -9,10 +10,12 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import quote
 
 from client import OWNED, PATHS, url
+from own_changes import FAILOVER
 from traffic import Traffic
 
 
@@ -92,7 +95,9 @@ class Run(Traffic):
                     return str(self.folder) in command_line(pid) and os.kill(pid, number)
 
                 tell(signal.SIGUSR1)
-                threading.Timer(rng.uniform(1, 8), tell, [signal.SIGUSR2]).start()
+                seconds = rng.uniform(1, 8)
+                threading.Timer(seconds, tell, [signal.SIGUSR2]).start()
+                self.note(what="switch-fault", words=["refuse", name], t0=start, t1=time.time() + seconds)
             words, start = rng.choice(mild if within else harsh)(), time.time()
             result = self.tern("chaos", *words, "--for", "%dms" % (1000 * rng.choice(self.o.holds)))
             self.ready(40)
@@ -113,11 +118,65 @@ class Run(Traffic):
             n["pid"] for n in json.loads((self.folder / "c/cluster.json").read_text())["nodes"] if n["name"] == name
         )
         if str(self.folder) in command_line(pid):
+            start = time.time()
             os.kill(pid, signal.SIGSTOP)
             self.stop.wait(rng.uniform(3, 30))
             if str(self.folder) in command_line(pid):
                 os.kill(pid, signal.SIGCONT)
+            self.note(what="switch-fault", words=["pause", name], t0=start, t1=time.time())
         self.stop.wait(rng.uniform(1, 4))
+
+    @contextlib.contextmanager
+    def suffering(self, *faults: list[str]) -> Iterator[float]:
+        """Gives the time before the first fault began."""
+        self.call("status", 0, "GET", "/v1/status")
+        start = time.time()
+        for words in faults:
+            self.tern("chaos", *words).check_returncode()
+        yield start
+        self.tern("chaos", "mend")
+        self.ready(40)
+        for words in faults:
+            self.note(what="fault", words=words, within=True, t0=start, t1=time.time())
+
+    def drill(self, rng: random.Random) -> None:
+        """Plays faults that tempt Tern to take sound gateways and members down, and then some that oblige it to."""
+        own = dict(op="put", tenant="drill")
+        members = [dict(own, kind="port", name="m%d" % i, subnet="s0", switch=s) for i, s in enumerate(self.safe)]
+        listener = dict(protocol="udp", port=53, target_port=53)
+        balancer = dict(port="vip", members=[it["name"] for it in members], listeners=[listener])
+        self.change(
+            rng,
+            [
+                dict(op="put", kind="external_network", name="x2", cidr="192.0.2.0/24", switches=self.safe),
+                dict(op="put", kind="tenant", name="drill"),
+                dict(own, kind="network", name="n0"),
+                dict(own, kind="subnet", name="s0", network="n0", cidr="10.0.0.0/24"),
+                dict(own, kind="port", name="vip", subnet="s0"),
+                *members,
+                dict(own, kind="load_balancer", name="lb", **balancer),
+            ],
+            plain=True,
+        )
+        listed = json.loads((self.folder / "c/cluster.json").read_text())["nodes"]
+        first, second, *_ = (node["name"] for node in listed if node["role"] == "chassis")
+        harmless = [[["pause", "leader", first]]]
+        if self.o.cuts:
+            zone = ["input-0", first]
+            others = [node["name"] for node in listed if node["role"] != "switch" and node["name"] not in zone]
+            harmless += [
+                [["cut-switches", first], ["cut", *zone, "--from", *others]],
+                [["delay", "follower", "--delay", "600ms"]],
+                [["cut-switches", first], ["cut", second, "--from", "leader"]],
+            ]
+        for words in (["kill", self.safe[0]], ["pause", self.safe[1], first]):
+            with self.suffering(words) as start:
+                self.note(what="loss", switch=words[1], t0=start, since=time.time())
+                self.change(rng, [dict(members[2], name="after-" + words[0])], wait=False, plain=True)
+                time.sleep(FAILOVER)
+        for faults in harmless:
+            with self.suffering(*faults):
+                time.sleep(5)
 
     def ready(self, seconds):
         end = time.time() + seconds
@@ -224,6 +283,8 @@ class Run(Traffic):
         ]:  # A paused switch may have taken its signals out of order.
             if node["role"] == "switch" and str(self.folder) in command_line(node["pid"]):
                 os.kill(node["pid"], signal.SIGUSR2)
+        if not o.control and self.ready(40):
+            self.drill(rng)
         self.note(what="end", ready=self.ready(40))
         calm, last, end = time.time(), None, time.time() + 90
         while time.time() - calm < 3 and time.time() < end:  # Tern's own changes come to an end.

@@ -10,6 +10,8 @@ import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.tier.Pending;
 import dev.tern.confirm.tier.Presence;
 import dev.tern.confirm.tier.Shortfalls;
+import dev.tern.node.Endpoint;
+import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -252,5 +254,16 @@ class AwaySwitchesTest {
     assertThat(List.of(bed.missed("chassis-0"), bed.missed("chassis-1"))).containsExactly(1, 1);
     bed.world.heal();
     bed.until(() -> bed.missed("chassis-0") + bed.missed("chassis-1") == 0);
+  }
+
+  @Test
+  void aStalledReplicaHasNoSayOnASwitchThatHasMoved() {
+    bed.world.cut("chassis-1", "logical-0");
+    bed.world.cut("chassis-1", "logical-1");
+    var nowhere = new Endpoint("nowhere", 6653, false);
+    bed.cloud.switches.put(2, new SwitchPut(2, "hv-2", nowhere, 2, 1, 0, false));
+    bed.commit();
+    bed.world.run(ofSeconds(20));
+    assertThat(bed.status().presence(2)).isEqualTo(Presence.AWAY);
   }
 }
