@@ -1,0 +1,28 @@
+package dev.tern.input.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.Driver;
+import dev.tern.config.command.Caller;
+import dev.tern.node.FeatureLevel;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReachTest {
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.REGION, FeatureLevel.SOUND})
+  void aRetryIsKnownToTakeAccessAwayAlsoDuringAnUpgrade(int level) {
+    Driver driver = Driver.atLevel(level).addTenants();
+    var history = new GroupHistory(1 << 20, () -> 0);
+    history.restart(driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1'}").group());
+    for (boolean enabled : new boolean[] {false, true}) {
+      String op = "patch port acme/a {enabled: " + enabled + "}";
+      Driver.accepted(driver.send(Caller.OPERATOR, "key-" + enabled, op));
+      history.add(driver.lastGroup, 0);
+      var retry = Driver.accepted(driver.send(Caller.OPERATOR, "key-" + enabled, op));
+      assertThat(retry.revokes()).isEqualTo(!enabled && level >= FeatureLevel.SOUND);
+      assertThat(Reach.awaitedFor(retry, driver.machine.levels(), history).takesAway())
+          .isNotEqualTo(enabled);
+    }
+  }
+}
