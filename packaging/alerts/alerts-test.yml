@@ -76,3 +76,21 @@ tests:
           - {labels: '{alertname="TernNotInstalling"}', value: 1}
           - {labels: '{alertname="TernSwitchesLagging"}', value: 1}
           - {labels: '{alertname="TernAgentsInTrouble"}', value: 1}
+  # The input controllers are down and not ready by turns.
+  - interval: 1m
+    input_series:
+      - {series: 'tern_input_ready{job="tern", instance="input-0"}', values: 1 0 stale 0 stale 0}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: count(ALERTS{alertstate="firing", alertname="TernNotSaving"})
+        exp_samples: [{labels: '{}', value: 1}]
+  # Two members keep electing, and the third is cut off.
+  - interval: 1m
+    input_series:
+      - {series: 'tern_log_leader_changes_total{instance="input-0"}', values: 1x10}
+      - {series: 'tern_log_leader_changes_total{instance="input-1"}', values: 1+2x10}
+      - {series: 'tern_log_leader_changes_total{instance="input-2"}', values: 1+2x10}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: count(ALERTS{alertstate="firing", alertname="TernLeaderUnstable"})
+        exp_samples: [{labels: '{}', value: 1}]

@@ -4,7 +4,7 @@ groups:
   - name: tern
     rules:
       - alert: TernNotSaving
-        expr: max(tern_input_ready{job="tern"}) == 0 or absent(tern_input_ready{job="tern"})
+        expr: absent(tern_input_ready{job="tern"} == 1)
         for: 30s
         labels: {severity: page}
         annotations: {summary: No input controller takes changes.}
@@ -77,7 +77,7 @@ groups:
         annotations: {summary: Changes are being refused for overload.}
 
       - alert: TernLeaderUnstable
-        expr: min(increase(tern_log_leader_changes_total[10m])) > 5
+        expr: quantile(0.5, increase(tern_log_leader_changes_total[10m])) > 5
         labels: {severity: ticket}
         annotations: {summary: The input controllers keep electing leaders.}
 

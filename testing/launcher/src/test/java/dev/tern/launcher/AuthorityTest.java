@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.client.ApiAccess;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Member;
 import dev.tern.node.Tls;
 import io.netty.buffer.ByteBufAllocator;
@@ -70,6 +72,17 @@ class AuthorityTest {
     assertThat(dir.resolve("by-name.key")).hasContent(key);
     assertThatThrownBy(() -> authority.issue(new Member("one.example", "h", 1), Role.CHASSIS))
         .hasMessageContaining("is a switch's name");
+  }
+
+  @Test
+  @KnownBug("removed-node-drives-switches")
+  void aRemovedChassisControllerIsNotLetInByOpenSsl() throws Exception {
+    Files.copy(dir.resolve("by-address.pem"), dir.resolve("stolen"));
+    Authority.discard(dir, "by-address");
+    var verify =
+        new ProcessBuilder("openssl verify -CAfile ca.pem -purpose sslclient stolen".split(" "));
+    int status = verify.directory(dir.toFile()).start().waitFor();
+    KnownBugs.demand(() -> assertThat(status).isNotZero());
   }
 
   /** Open vSwitch checks nothing of a caller but what OpenSSL does. */

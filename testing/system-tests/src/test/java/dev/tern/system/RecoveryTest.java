@@ -11,6 +11,8 @@ import dev.tern.launcher.Node;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -127,6 +129,27 @@ class RecoveryTest {
     try (var client = new TernClient(access, LIMIT)) {
       client.change(List.of(Ledger.create("saved-by-the-new-machines")));
       ledger.check(client);
+    }
+  }
+
+  @Test
+  @KnownBug("paused-node-misses-new-sole-input")
+  void aLowerControllerThatWasPausedFindsANewSoleInputController() {
+    List<Member> inputs = new ArrayList<>(ClusterFile.read(dir.resolve(Deployment.FILE)).inputs());
+    cluster.cli("members", "set", "input-0", "--force").ok();
+    cluster.chaos().inflict(Fault.PAUSE, cluster.select("chassis-0"));
+    inputs.set(2, newMachine(3));
+    ClusterFile next = addInputs(inputs, 1);
+    cluster.cli("members", "set", "input-3", "--force").ok();
+    cluster.chaos().inflict(Fault.KILL, cluster.select("input-0", "input-1", "input-2"));
+    cluster.chaos().mend(cluster.select("chassis-0"));
+    ApiAccess access = Deployment.access(next, cluster.local().access().token());
+    try (var client = new TernClient(access.only(2), LIMIT)) {
+      boolean heard =
+          Waiting.until(
+              Duration.ofSeconds(10),
+              () -> client.get("/status").path("last_heard_ms").has("chassis-0"));
+      KnownBugs.demand(() -> assertThat(heard).isTrue());
     }
   }
 
