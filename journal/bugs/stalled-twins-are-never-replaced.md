@@ -12,6 +12,6 @@ Status: fixed
 
 The planner's random test failed a first version: a dead node's shards went to an emptied node that was still stalled, and waited another 30 s there. I first blamed the choice of heirs for stalled nodes' own places, and changing that did not mend it. A node that has lately failed now gets 5 s.
 
-**Cost.** One more byte in a node's beat. A chassis node all of whose switches are dead looks like one that is cut from them, and gives its shards away.
+**Cost.** One more byte in a node's beat. The first version [took dead switches for a cut](dead-switch-moves-shards.md).
 
 **Test.** `PlannerTest`: `stalledTwinsAreReplacedAndThenTriedEverLessOften`, `aFaultOfAWholeLayerMovesNothingThoughItsNodesRecoverOneByOne` and `besideAnyDeadAndStarvedNodesEachShardEndsWithTwoThatWork`.

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.node.map.Copies;
 import dev.tern.node.map.Copies.Move;
+import dev.tern.node.map.Work;
 import dev.tern.node.sim.Seeds;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Two shards of 20 switches start on chassis-0 and chassis-1, and maps move them. */
@@ -152,5 +154,18 @@ class MovingShardsTest {
     bed.hosts.get("chassis-0").kill();
     bed.hosts.get("chassis-1").kill();
     return bed;
+  }
+
+  @Test
+  void aNodeIsBlockedOnlyIfItsTwinShowsThatItsSwitchesLive() {
+    Bed bed = new TwinStory(1, 4, 4).bed;
+    IntStream.rangeClosed(1, 4).forEach(key -> bed.world.cut("chassis-0", "machine-" + key));
+    bed.world.run(ofSeconds(30));
+    assertThat(bed.readiness("chassis-0").work()).isEqualTo(Work.BLOCKED);
+    bed.world.heal();
+    bed.until(() -> bed.readiness("chassis-0").work() == Work.DELIVERING);
+    IntStream.rangeClosed(1, 4).forEach(key -> bed.machine(key).kill());
+    bed.world.run(ofSeconds(30));
+    assertThat(bed.readiness("chassis-0").work()).isEqualTo(Work.FED);
   }
 }

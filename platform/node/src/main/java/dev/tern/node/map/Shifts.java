@@ -147,7 +147,8 @@ final class Shifts {
   }
 
   /**
-   * A node that reaches none of its switches may only have dead ones, so a drain falls back on it.
+   * A node that reaches none of its switches is better than none beside a sound twin, so a drain
+   * falls back on it.
    */
   private static boolean mayInherit(Hand hand, Hand twin) {
     return !hand.stalled() || (!twin.stalled() && hand.seen.readiness().work() == Work.BLOCKED);

@@ -8,7 +8,7 @@ public enum Work {
   STARVED,
   /** It gets groups, and reaches nothing of the layer below. */
   BLOCKED,
-  /** It gets groups, and has no switch to reach. */
+  /** It gets groups, and has no switch that is known to live. */
   FED,
   /** It gets groups, and reaches some of the layer below. */
   DELIVERING;
