@@ -12,4 +12,4 @@ Status: fixed
 
 **Test** `SharingMacsTest`.
 
-**Cost** About one in a thousand random local MACs is refused. An older port with such a MAC can still show the fault, and only [an operator's export](old-export-with-reserved-mac-is-refused.md) makes it anew.
+**Cost** About one in a thousand random local MACs is refused. An older port with such a MAC is [kept from its slot](older-ports-mac-meets-a-slot.md), and only [an operator's export](old-export-with-reserved-mac-is-refused.md) makes it anew.
