@@ -195,7 +195,14 @@ public record LaggingSwitch(
     return Arrays.stream(change.switches()).anyMatch(written -> written == key);
   }
 
+  /** For a frame of its own. */
   void write(ByteBuf out) {
+    writeStored(out);
+    Wire.writeVarLong(out, addressedAt);
+  }
+
+  /** For a file, in which entries have no length. So this layout cannot grow. */
+  void writeStored(ByteBuf out) {
     Wire.writeVarLong(out, key);
     Wire.writeString(out, name);
     Wire.writeString(out, reason);
@@ -210,11 +217,18 @@ public record LaggingSwitch(
     boolean mending = condition == Condition.MENDING;
     out.writeBoolean(mending || condition == Condition.DOUBTFUL).writeBoolean(gone());
     out.writeBoolean(mending).writeByte(CONTACTS.indexOf(contact)).writeLong(datapathId);
-    Wire.writeVarLong(out, addressedAt);
   }
 
   /** Older releases write and read fewer fields. */
   static LaggingSwitch read(ByteBuf in) {
+    return read(in, true);
+  }
+
+  static LaggingSwitch readStored(ByteBuf in) {
+    return read(in, false);
+  }
+
+  private static LaggingSwitch read(ByteBuf in, boolean framed) {
     return new LaggingSwitch(
         Wire.readVarInt(in),
         Wire.readString(in),
@@ -228,7 +242,7 @@ public record LaggingSwitch(
         in.isReadable() ? readCondition(in) : Condition.DOUBTFUL,
         in.isReadable() ? readContact(in) : Contact.REACHED,
         in.isReadable() ? in.readLong() : 0,
-        in.isReadable() ? Wire.readVarLong(in) : 0);
+        framed && in.isReadable() ? Wire.readVarLong(in) : 0);
   }
 
   private static Contact readContact(ByteBuf in) {

@@ -72,7 +72,7 @@ public record Testimony(
         out,
         inFlight.int2LongEntrySet(),
         (to, each) -> to.writeInt(each.getIntKey()).writeLong(each.getLongValue()));
-    Wire.writeList(out, lagging.values(), (to, entry) -> entry.write(to));
+    Wire.writeList(out, lagging.values(), (to, entry) -> entry.writeStored(to));
   }
 
   public static Testimony read(ByteBuf in) {
@@ -85,7 +85,8 @@ public record Testimony(
             new Int2ObjectOpenHashMap<>());
     Wire.readList(in, from -> Map.entry(from.readInt(), from.readLong()))
         .forEach(each -> read.inFlight.put((int) each.getKey(), (long) each.getValue()));
-    Wire.readList(in, LaggingSwitch::read).forEach(entry -> read.lagging.put(entry.key(), entry));
+    Wire.readList(in, LaggingSwitch::readStored)
+        .forEach(entry -> read.lagging.put(entry.key(), entry));
     return read;
   }
 }
