@@ -119,8 +119,19 @@ final class Advertiser {
     noteHabit(asked, Habit.LEASES, false); // It may have booted another system.
   }
 
+  /** The rules have used the mark's register for a solicitation's target. */
   void noteHabit(PacketIn from, Habit habit, boolean has) {
-    GuestId guest = GuestId.of(from);
+    long mac = GuestId.of(from).mac();
+    long network = from.get(Question.NETWORK);
+    links.forEach(
+        (guest, link) -> {
+          if (guest.mac() == mac && link.network == network) {
+            noteHabit(guest, habit, has);
+          }
+        });
+  }
+
+  private void noteHabit(GuestId guest, Habit habit, boolean has) {
     Set<String> words = new HashSet<>(habits.of(guest));
     if (has ? words.add(habit.name()) : words.remove(habit.name())) {
       habits.put(guest, words);

@@ -101,7 +101,12 @@ class AdvertiserTest {
   }
 
   private void guestSends(byte[] frame) {
-    Match fields = port(1).with(Question.CODE, Question.SOLICITED.code()).with(Question.MTU, 1450);
+    long mark = Discovery.is(Packet6.in(frame), Discovery.SOLICITATION) ? OLD : 1;
+    Match fields =
+        port(mark)
+            .with(Question.NETWORK, 7)
+            .with(Question.CODE, Question.SOLICITED.code())
+            .with(Question.MTU, 1450);
     desk.handle(new PacketIn(0, frame, fields, lease(OLD, true).encode()), now);
   }
 
