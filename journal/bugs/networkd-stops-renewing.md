@@ -1,6 +1,6 @@
-# Guests with systemd-networkd stopped renewing their leases
+# A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
 
-Status: fixed
+Status: open
 
 **How it showed.** Within minutes, half of all such guests had fallen silent. They lost their leases, and did not follow a subnet's move.
 
@@ -19,4 +19,4 @@ So the gap is as wide as the 40 s for a subnet's move allow: dhclient may first 
 
 **Cost.** Guests renew half as often again.
 
-**Test.** `DhcpServerTest.aGuestThatStallsForFiveSecondsStillRenewsBeforeItRebinds`, which fails without the fix.
+**Test.** `DhcpServerTest.aGuestThatStallsForFiveSecondsStillRenewsBeforeItRebinds`, which fails without the fix. The longer stall has no test, and no further fix was tried.

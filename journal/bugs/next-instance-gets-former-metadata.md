@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The alias that leads an answer back is made of the port's key and seat, and both stayed.
 
-**Fix.** When a port's `instance_id` changes or goes, it gets a new seat and a new zone on each of its switches, as a new port does. So the former instance's tracked connections do not pass on either. Giving a port its first `instance_id` changes neither.
+**Fix.** When a port's `instance_id` changes or goes, it gets a new seat and a new zone on each of its switches, as a new port does. [Its peers still vouch for old flows](next-instance-inherits-flows.md). Giving a port its first `instance_id` changes neither.
 A second look-up in the relay would have missed the kernel's retransmissions, and a hash of the id in the alias has only 12 bits.
 The first version also dropped `migrated_from`, which the checked record of requests found.
 

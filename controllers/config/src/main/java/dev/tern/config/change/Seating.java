@@ -131,7 +131,7 @@ public final class Seating {
 
   /**
    * The port as it was, unless it is new or its instance has left. The next instance gets other
-   * numbers, so that neither a metadata answer in flight nor a tracked connection passes to it.
+   * numbers, so that no metadata answer in flight passes to it.
    */
   private @Nullable Port withSameGuest(Draft draft, Port port) {
     if (!(draft.continued() instanceof Port old)) {
