@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was tried, for lack of time. The port would need a new key. Delete it and make it again instead.
 
-**Test.** None yet.
+**Test.** `ServicesTest.aPortsNextInstanceInheritsNoFlow`, which is expected to fail.

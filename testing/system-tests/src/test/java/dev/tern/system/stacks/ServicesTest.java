@@ -206,6 +206,21 @@ class ServicesTest {
   }
 
   @Test
+  @KnownBug("next-instance-inherits-flows")
+  void aPortsNextInstanceInheritsNoFlow() {
+    Vm vm = site.vm("red", "web", "10.0.1.2", "hv-0", Rules.ALL_OUT);
+    Vm peer = site.vm("red", "peer", "10.0.1.3", "hv-1", Rules.ALL_IN);
+    vm.port().patch("'instance_id':'first'");
+    Connection flow = vm.connect("udp", peer, 9);
+    assertThat(flow.ways()).allMatch(way -> way.carries(100));
+
+    vm.port().patch("'instance_id':'next'");
+    vm.port().awaitUp();
+    boolean inherited = Waiting.until(Duration.ofSeconds(20), () -> flow.backwards().carries(100));
+    KnownBugs.demand(() -> assertThat(inherited).isFalse());
+  }
+
+  @Test
   void aNameThatManyPortsShareStaysFresh() {
     Vm vm = guest("red", "web", "10.0.1.2", "hv-0");
     String port =
