@@ -23,6 +23,7 @@ class Stage(enum.Enum):
     SEND = 'send'  # Neutron has changed it
     REFUSED = 'refused'  # Tern does not hold it as Neutron does
     REPORT = 'report'  # its status in Neutron may be out of date
+    DELETED = 'deleted'  # Neutron has deleted this group or router, of which a tenant may still have a copy
 
 
 class Mark(NamedTuple):
@@ -61,6 +62,12 @@ def projects(db: Snapshot) -> dict[Stage, dict[str, tuple[int, int]]]:
                     'GROUP BY stage, project, BINARY project ORDER BY oldest')
     return {stage: {row.project: (row.oldest, row.newest) for row in rows if row.stage == stage.value}
             for stage in Stage}
+
+
+def forget_deletions(db: Snapshot) -> None:
+    """Drops those that no earlier change can still need."""
+    pending = oldest(db, Stage.SEND, limit=1)
+    remove(db, (mark for mark in oldest(db, Stage.DELETED) if not pending or mark.id < pending[0].id))
 
 
 def is_refused(db: Snapshot, project: str, key: Key) -> bool:

@@ -65,10 +65,7 @@ def compare(db: Snapshot, project: str, keys: Iterable[Key],
 
 
 def spare_strays(db: Snapshot, project: str, pairs: dict[Key, Pair]) -> None:
-    """Leaves alone each stray that no mark accounts for, since Neutron's database may have lost it.
-
-    A group or a router leaves a tenant with no mark of its own, when a marked resource stops naming it.
-    """
+    """Leaves alone each stray that no mark accounts for, since Neutron's database may have lost it."""
     strays = {key for key, pair in pairs.items() if pair.stray}
     if not strays:
         return
@@ -79,7 +76,11 @@ def spare_strays(db: Snapshot, project: str, pairs: dict[Key, Pair]) -> None:
     while due:
         due = {other for key in due for other in model.references(pairs[key].held or {})} - named
         named |= due
-    strays -= changed | {key for key in named if key.kind in (model.GROUP, model.ROUTER)}
+    deleted = {mark.key for mark in marks.oldest(db, Stage.DELETED, marks.ANY_PROJECT)}
+    stand_ins = {Key(model.ROUTER, key.name) for key in pairs if key.kind == model.SUBNET
+                 and (key in changed or key not in strays)}
+    strays -= changed | {key for key in named & strays if key.kind in scope.COPIED
+                         and (key in deleted or key in stand_ins or not scope.is_gone(db, key))}
     for key in strays - {mark.key for mark in marks.oldest(db, Stage.REFUSED, project)}:
         pairs[key].held = None
 

@@ -33,6 +33,7 @@ def spread(db: snapshot.Snapshot) -> None:
     shared = marks.oldest(db, Stage.SEND, marks.ANY_PROJECT, MAX_KEYS)
     keys = {key for marked in {mark.key for mark in shared} for key in scope.meant_by(db, marked)}
     marks.add(db, (Mark(Stage.SEND, project, key) for key in keys for project in scope.holders(db, key)))
+    marks.add(db, (Mark(Stage.DELETED, marks.ANY_PROJECT, key) for key in keys if scope.is_gone(db, key)))
     marks.remove(db, shared)
 
 
@@ -66,7 +67,8 @@ class Pass:
         postponed = self._reached - self._outcomes.keys()
         reported = self._reached - postponed | turned
         with snapshot.transaction() as db:
-            if any(key.kind not in (model.PORT, model.FLOATING_IP) for key in turned):
+            if (any(key.kind not in (model.PORT, model.FLOATING_IP) for key in turned)
+                    or (self._taken and any(mark.key.kind == model.GROUP for mark in judged))):
                 reported |= {Key(model.NETWORK, row.id) for row in db.rows('networks', project_id=self._project)}
             marks.add(db, [*(Mark(Stage.REFUSED, self._project, key, reason) for key, reason in refusals.items()),
                            *(Mark(Stage.SEND, self._project, key, '' if key in self._changed else marks.SPARING)

@@ -85,6 +85,8 @@ class Dispatcher:
 def _poll() -> dict[Stage, dict[str, tuple[int, int]]]:
     with snapshot.transaction() as db:
         waiting = marks.projects(db)
+        if waiting[Stage.DELETED] and not waiting[Stage.SEND]:
+            marks.forget_deletions(db)
         if marks.ANY_PROJECT not in waiting[Stage.SEND]:
             return waiting
         delivery.spread(db)

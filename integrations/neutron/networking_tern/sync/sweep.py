@@ -41,6 +41,7 @@ class Sweep:
             marks.add(db, (Mark(Stage.SEND, project, key, '' if delete else marks.SPARING)
                            for project, key, pair in self.differences
                            if (delete or not pair.stray) and (project, key) not in known))
+            marks.forget_deletions(db)
 
 
 def sweep(tern: Tern) -> Sweep:

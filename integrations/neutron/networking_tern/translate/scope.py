@@ -11,6 +11,8 @@ from networking_tern.translate import ipv6, policies, routers
 
 _MEMBERS = ('FROM securitygroupportbindings b JOIN ports p ON p.id = b.port_id '
             'JOIN networks n ON n.id = p.network_id WHERE b.security_group_id = :name')
+# These leave a tenant with no mark of their own, when its last resource stops naming them. Each has its table.
+COPIED = {model.GROUP: 'securitygroups', model.ROUTER: 'routers'}
 _PARENTS = {model.SUBNET: ('subnets', 'network_id', model.NETWORK),
             model.PORT: ('ports', 'network_id', model.NETWORK),
             model.FLOATING_IP: ('floatingips', 'fixed_port_id', model.PORT)}
@@ -34,6 +36,11 @@ def holds(db: Snapshot, project: str, key: Key) -> bool:
         return any(db.query(f'SELECT 1 {_MEMBERS} AND n.project_id = BINARY :project LIMIT 1',
                             name=name, project=project) for name in _with_referrers(db, key.name))
     return project in holders(db, key)
+
+
+def is_gone(db: Snapshot, key: Key) -> bool:
+    """Whether it is a group or a router that Neutron does not have."""
+    return key.kind in COPIED and not db.row(COPIED[key.kind], id=key.name)
 
 
 def has_members_on(db: Snapshot, group: str, network: str) -> bool:

@@ -118,9 +118,7 @@ class RaceCase(CloudTest):
             requests = [prepared((REFERENCES | EDITS)[name], Project(project.id, project.token, port))
                         for name, port in ((first, PORT), (second, self.second.port))]
             await_delivery()
-            with concurrent.futures.ThreadPoolExecutor() as pool:
-                sent = _overlap(pool, *requests) if lead is None else _stagger(pool, *requests, lead)
-            statuses = [each.result() for each in sent]
+            statuses = statuses_of(requests, lead)
             await_delivery()
             self.assertEqual([], agreement.differences(project, self.tern), statuses)
             self.assertFalse(database.sql('SELECT kind, reason FROM tern_marks WHERE project = %s AND stage = %s',
@@ -128,6 +126,12 @@ class RaceCase(CloudTest):
         for thing, edit in ('floating', 'delete floating'), ('router', 'clear gateway'):  # Outside addresses are few.
             if thing in made:
                 _status(functools.partial(EDITS[edit], project, *map(made.get, needs(EDITS[edit]))))
+
+
+def statuses_of(requests, lead=None):
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        sent = _overlap(pool, *requests) if lead is None else _stagger(pool, *requests, lead)
+    return [each.result() for each in sent]
 
 
 def _overlap(pool, first, second):

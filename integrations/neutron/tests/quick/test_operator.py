@@ -71,6 +71,26 @@ class OperatorTest(CloudTest):
         self.project.await_status('network', {'id': leaving['network_id']}, 'ACTIVE')
         self.assertEqual(leaving['id'], self.tern.get(self.project, 'subnets', leaving)['router'])
 
+    def test_a_network_is_in_error_while_one_of_its_ports_has_a_refused_group(self):
+        group, project = self.project.group(), self.project
+        ports = [project.port(project.subnet(), security_groups=[]) for _ in range(2)]
+        with self.quota(security_groups=0):
+            for number, groups, status in (0, [group['id']], 'ERROR'), (1, [group['id']], 'ERROR'), (0, [], 'ACTIVE'):
+                project.update('port', ports[number], security_groups=groups)
+                await_delivery()
+                self.assertEqual(status, project.show('network', {'id': ports[number]['network_id']})['status'])
+
+    def test_a_group_and_a_router_go_though_neutron_deleted_them_before_the_pass(self):
+        router, group = self.project.create('router'), self.project.group()
+        subnet = self.project.subnet(router=router)
+        port = self.project.port(subnet, security_groups=[group['id']])
+        await_delivery()
+        with self.stack.driver_locked_out():
+            self.project.detach(router, subnet_id=subnet['id'])
+            for kind, resource in ('router', router), ('port', port), ('security_group', group):
+                self.project.delete(kind, resource)
+        self.assert_in_step()
+
     def test_an_external_network_whose_gateway_tern_lacks_is_in_error(self):
         network = self.project.create('network', **{
             'router:external': True, 'provider:network_type': 'flat', 'provider:physical_network': 'unserved'})
@@ -87,10 +107,15 @@ class OperatorTest(CloudTest):
         self.tern.call('PUT', strays[1], self.labels())
         self.tern.call('PUT', strays[2], {'cidr': '198.51.100.0/24', 'switches': ['hv-1'], **self.labels()})
         # With a patch of the tenant, the driver takes this for a change of its own, which Neutron has forgotten.
-        self.tern.call('POST', 'changes', {'ops': [
+        forgotten = {'ops': [
             {'op': 'patch', 'kind': 'tenant', 'name': self.project.id, 'labels': {'neutron/fence': 'lost'}},
             {'op': 'patch', 'kind': 'port', 'tenant': self.project.id, 'name': port['id'],
-             'security_groups': ['lost']}]})
+             'security_groups': ['lost']}]}
+        self.tern.call('POST', 'changes', forgotten)
+        self.project.update('port', port, dns_name='renamed')
+        await_delivery()
+        self.assertTrue(self.tern.call('GET', strays[0]))
+        self.tern.call('POST', 'changes', forgotten)
         for options, left in ([], strays), (['--delete'], []):
             self.assertEqual(0, self.neutron.command('repair', *options).returncode)
             await_delivery()

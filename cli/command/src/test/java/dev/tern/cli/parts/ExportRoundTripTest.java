@@ -6,6 +6,8 @@ import dev.tern.cli.common.ResourceFinder;
 import dev.tern.cli.file.OperationFiles;
 import dev.tern.config.RandomChanges;
 import dev.tern.config.command.Caller;
+import dev.tern.config.command.Command;
+import dev.tern.config.command.Result;
 import dev.tern.config.field.Form;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Schema;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -97,6 +100,39 @@ class ExportRoundTripTest {
           .containsExactlyElementsOf(written(export));
     }
     assertThat(unseen).as("fields that no state had").isEmpty();
+  }
+
+  @Test
+  void aTenantPutsBackWhatItsOwnTokenRead() throws IOException {
+    for (int seed = 0; seed < 60; seed++) {
+      var random = new SplittableRandom(seed);
+      PartwiseCluster cluster = randomCluster(random);
+      Resource tenant =
+          cluster
+              .machine()
+              .catalog()
+              .all(Resource.SYSTEM_TENANT, Kind.TENANT)
+              .findFirst()
+              .orElseThrow();
+      var token = Caller.Token.of("secret");
+      cluster.machine().apply(0, List.of(new Command.IssueToken(tenant.name(), token).encode()));
+      Access access = Objects.requireNonNull(cluster.machine().accessOf(token));
+      List<ObjectNode> export = export(cluster, access);
+      OperationFiles read = throughAFile(export);
+      read.ignoreRevisions();
+      List<ObjectNode> deletes =
+          export.stream()
+              .filter(item -> kindOf(item).inTenant())
+              .map(item -> ResourceFinder.op("delete", ResourceFinder.nameOf(item)))
+              .toList();
+      assertThat(cluster.submit(Caller.OPERATOR, deletes)).isInstanceOf(Result.Accepted.class);
+
+      cluster.apply(token, read.ops(), random.nextInt(1, 9));
+      List<ObjectNode> again = export(cluster, access);
+      Stream.concat(export.stream(), again.stream())
+          .forEach(item -> item.remove(List.of("locked", "limits")));
+      assertThat(written(again)).as("seed %d", seed).containsExactlyElementsOf(written(export));
+    }
   }
 
   private OperationFiles throughAFile(List<ObjectNode> items) throws IOException {
