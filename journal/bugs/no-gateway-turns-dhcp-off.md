@@ -1,15 +1,13 @@
-# On a subnet with no gateway, Nova told guests to use a static address
+# On a Neutron subnet with no gateway, Nova tells guests not to use DHCP, so they get no route to metadata and names
 
-Status: fixed
+Status: open
 
 **Found by** a review of what Tern relies on.
 
-**How it showed.** Nova 26's own functions, run against the test's Neutron, described the network as `ipv4`, and not `ipv4_dhcp`. A guest that obeys has no route to metadata and names. No guest was booted.
+**How it showed.** Nova 26's own functions, given the answers of the test's Neutron, described the network as `ipv4`, and not `ipv4_dhcp`. No guest was booted.
 
 **Cause.** Nova takes the DHCP server from a `network:dhcp` port, or else from the gateway.
 
-**Fix.** The first binding of an instance there makes such a port, at the address from which Tern answers anyway.
+**Fix.** None. An attempt made such a port at the first binding, and Nova then said `ipv4_dhcp`. But tempest's `test_hotplug_nic` pings that port, and Tern answers no ping in a subnet with no router. So it was taken back. It can return once that address answers.
 
-**Cost.** That port counts toward the project's quota, and must be deleted before a guest can have its address.
-
-**Test.** `test_nova`: `test_a_subnet_with_no_gateway_shows_its_dhcp_server`.
+**Test.** `tests.long.test_open_bugs`, as an expected failure.

@@ -1,13 +1,12 @@
 """The ML2 mechanism driver."""
 from typing import Any
 
-from neutron_lib import constants
 from neutron_lib.api.definitions import portbindings
 from neutron_lib.plugins.ml2 import api
 from oslo_log import log
 
 from networking_tern import client, config
-from networking_tern.plugin import address_groups, capture, dhcp_port, qos, workers
+from networking_tern.plugin import address_groups, capture, qos, workers
 from networking_tern.translate import networks
 
 LOG = log.getLogger(__name__)
@@ -33,9 +32,6 @@ class TernMechanism(api.MechanismDriver):
     def bind_port(self, context: Any) -> None:
         segment = next((each for each in context.segments_to_bind if each[api.NETWORK_TYPE] == networks.OVERLAY), None)
         if segment and self._may_have_switch(context.host):
-            if context.current['device_owner'].startswith(constants.DEVICE_OWNER_COMPUTE_PREFIX):
-                for address in context.current['fixed_ips']:
-                    dhcp_port.provide(address['subnet_id'])
             context.set_binding(segment[api.ID], portbindings.VIF_TYPE_OVS, {
                 portbindings.CAP_PORT_FILTER: True,
                 portbindings.OVS_HYBRID_PLUG: False,

@@ -44,3 +44,9 @@ class OpenBugTest(RaceCase):
         servers = self.project, Project(self.project.id, self.project.token, self.second.port)
         requests = [functools.partial(api.update, 'port', port, **pairs) for api, port in zip(servers, ports)]
         self.assertEqual([200, 400], sorted(statuses_of(requests)))
+
+    @unittest.expectedFailure
+    def test_no_gateway_turns_dhcp_off(self):
+        """Nova asks for this port, and has guests use DHCP only if it finds one or a gateway."""
+        port = self.project.port(self.project.subnet(gateway_ip=None), 'hv-0')
+        self.assertTrue(self.project.call('GET', f"ports?network_id={port['network_id']}&device_owner=network:dhcp"))

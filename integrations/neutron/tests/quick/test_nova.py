@@ -1,5 +1,4 @@
 """Bindings, and the events that Nova waits for."""
-from tests.cloud.api import ip_of
 from tests.cloud.machines import Machine
 from tests.cloud.migration import Migration
 from tests.cloud.stack import CloudTest, await_delivery
@@ -27,18 +26,6 @@ class NovaTest(CloudTest):
     def test_a_binding_names_the_datapath_and_leaves_the_bridge_to_nova(self):
         details = self.project.port(self.project.subnet(), 'hv-0')['binding:vif_details']
         self.assertEqual(('netdev', None), (details.get('datapath_type'), details.get('bridge_name')))
-
-    def test_a_subnet_with_no_gateway_shows_its_dhcp_server(self):
-        subnet = self.project.subnet(gateway_ip=None)
-        guests = [self.project.port(subnet, 'hv-0', fixed_ips=[{'ip_address': ip}]) for ip in ('10.0.0.1', '10.0.0.2')]
-        servers = self.project.call('GET', f"ports?network_id={subnet['network_id']}&device_owner=network:dhcp")
-        self.assertEqual(['10.0.0.254'], list(map(ip_of, servers)))
-        await_delivery()
-        self.assertEqual('10.0.0.254', self.tern.get(self.project, 'subnets', subnet)['gateway_ip'])
-        for guest in guests:
-            self.project.delete('port', guest)
-        self.project.delete('subnet', subnet)
-        self.project.delete('network', {'id': subnet['network_id']})
 
     def test_a_refusal_that_passes_ends_no_boot(self):
         subnet = self.project.subnet()
