@@ -14,7 +14,7 @@ from neutron_lib import exceptions
 from sqlalchemy import event, orm
 
 from networking_tern import model
-from networking_tern.db import marks
+from networking_tern.db import liveness, marks
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Key, Unsupported
@@ -203,7 +203,8 @@ def _committing(session: Any) -> None:
     if session.in_nested_transaction():
         return
     session.flush()
-    if changes := session.info.pop(_Changes, None):
+    if (changes := session.info.pop(_Changes, None)) and changes.former_holders:
+        liveness.limit_idling(session.connection())
         db = Snapshot(session.connection(), locking=True)
         changes.mark(db)
         changes.admit(db)

@@ -68,7 +68,7 @@ class Pass:
         reported = self._reached - postponed | turned
         with snapshot.transaction() as db:
             if (any(key.kind not in (model.PORT, model.FLOATING_IP) for key in turned)
-                    or (self._taken and any(mark.key.kind == model.GROUP for mark in judged))):
+                    or (self._taken and any(mark.key.kind == model.GROUP for mark in self._refused))):
                 reported |= {Key(model.NETWORK, row.id) for row in db.rows('networks', project_id=self._project)}
             marks.add(db, [*(Mark(Stage.REFUSED, self._project, key, reason) for key, reason in refusals.items()),
                            *(Mark(Stage.SEND, self._project, key, '' if key in self._changed else marks.SPARING)

@@ -17,7 +17,8 @@ class DispatcherTest(unittest.TestCase):
         self.enterContext(mock.patch.multiple(dispatcher, snapshot=mock.MagicMock(), threading=mock.Mock(Thread=thread),
                                               time=mock.Mock(monotonic=lambda: self.now), LOG=mock.Mock()))
         self.enterContext(mock.patch.object(dispatcher.delivery, 'deliver', deliver))
-        self.enterContext(mock.patch.object(dispatcher.marks, 'projects', projects))
+        self.enterContext(mock.patch.object(dispatcher.marks, 'projects',
+                                            lambda db: {Stage.DELETED: {}} | projects(db)))
         sender = dispatcher.Dispatcher(None)
         while self.now < seconds:
             self.now += 0.25
