@@ -10,7 +10,8 @@ SOCKET = FOLDER / 'mariadb.sock'
 
 
 def start():
-    options = ['--no-defaults', f'--datadir={FOLDER}/mariadb', '--innodb-flush-method=nosync', '--debug-no-sync']
+    options = ['--no-defaults', f'--datadir={FOLDER}/mariadb', '--innodb-flush-method=nosync', '--debug-no-sync',
+               f'--tmpdir={FOLDER}']  # Each MariaDB that starts deletes the temporary tables that it finds.
     run('mariadb-install-db', *options, '--skip-name-resolve', '--skip-test-db')
     Daemon('mariadb', '/usr/sbin/mariadbd', *options, '--user=root', f'--socket={SOCKET}', '--skip-networking',
            '--max-connections=500').await_ready(_listens)
