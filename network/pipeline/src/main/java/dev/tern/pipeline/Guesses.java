@@ -93,6 +93,15 @@ final class Guesses {
                     PRIORITY,
                     guess.and(INBOUND.is(0)).with(LABEL, CONTESTED),
                     inBothParts(both, orSwapped, Register.SURE.set(1))),
+                // What an appliance passes on meets its entry from the other side.
+                Table.ROLE.rule(
+                    PRIORITY,
+                    Register.UNKNOWN
+                        .is(0)
+                        .and(INGRESS.is(1))
+                        .withCtState(0, CtState.RELATED)
+                        .with(LABEL, CONTESTED),
+                    inBothParts(both)),
                 Table.PEERS.rule(1, Match.ANY.with(MatchField.ETH_DST, Packets.EXIT_MAC))));
     // A gateway has no rules to lose, and only repeats what it has heard.
     Stream.concat(Stream.of(outside), FirstFragments.MAY_REPLY.stream())

@@ -187,6 +187,15 @@ final class Roles {
     Action[] asOpeners = {INGRESS.set(0), opener, JUDGE, ifUnknown, asGuess, VERDICT};
     Match leaving = Match.ANY.with(MatchField.ETH_DST, Packets.EXIT_MAC);
     Action mark = Action.move(ALLOWED.slice(), BOTH_PARTS);
+    Match forwarded =
+        sure.and(Register.DIFFERENT.is(1)).and(Register.FORWARDED.is(1)).with(IN_TRANSIT, 0);
+    Action[] inTransit = {
+      JUDGE,
+      STORE.set(1),
+      IDENTITY.copyFrom(Tracking.LABEL),
+      Action.set(IDENTITY.bits(IN_TRANSIT.offset(), 1), 1),
+      VERDICT
+    };
     Match toAnother = INGRESS.is(1).and(Tracking.DIRECT);
     List<Action> findHeir =
         List.of(
@@ -240,14 +249,10 @@ final class Roles {
         Table.HEIR.rule(4, toAnother.and(leaving), inBothParts),
         // An appliance passes on to one port what it had from another, and will hear from both.
         // This packet claims nothing, so if the entry is backwards, the answer to it says so.
+        Table.ROLE.rule(4, forwarded, inTransit),
+        // Its TCP entry rests on no guess, and the receiver would contest a segment with no claim.
         Table.ROLE.rule(
-            4,
-            sure.and(Register.DIFFERENT.is(1)).and(Register.FORWARDED.is(1)).with(IN_TRANSIT, 0),
-            JUDGE,
-            STORE.set(1),
-            IDENTITY.copyFrom(Tracking.LABEL),
-            Action.set(IDENTITY.bits(IN_TRANSIT.offset(), 1), 1),
-            VERDICT),
+            5, forwarded.and(Register.PROTOCOL.is(Packets.TCP)), List.of(opener), inTransit),
         // The address may have passed to another port, whose fragments could not teach the entry.
         Table.ROLE.rule(
             4,

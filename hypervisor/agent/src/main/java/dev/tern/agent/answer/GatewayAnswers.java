@@ -59,7 +59,7 @@ final class GatewayAnswers {
     desk.answers(Question.NEIGHBOUR_FOUND, neighbours::found);
     desk.answers(Question.RIVAL, (packet, _) -> rivals.heard(packet));
     desk.answers(Question.PING_ID, (packet, _) -> PingIds.answer(packet, desk.out));
-    desk.answers(Question.ORPHAN, new Orphans(desk.out, onKernel)::end);
+
     desk.ticks(addresses::busy, addresses::tick);
     desk.ticks(rivals::busy, rivals::tick);
     desk.ticks(neighbours::busy, neighbours::tick);

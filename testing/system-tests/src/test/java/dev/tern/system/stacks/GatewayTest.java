@@ -31,7 +31,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** What crosses a gateway, and what must not, as ports come and go and lose rules. */
 @RealStacks
@@ -125,18 +124,9 @@ class GatewayTest extends AtAGateway {
   }
 
   @Test
-  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   void aGuestSendsEspFromItsNewAddress() {
     Duration patience = Duration.ofSeconds((long) PATIENCE_SECONDS);
     assertThat(Waiting.until(patience, espFromANewAddress())).isTrue();
-  }
-
-  @Test
-  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  @KnownBug("portless-flow-outlives-its-address")
-  void onTheKernelAGuestSendsEspFromItsNewAddress() {
-    BooleanSupplier leaves = espFromANewAddress();
-    KnownBugs.demand(() -> assertThat(Waiting.until(Duration.ofSeconds(5), leaves)).isTrue());
   }
 
   /** Each try has the peer send first, which keeps the old address's flow from expiring. */

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
+import dev.tern.system.packets.Datagram.End;
+import dev.tern.system.packets.Datagram.Kind;
+import dev.tern.system.stacks.RawFlow.Wire;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -272,6 +275,28 @@ class OpenersTest extends AtAGateway {
     talk.reversed().isOpen();
     vm.port().allow(ALL_OUT);
     talk.isShut();
+  }
+
+  @ParameterizedTest(name = "the client's rules allow both parts: {0}")
+  @ValueSource(booleans = {false, true})
+  void tcpThatIsPickedUpThroughAnApplianceNeedsItsServersRuleAndGoesOn(boolean both) {
+    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_OUT, both ? ALL_IN : Rules.PINGS_IN);
+    Vm box = silent("box", "10.0.1.9", "hv-1", ALL_IN, ALL_OUT);
+    Vm server = silent("server", "10.0.1.3", "hv-2", ALL_OUT);
+    box.port().patch("'allowed_address_pairs':[{'ip':'0.0.0.0/0'}]");
+    String mac = box.port().mac();
+    End from = client.port().end(9);
+    End to = server.port().end(45000);
+    var first =
+        new RawFlow(TCP, packet(Kind.UDP, from, to.withMac(mac)), Wire.of(client), Wire.of(box));
+    var second =
+        new RawFlow(TCP, packet(Kind.UDP, from.withMac(mac), to), Wire.of(box), Wire.of(server));
+    assertThat(first.arrives(1)).isTrue();
+    assertThat(second.passes()).isFalse();
+
+    server.port().allow(ALL_IN, ALL_OUT);
+    forget("hv-1");
+    assertThat(List.of(first, second, first, second)).allMatch(hop -> hop.arrives(1));
   }
 
   @Test
