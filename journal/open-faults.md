@@ -70,7 +70,7 @@ All of these draw both families and balancers. The rules changed twice after `96
 | user space | `32cabed2` | 202 | stopped after 64 rounds, with no finding |
 
 - Five conversations outlived a revoked rule. All were replayed: [three were leaks that are mended, and two remain](bugs/revocation-goes-by-a-guess.md).
-- Ten in rounds 147 to 150, of which two were read. A sender is told of the MTU, though no switch delivers to the port at that moment. `Way.deliver` forgets that the packet was measured.
+- Ten in rounds 147 to 150, of which two were read. A sender is told of the MTU, though no switch delivers to the port at that moment. The model's `Way.deliver` forgot that the packet was measured, and is mended.
 
 ## The suite on the kernel datapath
 

@@ -26,6 +26,6 @@ The claimant reads its group before its addresses, and the loser after them. So 
 
 **Cost.** One broadcast every 2 s for each 128 addresses. Guests on switches that are cut off together with the old gateway lose their way out, where they used to fight the heir for it.
 
-**What is left.** The old gateway's agent must run to hear a claim, and the heir must still have one of the router's addresses. Claims are as open to forgery on the external network as ARP is.
+**What is left.** The old gateway's agent must run to hear a claim, and the heir must still have one of the router's addresses. With TLS, claims are [signed](forged-claim-shuts-a-router.md).
 
 **Test.** `CutOffGatewayTest`, also with the old gateway's agent down during the failover. It fails without the fix.

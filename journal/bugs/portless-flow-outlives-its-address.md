@@ -1,6 +1,6 @@
 # On the kernel datapath, a GRE or ESP flow through a router's address stays dead after its guest gets another address
 
-Status: open
+Status: fixed
 
 **Found by** the tester of clients and connectors.
 
@@ -13,8 +13,9 @@ Status: open
 
 **Rejected.** A new zone for the router would cut all of its tenant's connections at each change of an address.
 
-**Fix, for the user-space datapath.** A reply with no ports that finds its port gone goes to the agent, which has the switch end just that flow. The switch searches its whole tracker for that, so the agent ends four a second at most.
+**Fix, for the user-space datapath.** A reply with no ports that finds its port gone goes to the agent, four a second at most. The agent has the switch flush the flow. That ends nothing in the kernel's tracker: `nl_ct_put_tuple_proto` in `lib/netlink-conntrack.c` refuses these protocols.
 
-**What is left.** The same request ends nothing in the kernel's tracker: `nl_ct_put_tuple_proto` in `lib/netlink-conntrack.c` refuses these protocols, still in 4.0.1. The agent would have to speak netlink itself.
+**Fix, for the kernel.** The agent sends two forced commits in a row. The entry that the first makes is translated to 127.0.0.1, and a copy from there ends that one too. What remains takes up no outside tuple.
+That needs no netlink. It was tried in the rules for both datapaths, and ended nothing in user space.
 
-**Test.** `GatewayTest.aGuestSendsEspFromItsNewAddress`, which failed without the fix. `onTheKernelAGuestSendsEspFromItsNewAddress` is expected to fail.
+**Test.** `GatewayTest.aGuestSendsEspFromItsNewAddress`, which failed on the kernel datapath.

@@ -15,3 +15,6 @@ So if the second guest's packets left, the first would get its replies, which no
 A floating IP avoids it, and so does ESP in UDP, which IPsec chooses behind NAT.
 
 **Test.** `GatewayTest.twoGuestsSendEspToOneHostThroughARouter`, which is expected to fail. It also checks that the second guest gets none of the first's replies.
+
+Nor can the first guest be spared what is meant for the second. The host may send that before the second has sent any GRE or ESP, and the gateway has then seen just what it would have if the packet were the first's.
+So only to drop these protocols altogether would do, which would cut every tunnel that works today. To shut the flow once a second guest tries would let any guest of the router cut it. Neither was built.

@@ -27,6 +27,9 @@ Two more cases are fixed, since an end still knew. Their tests in `OpenersTest` 
 heard from the server after it had lost its ingress rule. Each was replayed alone, and was a real leak. A segment with no SYN that neither end knows now makes the connection contested, also in fragments and at a gateway.
 So revoking either direction stops it, [even the one that it never needed](connection-stalls-when-both-ends-forget.md). `OpenersTest.tcpThatBothEndsHaveForgottenEndsWithItsRuleWhateverItsPorts` and `tcpFromOutsideThatBothEndsHaveForgottenEndsWithItsRule` fail without that.
 
+The first form of that fix had two faults at appliances. A forwarded segment with no claim got its connection contested, which then refused the opener; the same seed found that. And a contested appliance vouched for what it passed on.
+`tcpThatIsPickedUpThroughAnApplianceNeedsItsServersRuleAndGoesOn` guards against both. Its conversation 146160 then showed that a contested connection's ICMP errors were judged in one part only. They now need both.
+
 Conversations 3083 and 5077 of that seed were replayed too, and are what is left. The egress rule went first. Then a new gateway heard the server, and the client migrated, so its packets left as replies under its ingress rule.
 To refuse every segment that nobody knows would end this for TCP, but also every connection between two guests of one hypervisor whose switch restarts. The model's `KnownFaults` ends such a conversation.
 

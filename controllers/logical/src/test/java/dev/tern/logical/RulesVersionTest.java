@@ -61,7 +61,7 @@ class RulesVersionTest {
     QUESTIONS("8ee80452511163a2", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "92d4c1a8a91ed660",
+        "f3823b196dfe39d3",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("6d07b9e0037fdd70", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("bd59689d20ac439f"),
+    CONNECTIONS("34f467107257a49"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

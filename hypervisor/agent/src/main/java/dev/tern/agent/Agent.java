@@ -54,7 +54,10 @@ public final class Agent {
     start("map", binder);
     start("zones", zones);
     start("upkeep", upkeep);
-    start("answers", new Responder(ovs, uplinks::needed, binder::knowsGuests, database::onKernel));
+    start(
+        "answers",
+        new Responder(
+            ovs, uplinks::needed, binder::knowsGuests, database::onKernel, database::keys));
     start("misses", new MissQueues(ovs, database::onKernel, complaints));
     start("services", new ServiceKeeper(ovs, database, complaints));
     start("counters", new Counters(ovs, database, complaints));

@@ -93,6 +93,10 @@ final class Guesses {
                     PRIORITY,
                     guess.and(INBOUND.is(0)).with(LABEL, CONTESTED),
                     inBothParts(both, orSwapped, Register.SURE.set(1))),
+                Table.ROLE.rule(
+                    PRIORITY,
+                    Register.UNKNOWN.is(0).withCtState(CtState.RELATED, 0).with(LABEL, CONTESTED),
+                    inBothParts(both)),
                 // What an appliance passes on meets its entry from the other side.
                 Table.ROLE.rule(
                     PRIORITY,

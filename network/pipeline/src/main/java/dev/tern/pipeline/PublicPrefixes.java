@@ -138,7 +138,13 @@ final class PublicPrefixes {
     Action own = Tracking.note(NOTE_SENDER);
     Action renew =
         Tracking.byCopy(
-            Tracking.afresh(Action.set(MatchField.CT_MARK, 0), NOTE_OPENING, NOTE_SENDER));
+            new Action.Ct(
+                /* commit= */ true,
+                /* force= */ true,
+                Register.ZONE.slice(),
+                0,
+                Action.Ct.NO_TABLE,
+                List.of(Action.set(MatchField.CT_MARK, 0), NOTE_OPENING, NOTE_SENDER)));
     return List.of(
         Table.TRANSLATED.rule(priority + 2, unowned.and(opens), List.of(own), again),
         Table.TRANSLATED.rule(priority + 1, unowned, again),

@@ -49,7 +49,7 @@ record RouterRecipe(Router router) implements Recipe {
 
   @Override
   public int mostLocal() {
-    return router.outlet() == null || outlet().firstRange() == null ? 8 : 9;
+    return router.outlet() == null || outlet().firstRange() == null ? 7 : 8;
   }
 
   @Override

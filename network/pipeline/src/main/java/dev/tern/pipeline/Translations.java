@@ -64,9 +64,6 @@ final class Translations {
   /** Anybody on the way may send these about a connection, so they leave its entry as it is. */
   private static final List<Integer> ICMP_ERRORS = List.of(3, 4, 5, 11, 12);
 
-  /** 127.0.0.1, which never leaves. */
-  private static final int NOWHERE = 0x7f00_0001;
-
   private static final Action KNOWN =
       new Action.Ct(
           false, false, Register.ZONE.slice(), 0, Table.TRACKED.id(), List.of(Action.Nat.KNOWN));
@@ -139,7 +136,8 @@ final class Translations {
                     Register.RIGHT.copyFrom(MatchField.CT_TP_SRC),
                     Action.move(
                         MatchField.CT_TP_DST.all(), Register.RIGHT.bits(Short.SIZE, Short.SIZE)),
-                    Table.ORPHAN.call())));
+                    Table.ORPHAN.call()),
+                Table.ORPHAN.rule(Register.RIGHT.is(0), Asking.ask(Question.ORPHAN))));
     for (int type : ICMP_ERRORS) {
       Match error = OUT.with(MatchField.IP_PROTO, Packets.ICMP).with(MatchField.ICMP_TYPE, type);
       // The kernel translates one that goes the opener's way only if it is committed.
@@ -276,7 +274,8 @@ final class Translations {
             Table.FORGET.call()),
         Table.CONNECTION.rule(
             8, Tracking.NOT_VALID.and(Packets.TCP_RESET).and(OUT), Table.TRANSLATED.call()),
-        Table.FORGET.rule(1, IP.and(Register.INBOUND.is(0)), Tracking.afresh()));
+        Table.FORGET.rule(
+            1, IP.and(Register.INBOUND.is(0)), Connections.forget(Action.Ct.NO_TABLE)));
   }
 
   /**
@@ -330,25 +329,6 @@ final class Translations {
             Register.RIGHT.copyFrom(Tracking.LABEL),
             Table.COMPARE.call(),
             Table.SENDER.call()));
-  }
-
-  /**
-   * Ends a flow with no ports whose guest has left its address. Each reply would keep it alive, and
-   * no other guest could reach that host. Only a forced commit ends an entry, and it makes another
-   * for its own packet. So that one is translated to nowhere, and a packet from there ends it too.
-   */
-  static Rule orphans(Match zone, int outside) {
-    return Table.ORPHAN.rule(
-        IP.and(zone).and(Register.RIGHT.is(0)).with(Fragment.NO),
-        Tracking.byCopy(
-            Tracking.afresh(new Action.Nat(/* source= */ false, NOWHERE)),
-            Action.CT_CLEAR,
-            Action.set(MatchField.IP_DST, Packets.unsigned(outside))),
-        Tracking.byCopy(
-            Tracking.afresh(),
-            Action.CT_CLEAR,
-            Action.move(MatchField.IP_SRC, MatchField.IP_DST),
-            Action.set(MatchField.IP_SRC, Packets.unsigned(NOWHERE))));
   }
 
   /** A floating IP's zone serves one port, and so needs no label. */

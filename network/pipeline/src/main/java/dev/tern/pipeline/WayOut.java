@@ -174,7 +174,6 @@ final class WayOut {
     rules.add(
         onLink(0, router.key(), Objects.requireNonNullElse(outlet.firstRange(), outlet.cidr())));
     rules.add(Translations.replies(zone(at)));
-    rules.add(Translations.orphans(zone(at), outlet.ip()));
     return rules;
   }
 

@@ -36,7 +36,10 @@ public enum Question {
   ASSOCIATION(8),
   /** Another gateway has said which outside addresses it has, in an {@link #ARP_CLAIM}. */
   RIVAL(9),
-
+  /**
+   * A reply with no ports has come through a router's address, for a port that has left its own.
+   */
+  ORPHAN(10),
   /**
    * IPv6 asks for a router, a lease, or the neighbour whose {@link #MAC} is loaded, if any. The
    * note is a guest's {@link Lease6}, or one byte for an uplink.

@@ -50,7 +50,7 @@ final class Allowances {
         switch (question) {
           case ASSOCIATION -> like(packet, Question.ASKER, Question.CODE, Association.STRANGER);
           case BALANCED -> like(packet, Question.ASKER, Question.CODE, Balanced.BY_AGENT);
-
+          case ORPHAN -> like(packet, Question.ASKER, Question.CODE);
           case QUOTE -> like(packet, Question.ASKER, Question.CODE, Question.NETWORK);
           case SOLICITED ->
               like(packet, Question.ASKER, Question.CODE, MatchField.IN_PORT.all())
@@ -122,7 +122,7 @@ final class Allowances {
 
   private static int microsOf(Question question) {
     return switch (question) {
-      case DHCP -> 50_000;
+      case DHCP, ORPHAN -> 50_000;
       case ANNOUNCED, HOLDS -> 10_000;
       case SOLICITED -> 2_000;
       case ASSOCIATION, QUOTE -> 200;

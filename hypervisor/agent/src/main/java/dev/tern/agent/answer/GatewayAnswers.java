@@ -16,6 +16,7 @@ final class GatewayAnswers {
   static void register(
       Desk desk,
       BooleanSupplier onKernel,
+      ClaimSignatures signatures,
       Consumer<Set<Long>> uplinks,
       Supplier<Predicate<Hop>> inUse) {
     var addresses = new OutsideAddresses(desk.out, uplinks);
@@ -23,6 +24,7 @@ final class GatewayAnswers {
     var rivals =
         new Rivals(
             desk.out,
+            signatures,
             (rules, now) -> {
               addresses.tableHas(rules, now);
               neighbours.askForRouters();
@@ -57,9 +59,10 @@ final class GatewayAnswers {
     var _ = new PrefixAnnouncer(desk, addresses::holdsMac);
     desk.answers(Question.NEIGHBOUR_WANTED, neighbours::wanted);
     desk.answers(Question.NEIGHBOUR_FOUND, neighbours::found);
-    desk.answers(Question.RIVAL, (packet, _) -> rivals.heard(packet));
+    desk.answers(Question.RIVAL, rivals::heard);
     desk.answers(Question.PING_ID, (packet, _) -> PingIds.answer(packet, desk.out));
 
+    desk.answers(Question.ORPHAN, new Orphans(desk.out, onKernel)::end);
     desk.ticks(addresses::busy, addresses::tick);
     desk.ticks(rivals::busy, rivals::tick);
     desk.ticks(neighbours::busy, neighbours::tick);

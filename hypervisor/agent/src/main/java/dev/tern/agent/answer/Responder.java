@@ -1,6 +1,7 @@
 package dev.tern.agent.answer;
 
 import dev.tern.agent.ovs.Bequest;
+import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.node.Pause;
@@ -14,6 +15,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread that answers what rules ask the agent. It has a connection of its own, so no flood of
@@ -28,6 +31,7 @@ public final class Responder implements Runnable {
   private final Bequest claims;
   private final Sharers sharers;
   private final BooleanSupplier onKernel;
+  private final ClaimSignatures signatures;
 
   /**
    * The listener is told the marks of the uplinks that the switch has outside addresses on.
@@ -39,7 +43,9 @@ public final class Responder implements Runnable {
       LocalSwitch ovs,
       Consumer<Set<Long>> uplinks,
       BooleanSupplier guestsMapped,
-      BooleanSupplier onKernel) {
+      BooleanSupplier onKernel,
+      Supplier<Bridge.@Nullable Keys> keys) {
+    this.signatures = new ClaimSignatures(keys);
     this.onKernel = onKernel;
     this.sharers = new Sharers(System::currentTimeMillis, guestsMapped);
     this.uplinks = uplinks;
@@ -67,7 +73,7 @@ public final class Responder implements Runnable {
     PathMtu.register(desk);
     BalancedPackets.register(desk);
     Quotes.register(desk);
-    GatewayAnswers.register(desk, onKernel, uplinks, () -> NextHops.inUse(ovs));
+    GatewayAnswers.register(desk, onKernel, signatures, uplinks, () -> NextHops.inUse(ovs));
     AssociationTracker.register(desk, onKernel);
     SharingAnswers.register(desk, sharers, ovs, claims);
     return desk;

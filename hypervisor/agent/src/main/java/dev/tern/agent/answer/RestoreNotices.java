@@ -24,6 +24,9 @@ final class RestoreNotices {
   /** The entry is an IPv4 address, or the high half of a prefix. */
   record Notice(Address from, boolean prefix, long entry) {}
 
+  private static final Match NOTICE =
+      Match.ANY.with(MatchField.ETH_TYPE, Tallies.ARP).with(MatchField.ARP_OP, Question.ARP_NOTICE);
+
   private static final int SENDERS_MAC_AT = 22;
 
   /** Each notice goes out when its address comes, and is repeated in its turn. */
@@ -34,6 +37,8 @@ final class RestoreNotices {
 
   private static final int LEARNS = 3;
   private static final int IGNORES = 4;
+
+  private static final int DEAFENS = 5;
 
   private final Outbox out;
 
@@ -76,27 +81,35 @@ final class RestoreNotices {
   /** Takes the rules of {@link Question#FLAGS}. */
   void tableHas(List<EncodedRule> rules) {
     shut = rules.stream().filter(rule -> rule.priority() == SHUTS).toList();
-    listening = rules.stream().filter(rule -> rule.priority() >= LEARNS).toList();
+    listening =
+        rules.stream()
+            .filter(rule -> rule.priority() == LEARNS || rule.priority() == IGNORES)
+            .toList();
   }
 
   /** Has the switch obey the notices of any other cluster. */
   void listen(long cluster) {
-    Match notice =
-        Match.ANY
-            .with(MatchField.ETH_TYPE, Tallies.ARP)
-            .with(MatchField.ARP_OP, Question.ARP_NOTICE);
+
     List<EncodedRule> wanted =
         List.of(
-            Rule.of(Question.FLAGS, IGNORES, notice.with(MatchField.ARP_THA, inAMac(cluster)))
+            Rule.of(Question.FLAGS, IGNORES, NOTICE.with(MatchField.ARP_THA, inAMac(cluster)))
                 .encode(),
             LearningRule.flagging(
-                Rule.of(Question.FLAGS, LEARNS, notice),
+                Rule.of(Question.FLAGS, LEARNS, NOTICE),
                 SHUTS,
                 List.of(Question.ROUTER.all(), Association.UNREAD),
                 Question.HUSHED));
     missing(wanted, listening).forEach(out::add);
     missing(listening, wanted).forEach(out::remove);
     listening = wanted;
+  }
+
+  /** Notices are not signed, so none is obeyed for as long as an agent hears the claims instead. */
+  void ignoreForNow() {
+    out.add(
+        Rule.of(Question.FLAGS, DEAFENS, NOTICE)
+            .encode()
+            .expiring(0, (int) (2 * Rivals.ROUND_MILLIS / 1000)));
   }
 
   /** Undoes what the switch has shut. Call it once the agent has had time to hear the claims. */

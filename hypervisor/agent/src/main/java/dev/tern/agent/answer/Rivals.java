@@ -86,6 +86,7 @@ final class Rivals {
   private final Outbox out;
   private final ObjLongConsumer<List<EncodedRule>> served;
   private final RestoreNotices notices;
+  private final ClaimSignatures signatures;
   private Map<Place, Held> held = Map.of();
   private Map<Place, Held> prefixes = Map.of();
 
@@ -114,9 +115,10 @@ final class Rivals {
   private long rounds;
 
   /** The listener gets those of the rules of {@link Question#OUTSIDE} that are not yielded. */
-  Rivals(Outbox out, ObjLongConsumer<List<EncodedRule>> served) {
+  Rivals(Outbox out, ClaimSignatures signatures, ObjLongConsumer<List<EncodedRule>> served) {
     this.out = out;
     this.served = served;
+    this.signatures = signatures;
     this.notices = new RestoreNotices(out);
   }
 
@@ -199,20 +201,32 @@ final class Rivals {
     return (place.bytes == Long.BYTES ? prefixes : held).get(place);
   }
 
-  void heard(PacketIn packet) {
-    ByteBuf claim = Unpooled.wrappedBuffer(packet.frame()).skipBytes(CLAIM_AT);
+  void heard(PacketIn packet, long now) {
+    long mark = packet.fields().value(InterfaceMap.MARK);
+    ByteBuf heard = Unpooled.wrappedBuffer(packet.frame()).skipBytes(CLAIM_AT);
+    signatures
+        .open(mark, heard, claim -> !clashesIn(claim, mark).isEmpty(), now)
+        .ifPresent(
+            claim -> {
+              clashesIn(claim, mark)
+                  .forEach((clash, group) -> clashes.merge(clash, group, Math::max));
+              askForVersion();
+            });
+  }
+
+  private Map<Clash, Long> clashesIn(ByteBuf claim, long mark) {
     long cluster = claim.readLong();
     long group = claim.readLong();
     int bytes = claim.readUnsignedByte();
+    Map<Clash, Long> found = new HashMap<>();
     while (claim.isReadable(bytes)) {
-      long entry = bytes == Long.BYTES ? claim.readLong() : claim.readInt();
-      var place = new Place(packet.fields().value(InterfaceMap.MARK), bytes, entry);
+      var place = new Place(mark, bytes, bytes == Long.BYTES ? claim.readLong() : claim.readInt());
       Held own = at(place);
       if (own != null && (!yielded.containsKey(own.router) || toRestored.containsKey(own.router))) {
-        clashes.merge(new Clash(place, cluster), group, Math::max);
-        askForVersion();
+        found.put(new Clash(place, cluster), group);
       }
     }
+    return found;
   }
 
   private void askForVersion() {
@@ -316,6 +330,9 @@ final class Rivals {
     if (version != null) {
       List<Held> kept = kept(held);
       notices.listen(version.cluster);
+      if (signatures.demanded()) {
+        notices.ignoreForNow();
+      }
       if (version.group >= LEAST_RESTORED_GROUP) {
         notices.send(
             version.cluster,
@@ -336,21 +353,27 @@ final class Rivals {
   private void send(List<Held> kept, int bytes, Version version) {
     kept.stream().collect(Collectors.groupingBy(each -> each.place.mark)).values().stream()
         .flatMap(all -> all.stream().gather(Gatherers.windowFixed(BYTES_OF_ENTRIES / bytes)))
-        .forEach(
-            some -> out.toInterface(some.getFirst().place.mark, claimOf(some, bytes, version)));
+        .forEach(some -> broadcast(some.getFirst(), claimOf(some, bytes, version)));
   }
 
-  private static byte[] claimOf(List<Held> some, int bytes, Version version) {
-    long from = some.getFirst().address.asker();
-    ByteBuf frame =
-        Unpooled.buffer()
-            .writeBytes(Headers.arp(Headers.BROADCAST, Question.ARP_CLAIM, from, 0, 0, 0))
-            .writeLong(version.cluster)
-            .writeLong(version.group)
-            .writeByte(bytes);
-    for (Held each : some) {
-      frame.writeBytes(Unpooled.copyLong(each.place.entry), Long.BYTES - bytes, bytes);
+  /** A rival may have no keys, so a signed claim goes out unsigned too. */
+  private void broadcast(Held from, ByteBuf claim) {
+    byte[] head = Headers.arp(Headers.BROADCAST, Question.ARP_CLAIM, from.address.asker(), 0, 0, 0);
+    for (ByteBuf form :
+        Stream.concat(Stream.of(claim), signatures.sign(from.place.mark, claim).stream())
+            .toList()) {
+      out.toInterface(
+          from.place.mark,
+          ByteBufUtil.getBytes(Unpooled.buffer().writeBytes(head).writeBytes(form)));
     }
-    return ByteBufUtil.getBytes(frame);
+  }
+
+  private static ByteBuf claimOf(List<Held> some, int bytes, Version version) {
+    ByteBuf claim =
+        Unpooled.buffer().writeLong(version.cluster).writeLong(version.group).writeByte(bytes);
+    for (Held each : some) {
+      claim.writeBytes(Unpooled.copyLong(each.place.entry), Long.BYTES - bytes, bytes);
+    }
+    return claim;
   }
 }

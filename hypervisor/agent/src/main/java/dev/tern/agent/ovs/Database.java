@@ -36,6 +36,7 @@ public final class Database implements Runnable {
 
   private @Nullable JsonRpc link;
   private @Nullable Bridge bridge;
+  private Bridge.@Nullable Keys keys;
   private long taken;
   private long sent;
   private long sentAt;
@@ -67,6 +68,11 @@ public final class Database implements Runnable {
   /** Whether the bridge is known to use the kernel's datapath. */
   public synchronized boolean onKernel() {
     return bridge != null && bridge.onKernel();
+  }
+
+  /** Those of the last reading, also while the database is away. */
+  public synchronized Bridge.@Nullable Keys keys() {
+    return keys;
   }
 
   /** Asks for a reading that has everything written so far. */
@@ -130,6 +136,7 @@ public final class Database implements Runnable {
       }
       synchronized (this) {
         bridge = now;
+        keys = now == null ? keys : now.keys();
         answered = answer ? sent : answered;
         ask();
         complaints.set(TOPIC, now == null ? "its database has no bridge " + ovs.bridge() : null);

@@ -29,7 +29,9 @@ class ResponderTest {
   @BeforeEach
   void register(@TempDir Path empty) {
     desk =
-        new Responder(new LocalSwitch(empty, "br-int"), _ -> {}, () -> true, () -> false).desk(out);
+        new Responder(
+                new LocalSwitch(empty, "br-int"), _ -> {}, () -> true, () -> false, () -> null)
+            .desk(out);
   }
 
   @Test

@@ -30,7 +30,8 @@ class RivalsTest {
   private long now;
   private List<EncodedRule> served = List.of();
   private final Outbox out = new Outbox(Unpooled.buffer());
-  private final Rivals rivals = new Rivals(out, (rules, _) -> served = rules);
+  private final Rivals rivals =
+      new Rivals(out, new ClaimSignatures(() -> null), (rules, _) -> served = rules);
 
   @BeforeEach
   void start() {
@@ -146,7 +147,7 @@ class RivalsTest {
             .writeLong(group)
             .writeBytes(entries);
     Match fields = Match.ANY.with(InterfaceMap.MARK, uplink);
-    rivals.heard(new PacketIn(0, ByteBufUtil.getBytes(claim), fields, new byte[0]));
+    rivals.heard(new PacketIn(0, ByteBufUtil.getBytes(claim), fields, new byte[0]), now);
   }
 
   private void standAt(long group, boolean addressesCurrent) {

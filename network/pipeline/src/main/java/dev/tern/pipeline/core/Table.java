@@ -96,7 +96,7 @@ public enum Table {
   SOURCE(74, "Drops what came in from one of the router's own addresses"),
   SENDER(75, "Routes a reply, if the port that it answers still has the address"),
   PROTOCOLS(76, "Flags the protocols whose ports the tracker may not have read"),
-  ORPHAN(77, "Ends the flow of a former owner, if it has no ports"),
+  ORPHAN(77, "Asks the agent to forget the flow of a former owner, if it has no ports"),
   ADMIT6(
       78,
       "As `ADMIT`, for IPv6. Keeps neighbour discovery and link-local traffic from other ports"),

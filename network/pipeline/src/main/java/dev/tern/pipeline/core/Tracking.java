@@ -69,13 +69,7 @@ public final class Tracking {
     return byCopy(Action.commit(ZONE.slice(), Action.Ct.NO_TABLE, toTheMark), toTheCopy);
   }
 
-  /** Commits the packet. If it is a reply, that drops its entry first. */
-  public static Action.Ct afresh(Action... exec) {
-    return new Action.Ct(
-        /* commit= */ true, /* force= */ true, ZONE.slice(), 0, Action.Ct.NO_TABLE, List.of(exec));
-  }
-
-  /** Sends a copy on a visit that leads to no table. */
+  /** The same for any visit that leads to no table. */
   public static Action byCopy(Action.Ct visit, Action... toTheCopy) {
     return new Action.Clone(Steps.of(List.of(toTheCopy), Action.set(STAMP, 1), visit));
   }

@@ -310,7 +310,7 @@ public final class Way {
               && (place.equals(at) || found.get().places().equals(there.get().places()));
       ways.add(copy);
     }
-    return ways;
+    return ways.isEmpty() ? dropped("to a port that has left") : ways;
   }
 
   private Optional<Machine> addressee() {

@@ -2,12 +2,14 @@ package dev.tern.system.stacks;
 
 import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Waiting;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram.End;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -133,6 +136,50 @@ class CutOffGatewayTest extends AtAGateway {
           boolean served = call.arrives(1);
           KnownBugs.demand(() -> assertThat(served).isFalse());
         });
+  }
+
+  @Test
+  void withKeysItYieldsToItsHeirButToNoStranger(@TempDir Path folder) {
+    RawFlow call = RawFlow.inward(17, outside, 9, floating(ALL_IN, ALL_OUT), FLOATING_AT_ALL);
+    try {
+      giveKeys("hv-1", folder, "ours");
+      giveKeys("hv-2", folder, "foreign");
+      awaitASignatureOf("ours");
+      send(NOTICE_FOR_THE_FLOATING_IP);
+      assertThat(call.passes()).as("after a forged notice").isTrue();
+
+      site.rack().call("hold_controllers", "hv-1", true);
+      save("'kind':'external_network','name':'public','switches':['hv-1','hv-2']");
+      Site.await("the heir takes over", () -> outside.gateway().equals("hv-2"));
+      save("'kind':'floating_ip','tenant':'red','name':'f','port':null");
+      awaitASignatureOf("foreign");
+      awaitASignatureOf("foreign");
+      Site.await("the old gateway alone serves it", call::passes);
+
+      giveKeys("hv-2", folder, "ours");
+      Site.await("it yields", () -> !call.passes());
+    } finally {
+      List.of("hv-1", "hv-2").forEach(name -> site.shell(name, "ovs-vsctl del-ssl"));
+    }
+  }
+
+  private static void awaitASignatureOf(String authority) {
+    String issuer = hex(authority.getBytes(US_ASCII));
+    Site.await("a gateway signs", () -> heardOutside().anyMatch(frame -> frame.contains(issuer)));
+  }
+
+  /** The controllers stay with their plain listener. The agent sees another beside it. */
+  private static void giveKeys(String switchName, Path folder, String authority) {
+    site.shell(
+        switchName,
+        """
+        mkdir -p %1$s && cd %1$s
+        new="openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+        [ -f %3$s.pem ] || $new -subj /CN=%3$s -keyout %3$s.key -out %3$s.pem
+        $new -subj /CN=%2$s -CA %3$s.pem -CAkey %3$s.key -keyout %2$s.key -out %2$s.pem
+        ovs-vsctl set-ssl $PWD/%2$s.key $PWD/%2$s.pem $PWD/%3$s.pem \\
+          -- --id=@c create controller 'target="pssl:0:127.0.0.1"' -- add bridge br-int controller @c"""
+            .formatted(folder, switchName, authority));
   }
 
   @Test

@@ -1,0 +1,13 @@
+# On the user-space datapath, a virtio NIC with its default offloads gets no TCP
+
+Status: open
+
+**Found by** the review of 0.6.0's known bugs.
+
+**How it showed.** A guest could not be logged in to on Open vSwitch 3.1. The [manual](../../docs/switches.md#limits-of-open-vswitch) has the remedies.
+
+**Cause.** That datapath does not finish checksums that a guest leaves to its NIC.
+
+**Fix.** None was tried.
+
+**Test.** None.
