@@ -12,6 +12,7 @@ Status: fixed
 A later fragment has no ports, so its tag names the balancer, and its mark covers all of that balancer's listeners.
 
 At first the agent handed a request's first fragment on last, since the tracker goes by the last one's registers. The test failed all the same, probably because Open vSwitch reorders packets that miss its cache.
+The tester of the fix then found that answers in fragments were lost when nobody vouched for them, as after a change of another listener. A client that knows the flow now takes those too.
 
 **Cost.** Up to two more rules for each member and family. An entry of 0.6.0's rules vouches for nothing until its client sends again, which matters only if the client's switch forgets it before.
 

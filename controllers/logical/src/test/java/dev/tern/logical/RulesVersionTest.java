@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("6d07b9e0037fdd70", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("34f467107257a49"),
+    CONNECTIONS("f369a79190ca638c"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

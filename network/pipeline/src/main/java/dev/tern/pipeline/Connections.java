@@ -22,6 +22,8 @@ import static dev.tern.pipeline.core.Register.ZONE;
 import static dev.tern.pipeline.core.Tracking.LABEL;
 import static dev.tern.pipeline.core.Tracking.NOT_VALID;
 import static dev.tern.pipeline.core.Tracking.STAMP;
+import static dev.tern.pipeline.core.Tracking.TRACK;
+import static dev.tern.pipeline.core.Tracking.TRACK_FRAGMENT;
 import static dev.tern.pipeline.core.Tracking.VALID;
 
 import dev.tern.openflow.Action;
@@ -69,15 +71,6 @@ final class Connections {
   private static final long NOBODY = Packets.GATEWAY_MAC | 0x04_0000;
 
   static final Slice MARKED_REVERSED = MatchField.CT_MARK.slice(OWNER.slice().bits(), 1);
-  static final Action TRACK = Action.track(ZONE.slice(), Table.TRACKED.id());
-
-  /**
-   * The tracker takes a fragment away from all later actions, and so from the other ports that
-   * share its address. Open vSwitch makes a true copy only for a clone that itself names the
-   * tracker.
-   */
-  static final Action TRACK_FRAGMENT =
-      new Action.Clone(List.of(Register.FRAGMENTED.set(1), Register.COUNTED.set(0), TRACK));
 
   private Connections() {}
 

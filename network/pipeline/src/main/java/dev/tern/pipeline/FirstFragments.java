@@ -82,7 +82,7 @@ final class FirstFragments {
             2,
             first.and(Register.INBOUND.is(1)).and(VouchedRole.EITHER.made()),
             Action.set(EITHER, 1),
-            Connections.TRACK_FRAGMENT),
+            Tracking.TRACK_FRAGMENT),
         Table.PASSED.rule(
             3,
             IP.with(EITHER, 1).and(Register.FRAGMENTED.is(1)),

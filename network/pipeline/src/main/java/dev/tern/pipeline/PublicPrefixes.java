@@ -116,7 +116,7 @@ final class PublicPrefixes {
                 // A scan of the prefix leaves no entries.
                 Table.TRANSLATE.rule(1, IN.and(IDENTITY.is(Packets.GATEWAY_MAC)))));
     for (int type = 1; type <= LAST_ICMP_ERROR; type++) {
-      rules.add(Table.TRANSLATE.rule(4, OUT.and(Packets.icmp6(type)), Connections.TRACK));
+      rules.add(Table.TRANSLATE.rule(4, OUT.and(Packets.icmp6(type)), Tracking.TRACK));
     }
     return rules;
   }

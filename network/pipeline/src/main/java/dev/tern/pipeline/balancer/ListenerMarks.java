@@ -15,12 +15,16 @@ import dev.tern.model.LoadBalancer.Listener;
 import dev.tern.model.LoadBalancer.Member;
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.Twins;
+import dev.tern.pipeline.core.VouchedRole;
 import java.util.List;
 
 /**
@@ -55,7 +59,17 @@ final class ListenerMarks {
       Table.TAG.call(),
       Table.WRITE_FLOW.call()
     };
+    // Other fragments may not be unproven, but an answer's all have the claim of one flow.
+    Match fragment =
+        Packets.IP
+            .with(Fragment.YES)
+            .and(BalancerMacs.ANSWER)
+            .and(INBOUND.is(1))
+            .and(Register.UNTRACKED.is(0))
+            .and(VouchedRole.UNPROVEN_REPLY.made());
     return List.of(
+        Table.FILTER.rule(5, fragment, Tracking.TRACK_FRAGMENT),
+        Table.FILTER.rule(5, Twins.twin(fragment), Tracking.TRACK_FRAGMENT),
         Table.SERVED.rule(
             INBOUND.is(1),
             OWNER.copyFrom(RIGHT.lowBits(BITS)),

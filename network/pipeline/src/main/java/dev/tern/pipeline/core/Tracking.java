@@ -44,6 +44,16 @@ public final class Tracking {
   public static final List<Action> AS_IF_NEW =
       List.of(Action.CT_CLEAR, LEFT.set(NO_PORT), LEFT.copyTo(MatchField.IN_PORT));
 
+  public static final Action TRACK = Action.track(ZONE.slice(), Table.TRACKED.id());
+
+  /**
+   * The tracker takes a fragment away from all later actions, and so from the other ports that
+   * share its address. Open vSwitch makes a true copy only for a clone that itself names the
+   * tracker.
+   */
+  public static final Action TRACK_FRAGMENT =
+      new Action.Clone(List.of(Register.FRAGMENTED.set(1), Register.COUNTED.set(0), TRACK));
+
   private Tracking() {}
 
   private static Match labelled(long balanced) {

@@ -223,7 +223,11 @@ class BalancerTest extends AtAGateway {
     forget("hv-0");
     assertThat(talks).as("vouched for").allMatch(talk -> talk.answers().arrives(1));
 
+    patch("'listeners':[{'protocol':'udp','port':80,'target_port':8080}]");
+    assertThat(talks).as("another listener has gone").allMatch(talk -> talk.answers().arrives(3));
+
     patch("'listeners':[{'protocol':'udp','port':81,'target_port':8080}]");
+    assertThat(talks).allMatch(talk -> talk.answers().fragmentsPassing() == 0);
     assertThat(talks).noneMatch(talk -> talk.answers().passes());
 
     site.port("red", "other", "10.0.2.101");
