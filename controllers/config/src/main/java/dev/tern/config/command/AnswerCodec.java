@@ -33,10 +33,11 @@ final class AnswerCodec {
 
   private AnswerCodec() {}
 
-  static void write(ByteBuf out, List<Operation> ops, Result result) {
+  /** It leaves resources out once it is past so many bytes. What it then wrote cannot be read. */
+  static void write(ByteBuf out, List<Operation> ops, Result result, long mostBytes) {
     switch (result) {
       case Result.Accepted accepted ->
-          writeAccepted(out.writeByte(typeOf(accepted)), ops, accepted);
+          writeAccepted(out.writeByte(typeOf(accepted)), ops, accepted, mostBytes);
       case Result.Refused(Problem problem) -> writeProblem(out.writeByte(REFUSED), problem);
       case Result.Done _ -> out.writeByte(DONE);
       case Result.Granted(Grant grant) -> Grant.write(out.writeByte(GRANTED), grant);
@@ -62,7 +63,7 @@ final class AnswerCodec {
             whole.effective(),
             whole.revokes());
     Wire.writeVarLong(out.writeByte(ABRIDGED), length);
-    write(out, List.of(), rest);
+    write(out, List.of(), rest, Long.MAX_VALUE);
     return rest;
   }
 
@@ -124,7 +125,8 @@ final class AnswerCodec {
         optional(in));
   }
 
-  private static void writeAccepted(ByteBuf out, List<Operation> ops, Result.Accepted accepted) {
+  private static void writeAccepted(
+      ByteBuf out, List<Operation> ops, Result.Accepted accepted, long mostBytes) {
     // What no later operation wrote was written by the first; most changes have only that one.
     Map<ResourceName, Integer> lastWrite =
         ops.size() == 1 ? Map.of() : HashMap.newHashMap(ops.size());
@@ -136,6 +138,9 @@ final class AnswerCodec {
         out,
         accepted.resources(),
         (to, view) -> {
+          if (to.readableBytes() > mostBytes) {
+            return;
+          }
           int index = lastWrite.isEmpty() ? 0 : lastWrite.getOrDefault(view.id(), 0);
           Wire.writeVarLong(to, index);
           Wire.writeVarLong(to, view.revision());

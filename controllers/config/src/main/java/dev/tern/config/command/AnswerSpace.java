@@ -31,8 +31,7 @@ public record AnswerSpace(long bytes, boolean takesRefusal, boolean takesLongRev
     if (takesAway && (takesLongRevocation || answer.resources().size() <= 1)) {
       return;
     }
-    int length = Answers.lengthOf(ops, answer);
-    if (length > (takesAway ? Answers.SHORT_BYTES : bytes)) {
+    if (Answers.isLonger(ops, answer, takesAway ? Answers.SHORT_BYTES : bytes)) {
       throw takesAway
           ? Answers.full(", or take access away from one resource at a time")
           : Answers.full("");

@@ -57,6 +57,9 @@ public final class Answers {
 
   private static final long MOST_BYTES_PER_TENANT = 16L << 20;
 
+  /** From feature level 8 on, a longer answer is given and kept without its resources. */
+  private static final int LONGEST_BYTES = 32 << 20;
+
   /** In a small room, a tenant's long answers get no more than one part in so many. */
   private static final int TENANT_PARTS = 16;
 
@@ -206,15 +209,18 @@ public final class Answers {
     AnswerSpace room = room(caller);
     Result result = apply.apply(room);
     if (!(result instanceof Result.Refused(Problem problem) && !problem.lasts())) {
-      AnswerCodec.write(scratch.clear(), ops, result);
+      long longest = level >= FeatureLevel.SOUND ? LONGEST_BYTES : Long.MAX_VALUE;
+      AnswerCodec.write(scratch.clear(), ops, result, longest);
       int length = scratch.readableBytes();
-      if (level >= FeatureLevel.REGION
-          && HEAD_BYTES + length > Math.max(room.bytes(), SHORT_BYTES)
-          && !holdsUnder(caller, 4)
-          && result instanceof Result.Accepted whole) {
+      boolean crowded =
+          level >= FeatureLevel.REGION
+              && HEAD_BYTES + length > Math.max(room.bytes(), SHORT_BYTES)
+              && !holdsUnder(caller, 4);
+      if ((crowded || length > longest) && result instanceof Result.Accepted whole) {
         result = AnswerCodec.writeAbridged(scratch.clear(), whole, length);
       }
       append(high, low, body, caller.key(), scratch);
+      clearAndShrink(scratch);
     }
     return result;
   }
@@ -385,9 +391,10 @@ public final class Answers {
     };
   }
 
-  /** About how long the answer's entry would be. */
-  static int lengthOf(List<Operation> ops, Result.Accepted answer) {
-    return HEAD_BYTES + Wire.toBytes(out -> AnswerCodec.write(out, ops, answer)).length;
+  /** Whether the answer's entry would have more than about so many bytes. */
+  static boolean isLonger(List<Operation> ops, Result.Accepted answer, long bytes) {
+    return HEAD_BYTES + Wire.toBytes(out -> AnswerCodec.write(out, ops, answer, bytes)).length
+        > bytes;
   }
 
   /**
@@ -398,7 +405,7 @@ public final class Answers {
     return answer.resources().isEmpty()
         || Wire.toBytes(
                     out -> {
-                      AnswerCodec.write(out, ops, answer);
+                      AnswerCodec.write(out, ops, answer, SHORT_BYTES);
                       ops.forEach(op -> op.fields().encode(out));
                     })
                 .length
@@ -446,7 +453,13 @@ public final class Answers {
 
   private void closePage() {
     addClosed(openPage());
-    open.clear();
+    clearAndShrink(open);
+  }
+
+  private static void clearAndShrink(ByteBuf buffer) {
+    if (buffer.clear().capacity() > 4 * PAGE_BYTES) {
+      buffer.capacity(PAGE_BYTES);
+    }
   }
 
   private void addClosed(Page page) {

@@ -3,9 +3,16 @@ package dev.tern.config.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.field.Refusal;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Access;
+import dev.tern.config.schema.Operation;
+import dev.tern.config.schema.View;
 import dev.tern.node.FeatureLevel;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AnswersTest {
@@ -60,5 +67,30 @@ class AnswersTest {
 
   private static Result accepted(long group) {
     return new Result.Accepted(group, List.of(), List.of(), List.of());
+  }
+
+  @Test
+  void aVeryLongAnswerIsKeptWithoutItsResources() {
+    String rules =
+        IntStream.range(1, 1000)
+            .mapToObj(
+                port ->
+                    "{'direction':'ingress','protocol':'tcp','port_min':%d,'remote_group':'%s'}"
+                        .formatted(port, "g".repeat(100)))
+            .collect(Collectors.joining(","));
+    String group = "'kind':'security_group','tenant':'t','name':'g'";
+    String change =
+        "{'ops':[{'op':'put',%s,'rules':[%s]},{'op':'patch',%s,'description':'x'}]}"
+            .formatted(group, rules, group);
+    List<Operation> ops =
+        OperationParser.change(change.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    var view = new View(ops.getFirst().target(), 1, ops.getFirst().fields());
+    var whole = new Result.Accepted(1, Collections.nCopies(500, view), List.of(), List.of());
+    var key = Answers.Key.of(Access.OPERATOR, "k", 0);
+
+    answers.tick(0, FeatureLevel.SOUND);
+    Result first = answers.answer(Access.OPERATOR, key, ops, _ -> whole);
+    assertThat(answers.bytes()).isLessThan(100);
+    assertThat(answers.kept(key, ops)).isEqualTo(first).isEqualTo(accepted(1));
   }
 }
