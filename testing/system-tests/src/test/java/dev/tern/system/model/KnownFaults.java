@@ -45,7 +45,9 @@ final class KnownFaults {
     return !packet.reply
         && stations.size() > 1
         && !packet.memory.mayKnow(stations.getFirst())
-        && packet.memory.heardOnlyAsARival(stations.get(1));
+        && packet.memory.heardOnlyAsARival(stations.get(1))
+        && !Groups.letOut(packet.way, false, packet.dialogue.service(false))
+        && Groups.letOut(packet.way, true, packet.dialogue.service(true));
   }
 
   private static boolean fragmentsCorrectAGateway(Case packet) {

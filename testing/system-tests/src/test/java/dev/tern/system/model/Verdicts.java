@@ -345,6 +345,7 @@ final class Verdicts {
       if (!reply && !memory.holds(0)) {
         twoWay = !inPieces && leaves(due.getFirst(), false, true);
       }
+      pickedUp &= !(body.starts() && dialogue.owed().isPresent());
       memory.learn(reply, body, inPieces, dialogue.sequenced());
       guessed &= reply || inPieces || !memory.serverIsSure();
     }
