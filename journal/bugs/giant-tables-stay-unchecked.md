@@ -10,4 +10,4 @@ Status: open
 
 **Attempts.** None to read faster. Checks are the likely cause of slow changes after a takeover, so a higher rate needs a measurement at full size first. Meanwhile the status lists each such table.
 
-**Test.** No expected failure, since it shows only at that size.
+**Test.** `LargeTenantTest.anEditThatNobodyHeardIsRepairedInTimeWithASmallShareOfTheChecks`, which is expected to fail. It simulates a takeover in which one table gets a 200th of the node's rate. The cold start has no test, since it shows only by the speed of the machine.

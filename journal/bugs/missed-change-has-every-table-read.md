@@ -11,4 +11,4 @@ Status: open
 **Attempts.** [A better order of reads](unread-tables-crowd-out-awaited-ones.md) helps only in the case in which the large tenant did not change: the figures above are with it.
 Serving the small tenants first would still leave the large one late. The cure is to [load the group that the log has recorded as installed](../write-first.md), which needs logical replicas that can make snapshots of the past. That was not built.
 
-**Test.** No expected failure, since it shows only by the speed of the machine.
+**Test.** `SlowSwitchesTest.aChangeThatALargeTenantMadeInAnOutageHoldsUpNoSmallOne`, which is expected to fail. In its simulation, late answers and little memory stand in for giant tables. A small change takes 15 s, against under 5 s if the large tenant did not change.

@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was tried, for lack of time: a change of the gate needs its model checked. Move the old folder away, and the cluster goes on from a removed member's disk.
 
-**Test.** None yet.
+**Test.** `SoleMemberTest.aDiskFromBeforeTheOthersWereRemovedCanBeRecovered`, which is expected to fail. It has two members, and also checks that an empty folder gets the cluster going.

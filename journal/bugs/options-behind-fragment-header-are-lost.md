@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was built. Rules can neither see these options nor judge fragments without the tracker. Use the kernel datapath.
 
-**Test.** None in the project.
+**Test.** `Ipv6Test.fragmentsPassWhereverTheirOptionsStand`, which is expected to fail.

@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was tried.
 
-**Test.** None.
+**Test.** `OddPacketTest.aGroupThatAllowsAllPassesIpv4WithTheNumberOfIcmpv6`, which is expected to fail.

@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was built. Another default address for names would cut off guests that hold today's lease. To serve metadata on the second subnet would ignore its setting. Give each subnet its own `service_ip`.
 
-**Test.** None in the project.
+**Test.** `ServicesTest.anInstanceGetsItsMetadataByEachRouteThatItIsGiven`, which is expected to fail.

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -168,6 +171,25 @@ class LargeTenantTest {
       bed.start("chassis-0");
       bed.world.run(ofSeconds(3));
     }
+  }
+
+  /** Drivers divide a node's rate of checks, so many of them stand in for many giant tables. */
+  @Test
+  @KnownBug("giant-tables-stay-unchecked")
+  void anEditThatNobodyHeardIsRepairedInTimeWithASmallShareOfTheChecks() {
+    assertThat(repairAfterATakeover(2)).isLessThan(ofSeconds(2));
+    Duration took = repairAfterATakeover(200);
+    KnownBugs.demand(() -> assertThat(took).isLessThan(ofSeconds(10)));
+  }
+
+  private Duration repairAfterATakeover(long drivers) {
+    start(33_000, Map.of("chassis_drivers", drivers));
+    int commits = bed.commits;
+    long began = bed.world.nanoTime();
+    bed.hosts.get("chassis-0").kill();
+    machine.addByHand(Rule.of(9, 9, Match.ANY).withCookie(-2).encode());
+    bed.until(() -> bed.commits > commits); // The bed judges its table.
+    return Duration.ofNanos(bed.world.nanoTime() - began);
   }
 
   @Test

@@ -3,6 +3,8 @@ package dev.tern.chassis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -160,6 +162,40 @@ class SlowSwitchesTest {
     }
     assertThat(bed.install(bed.commit(), 2)).isLessThan(Duration.ofSeconds(3));
     assertThat(left).filteredOn(unread).hasSizeGreaterThan(left.size() / 2);
+  }
+
+  @Test
+  @KnownBug("missed-change-has-every-table-read")
+  void aChangeThatALargeTenantMadeInAnOutageHoldsUpNoSmallOne() {
+    assertThat(smallChangeAfterAnOutage(false)).isLessThan(Duration.ofSeconds(5));
+    Duration took = smallChangeAfterAnOutage(true);
+    KnownBugs.demand(() -> assertThat(took).isLessThan(Duration.ofSeconds(10)));
+  }
+
+  /** Late answers and little memory stand in for giant tables. */
+  private static Duration smallChangeAfterAnOutage(boolean largeTenantChanges) {
+    var bed = new Bed(1, 150, LITTLE_MEMORY);
+    for (int key = 1; key <= 150; key++) {
+      bed.cloud.ports.put(new Cloud.Slot(key, 1), 1);
+    }
+    bed.cloud.policies.put(1, 1000);
+    bed.commit();
+    bed.converge();
+    List<String> nodes = List.of("chassis-0", "chassis-1");
+    nodes.forEach(name -> bed.hosts.get(name).kill());
+    bed.cloud.policies.put(1, largeTenantChanges ? 1001 : 1000);
+    bed.commit();
+    bed.world.run(GAP);
+    bed.machines.forEach(each -> each.host().delay(Duration.ofMillis(100)));
+    nodes.forEach(bed::start);
+    bed.until(() -> nodes.stream().allMatch(bed::ready));
+    bed.world.run(Duration.ofSeconds(1));
+    for (int key = 25; key <= 150; key += 25) {
+      bed.cloud.ports.put(new Cloud.Slot(key, 2), 2);
+    }
+    long began = bed.world.nanoTime();
+    assertThat(bed.waitFor(bed.commit(), 2, Duration.ofSeconds(29)).installed()).isTrue();
+    return Duration.ofNanos(bed.world.nanoTime() - began);
   }
 
   @Test

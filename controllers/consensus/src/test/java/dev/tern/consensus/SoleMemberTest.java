@@ -3,12 +3,18 @@ package dev.tern.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
+import dev.tern.node.Pause;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,6 +38,45 @@ class SoleMemberTest {
       assertThat(named).contains("b");
       members.stop("a");
       assertThat(members.read("b")).containsExactly("before");
+    }
+  }
+
+  /** The leader is the one that is removed, so its log is sure to hold the removal. */
+  @Test
+  @KnownBug("old-sole-member-cannot-be-recovered")
+  void aDiskFromBeforeTheOthersWereRemovedCanBeRecovered() throws IOException {
+    try (var members = new Members(root, Map.of(), "a", "b").found()) {
+      members.save("a", "before");
+      members.stop("a", "b");
+      for (String name : List.of("a", "b")) {
+        PathUtils.copyDirectory(members.data(name), root.resolve("old-" + name));
+      }
+      members.start("a", "b");
+      members.awaitReady();
+      members.save("a", "after");
+      String removed = members.leader();
+      String sole = members.others(removed).getFirst();
+      members.log(removed).changeMembers(Set.of(sole)).join();
+      members.awaitWaiting(removed, "is not one of the cluster's members");
+      members.losePower();
+      members.wipe(sole);
+      Files.move(root.resolve("old-" + sole), members.data(sole));
+
+      members.start("a", "b");
+      for (int round = 0; round < 10 && !members.log(sole).ready(); round++) {
+        Pause.sleep(Duration.ofMillis(500));
+        // One that waits for no proof refuses.
+        List.of("a", "b")
+            .forEach(name -> members.log(name).trustDisk().exceptionally(_ -> null).join());
+      }
+      boolean served = members.log(sole).ready();
+      var statuses = List.of(members.log(sole).status(), members.log(removed).status());
+
+      members.losePower();
+      members.wipe(sole);
+      members.start("a", "b");
+      assertThat(members.read(sole)).as("with an empty disk").startsWith("before", "after");
+      KnownBugs.demand(() -> assertThat(served).as("%s", statuses).isTrue());
     }
   }
 

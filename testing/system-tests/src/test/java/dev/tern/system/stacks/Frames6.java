@@ -54,6 +54,18 @@ record Frames6(String fromMac, String fromIp, String toMac, String toIp) {
         frame(44, "3c000500" + id + "03" + hidden.substring(2560)));
   }
 
+  /** UDP in two fragments, with destination options behind the fragment header or before it. */
+  byte[][] fragmentsWithOptions(boolean behind, int id, String end) {
+    String udp = "13881388%04xSSSS".formatted(1400 + end.length() / 2) + "00".repeat(1392) + end;
+    String data = (behind ? "11" + PADDING : "") + sealed(UDP, udp);
+    String headers = (behind ? "3c" : "2c" + PADDING + "11") + "00%04x%08x";
+    int next = behind ? 44 : 60;
+    return new byte[][] {
+      frame(next, headers.formatted(1, id) + data.substring(0, 2560)),
+      frame(next, headers.formatted(1280, id) + data.substring(2560))
+    };
+  }
+
   private byte[] frame(int next, String payload) {
     String start = "86dd60000000%04x%02xff".formatted(payload.length() / 2, next);
     return HexFormat.of()

@@ -8,16 +8,23 @@ import static dev.tern.system.stacks.Rules.in;
 import static dev.tern.system.stacks.Rules.six;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 
 /** Guests that configure themselves for IPv6, by Linux's own SLAAC and by dhclient. */
 @RealStacks
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class Ipv6Test extends AtAGateway {
   private static final String A = "2001:db8:100:a:";
   private static final String B = "2001:db8:100:b:";
@@ -191,6 +198,25 @@ class Ipv6Test extends AtAGateway {
     client.inject(way.plain(ICMP, "0200SSSS00000500" + quote + "00091388000c0001" + SIGN));
     heard.addAll(heardUntil(server, SIGN));
     assertThat(heard).noneMatch(frame -> frame.endsWith("0badc0de"));
+  }
+
+  /** Runs last, since the lost fragments stay in the switch for a while. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug("options-behind-fragment-header-are-lost")
+  void fragmentsPassWhereverTheirOptionsStand() {
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", OUT6);
+    Vm server = site.vm("red", "server", "10.0.1.3", "hv-0", IN6);
+    var way = new Frames6(client.port().mac(), ip(client), server.port().mac(), ip(server));
+    client.inject(way.fragmentsWithOptions(true, 1, SIGN));
+    client.inject(way.fragmentsWithOptions(false, 2, "600e600e"));
+    List<String> heard = heardUntil(server, "600e600e");
+
+    List.of(client, server).forEach(vm -> vm.port().patch("'filtered':false"));
+    client.inject(way.fragmentsWithOptions(true, 3, "600f600f"));
+    heardUntil(server, "600f600f");
+    KnownBugs.demand(() -> assertThat(heard).anyMatch(frame -> frame.endsWith(SIGN)));
   }
 
   private static List<String> heardUntil(Vm vm, String end) {

@@ -8,15 +8,19 @@ import static dev.tern.system.stacks.Rules.in;
 import static dev.tern.system.stacks.Rules.out;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.packets.Oddity;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -125,6 +129,25 @@ class OddPacketTest {
     site.restart("hv-2");
     assertForgeriesFail(forger, victim);
     assertThat(real.forwards().carries(100)).isTrue();
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug("protocol-58-in-ipv4-passes-no-group")
+  void aGroupThatAllowsAllPassesIpv4WithTheNumberOfIcmpv6() {
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm server = site.vm("red", "server", "10.0.1.3", "hv-0", ALL_IN);
+    server.run("ip address flush dev eth0"); // So that it answers nothing.
+    for (int protocol : List.of(58, 57)) {
+      client.inject(Frames.as(protocol, packet(Kind.UDP, client, server, 53), 32, 1));
+    }
+    List<String> heard = new ArrayList<>();
+    Site.await(
+        "another protocol passes",
+        () ->
+            heard.addAll(server.overheard())
+                && heard.stream().anyMatch(frame -> Frames.hasProtocol(frame, 57)));
+    KnownBugs.demand(() -> assertThat(heard).anyMatch(frame -> Frames.hasProtocol(frame, 58)));
   }
 
   /** Answers questions that the victim never asked, twice, since a first may open the way. */

@@ -193,11 +193,7 @@ class ServicesTest {
       assertThat(dig(blue, transport + " -x 10.0.2.7")).contains("NXDOMAIN");
       assertThat(dig(blue, transport + " +short db.back.internal")).isEqualTo("203.0.113.99");
     }
-    assertThat(
-            shell(
-                    red,
-                    "f=$(mktemp); printf '#!/bin/sh\\nenv >&2' >$f; chmod +x $f; udhcpc -i eth0 -fnq -t 20 -O staticroutes -s $f; rm $f")
-                .lines())
+    assertThat(leaseOf(red).lines())
         .contains(
             "hostname=web",
             "domain=shop.internal",
@@ -218,6 +214,25 @@ class ServicesTest {
     vm.port().awaitUp();
     boolean inherited = Waiting.until(Duration.ofSeconds(20), () -> flow.backwards().carries(100));
     KnownBugs.demand(() -> assertThat(inherited).isFalse());
+  }
+
+  /** Each of the instance's two ports has a stack of its own, so no route hides the other. */
+  @Test
+  @KnownBug("second-network-takes-the-metadata-route")
+  void anInstanceGetsItsMetadataByEachRouteThatItIsGiven() {
+    patchSubnet("red", "b", "'dns_domain':'back.internal','service_ip':'" + SERVICE + "'");
+    Vm first = guest("red", "web", "10.0.1.2", "hv-0");
+    Vm second = guest("red", "back", "10.0.2.2", "hv-0");
+    second.port().patch("'instance_id':'red-web'");
+    assertThat(instanceOf(first)).isEqualTo("red-web");
+    boolean routed = leaseOf(second).contains(SERVICE + "/32");
+    String answer = shell(second, "curl -q -s --noproxy '*' -m 2 http://" + SERVICE + " || true");
+
+    patchSubnet("red", "b", "'metadata':true");
+    assertThat(instanceOf(second)).as("once both subnets have metadata").isEqualTo("red-web");
+    if (routed) {
+      KnownBugs.demand(() -> assertThat(answer).contains("red-web"));
+    }
   }
 
   @Test
@@ -375,6 +390,12 @@ class ServicesTest {
   /** A process that has ended has no program, even before its parent has noticed. */
   private static boolean runs(String host, long process) {
     return !site.shell(host, "readlink /proc/" + process + "/exe || true").isBlank();
+  }
+
+  private static String leaseOf(Vm vm) {
+    return shell(
+        vm,
+        "f=$(mktemp); printf '#!/bin/sh\\nenv >&2' >$f; chmod +x $f; udhcpc -i eth0 -fnq -t 20 -O staticroutes -s $f; rm $f");
   }
 
   private static String instanceOf(Vm vm) {
