@@ -27,4 +27,7 @@ So no rule can close the window, unless every packet for a guest goes through `o
 
 A second device with a `tc` filter does close it, for what the namesake receives. [It was measured, and not taken](../holding-devices-back.md#a-delivery-that-is-bound-to-the-device).
 
+`experiments/bound-delivery/feeders.patch` has the agent make one for each guest, by default on the kernel datapath. With it, the replaced tap got nothing on either datapath.
+On the kernel, the tests of plugging, live migration and limits passed, once the rack's comparison of rules left the feeders out. `SavedRulesTest` ran out of time there, and the packet model has not been run, so the patch is not applied yet.
+
 **Test.** `PluggingTest.aTapThatIsReplacedBeforeTheSwitchHasMissedItGetsNothing` pauses the switch meanwhile, holds back the agent and the controllers, and is expected to fail.
