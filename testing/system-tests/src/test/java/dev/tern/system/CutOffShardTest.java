@@ -29,7 +29,7 @@ class CutOffShardTest {
       cluster
           .chaos()
           .cutBetween(cluster.select("chassis-0", "chassis-1"), cluster.select("logical:all"));
-      assertThat(firstRefusal(cluster)).isEmpty();
+      assertThat(firstRefusal(cluster).map(HttpResponse::body)).isEmpty();
     }
   }
 
@@ -42,7 +42,7 @@ class CutOffShardTest {
       cluster
           .chaos()
           .cutBetween(cluster.select("chassis-0", "chassis-1"), cluster.select("logical-1"));
-      assertThat(firstRefusal(cluster)).isEmpty();
+      assertThat(firstRefusal(cluster).map(HttpResponse::body)).isEmpty();
     }
   }
 
