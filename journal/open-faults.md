@@ -28,22 +28,12 @@ This page adds what has no such test: limits that follow from the design, misses
 These have no test yet.
 
 - After a forced recovery with the chassis controllers stopped, a change that leaves an outside address out gets a 503 until they run. Name the addresses, as after a restore.
-- If a sole input controller is replaced while a logical or chassis controller is paused or cut off, that one [needs a restart](bugs/moved-sole-input-is-never-heard.md).
-- `tern bench --scale 0.2 --scenario bully` with kills broke the 10 s on seven starved cores, and was not repeated on free ones.
-- On badly starved cores the 10 s can break, as in three of four short audits. [One cause](bugs/wide-change-starves-on-unsettled.md) has been fixed since.
-- On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s, and in another run 120 took up to 13.1 s. [On free cores](bound.md#a-slow-gateway) none took over 5.4 s from its accepted sending.
-- In a layer of over seven chassis controllers, one whose twins are all [half cut off as it is](bugs/half-cut-shard-gets-all-refused.md) still gets all tenants refused. That is from reading the code.
 - Under overload, a 429 from a controller that is cut off [arrives when the cut ends](bound.md#late-refusals).
 - On starved cores, `stories.py upgrade` [can lose a few packets](story-losses.md) when a device of the host changes, also with no upgrade and with `--disable-system-route`. The likely place is Open vSwitch's output to a tap of its own in another namespace.
 - `AbsentShardTest` exhausts no heap.
-- On the kernel datapath, [the packet model](packet-model.md#what-it-found) lost seven allowed packets of UDP-Lite, for no known cause. It now sends no UDP-Lite, SCTP or DCCP there.
 - Beside [impatient clients](bound.md#impatient-clients) on the same cores, a patient one waited up to 17.5 s. With [cores of their own](bound.md#impatient-clients-on-cores-of-their-own) it waited 1.15 s.
 - `UpheavalsTest`, which [the packet model](packet-model.md) has replaced, once failed on a busy machine for no known cause. Its failure on the kernel datapath [most likely](bugs/new-agent-forgets-next-hops.md) had one that is fixed.
 - Once, a restarted switch's table never equalled the copy that a test had taken before. The copy may have lacked the agent's rules. In 96 restarts, many in mid-fill, no switch stayed unfilled.
-- In one trial, IP protocol 58 passed no group that allows all. Most likely the user-space tracker takes it for ICMPv6 even in IPv4, and lets only an echo request open a flow: see `icmp6_valid_new` in `lib/conntrack-icmp.c`.
-- A virtio NIC with its default offloads gets no TCP on the user-space datapath. With `userspace-tso-enable`, a guest sent 5 MB through a tunnel on Open vSwitch 4.0.1, and could not be logged in to on 3.1.
-- A guest with systemd-networkd 252 that stalls for over 5 s [can stop renewing](bugs/networkd-stops-renewing.md) until its lease ends.
-- A gateway is not replaced for a fault beyond its uplink's live link.
 
 ## Speed
 

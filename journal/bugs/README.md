@@ -7,46 +7,78 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
+- [cold-cluster-passes-the-bound](cold-cluster-passes-the-bound.md): A fresh cluster that is offered 20,000 changes a second can take over 10 s for some
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
+- [cut-zone-gets-many-refused](cut-zone-gets-many-refused.md): In a region, a zone that is cut off costs 7 s and many 429s
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
+- [fault-beyond-an-uplink-causes-no-failover](fault-beyond-an-uplink-causes-no-failover.md): A gateway is not replaced for a fault beyond its uplink's live link
+- [filtering-stalls-tcp-that-had-fragments](filtering-stalls-tcp-that-had-fragments.md): On the kernel datapath, a TCP connection stalls when its port becomes filtered, if it had fragments before
+- [first-plug-switches-datapath](first-plug-switches-datapath.md): Nova moves a user-space bridge to the kernel's datapath, unless `user_space_switches` lists its hypervisor
+- [full-log-pipe-blocks-exit](full-log-pipe-blocks-exit.md): A controller that runs out of memory does not exit while nobody reads its output
+- [giant-tables-stay-unchecked](giant-tables-stay-unchecked.md): After a takeover or a cold start, an edit to one of many giant tables is repaired late
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
+- [kernel-loses-udp-lite](kernel-loses-udp-lite.md): On the kernel datapath, a few allowed packets were lost for no known cause
+- [loading-leader-hands-over](loading-leader-hands-over.md): A leader that is loading a large snapshot can hand over needlessly
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [lost-pin-is-drawn-again](lost-pin-is-drawn-again.md): A balanced connection can lose its member with its pin
+- [missed-change-has-every-table-read](missed-change-has-every-table-read.md): After all chassis controllers restart beside a large tenant, other tenants' changes can pass 10 s
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
+- [networkd-stops-renewing](networkd-stops-renewing.md): A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
+- [next-instance-inherits-flows](next-instance-inherits-flows.md): A port that is given to another instance keeps the former one's open flows
+- [no-gateway-turns-dhcp-off](no-gateway-turns-dhcp-off.md): On a Neutron subnet with no gateway, Nova tells guests not to use DHCP, so they get no route to metadata and names
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member or witness is in reach
+- [old-sole-member-cannot-be-recovered](old-sole-member-cannot-be-recovered.md): A sole member's disk from before the others were removed elects nobody
+- [old-switch-loses-balanced-fragments](old-switch-loses-balanced-fragments.md): In an upgrade, a client whose switch still has the old rules can lose a balancer's answers that come in fragments
 - [openers-fragments-teach-no-gateway](openers-fragments-teach-no-gateway.md): A gateway learns no opener from the fragments of a switch that has forgotten too
-- [syn-against-a-turned-entry-is-lost](syn-against-a-turned-entry-is-lost.md): On the kernel datapath, a crashed client cannot reconnect from its port through a floating IP whose gateway heard the server first
-- [filtering-stalls-tcp-that-had-fragments](filtering-stalls-tcp-that-had-fragments.md): On the kernel datapath, a TCP connection stalls when its port becomes filtered, if it had fragments before
-- [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): On the kernel datapath, a GRE or ESP flow through a router's address stays dead after its guest gets another address
+- [options-behind-fragment-header-are-lost](options-behind-fragment-header-are-lost.md): On the user-space datapath, a filtered port loses IPv6 datagrams that have destination options behind their fragment header
+- [outside-flood-shares-one-allowance](outside-flood-shares-one-allowance.md): A flood from outside costs every tenant of that gateway new flows
+- [paused-node-misses-new-sole-input](paused-node-misses-new-sole-input.md): A lower controller that misses the replacement of a sole input controller needs a restart
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
-- [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
+- [prefix-is-dark-after-a-restore](prefix-is-dark-after-a-restore.md): After a restore, a prefix that passes to another gateway can be dark for half a minute
+- [protocol-58-in-ipv4-passes-no-group](protocol-58-in-ipv4-passes-no-group.md): On the user-space datapath, IPv4 packets of protocol 58 may pass no group
+- [purge-in-a-flood-ends-the-switch](purge-in-a-flood-ends-the-switch.md): Purging the kernel's cache by hand in a flood can end Open vSwitch 3.1
+- [racing-ports-overfill-a-virtual-ip](racing-ports-overfill-a-virtual-ip.md): Two Neutron requests at once can put a 17th port on a virtual IP, which is then in `ERROR`
+- [region-saves-nothing-after-power-loss](region-saves-nothing-after-power-loss.md): After a region loses power, almost nothing is saved for 28 s
+- [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that missed a removal listens to the removed member
+- [removed-node-drives-switches](removed-node-drives-switches.md): Switches take a removed chassis controller's certificate
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
+- [reported-ipv6-name-does-not-resolve](reported-ipv6-name-does-not-resolve.md): The name that Neutron makes from a port's IPv6 address does not resolve
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
+- [reused-port-waits-at-a-balancer](reused-port-waits-at-a-balancer.md): A client outside that calls a member directly and then through its balancer, from one port, can wait a minute
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of tenants held up, a second event can wait for another tenant's switch
+- [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
+- [slow-disks-delay-the-election](slow-disks-delay-the-election.md): With a very slow disk, the first change after a leader's crash can miss the 10 s
 - [slow-switches-unseen-in-mid-upgrade](slow-switches-unseen-in-mid-upgrade.md): In the middle of an upgrade, admission does not see that the switches are slow
+- [starved-cores-pass-the-bound](starved-cores-pass-the-bound.md): On cores that other work fills, a change can take over 10 s
 - [stranded-claim-is-not-followed](stranded-claim-is-not-followed.md): A shared address forgets its owner if no agent can repeat the claim
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
 - [unlisted-gateway-without-agent-keeps-serving](unlisted-gateway-without-agent-keeps-serving.md): After a restore, a lost gateway that nobody lists again serves its old tenant while its agent is down
+- [virtio-gets-no-tcp-in-user-space](virtio-gets-no-tcp-in-user-space.md): On the user-space datapath, a virtio NIC with its default offloads gets no TCP
 
 ## Fixed
 
 - [a-rule-never-reads-back](a-rule-never-reads-back.md): A base rule read back as another, so every real switch's table was repaired at each audit
 - [absent-shard-fills-heap](absent-shard-fills-heap.md): With both chassis controllers of a shard down, released numbers filled the input controllers' heaps
 - [absent-shard-holds-everyones-waits](absent-shard-holds-everyones-waits.md): While one chassis shard had no controller, every tenant's wait ran to its timeout
+- [absent-token-file-unbinds-guest](absent-token-file-unbinds-guest.md): A binding failed for good while the token's file was being replaced
+- [added-node-is-no-witness](added-node-is-no-witness.md): Old disks ignore the receipts of a node that was added since
 - [adopt-fails-on-older-backup](adopt-fails-on-older-backup.md): After the restore of an older release's backup, `tern adopt --all` failed with a 404
 - [adopt-from-passes-over-third-cluster](adopt-from-passes-over-third-cluster.md): `adopt --all --from` exited with 0 though a switch held a third cluster's rules
 - [adopt-from-skips-deleted-switch](adopt-from-skips-deleted-switch.md): `tern adopt --all --from` skipped deleted switches, and a dry run did not count them
 - [adopting-one-gateway-takes-the-others-tenants](adopting-one-gateway-takes-the-others-tenants.md): After a restore, adopting one gateway took the other's tenants
+- [agent-restart-leaves-random-address](agent-restart-leaves-random-address.md): A restart of the agent ends a dhcpcd guest's IPv6
 - [agentless-gateway-keeps-dead-uplink](agentless-gateway-keeps-dead-uplink.md): A gateway whose uplink fails while its agent is down keeps its tenants
+- [alerts-stay-silent](alerts-stay-silent.md): Two alerts stay silent in the trouble that they are for
 - [allocated-ofport-refused-after-restore](allocated-ofport-refused-after-restore.md): After a restore, a port that asked for no ofport got a 503 for the one that Tern chose
+- [answer-precedes-its-receipt](answer-precedes-its-receipt.md): A 200 precedes its receipt, and a resumed machine answers from its old state
 - [any-404-counts-as-gone](any-404-counts-as-gone.md): `tern delete -f` took a proxy's 404 to mean that the resources were gone
 - [any-exception-stops-every-member](any-exception-stops-every-member.md): Any exception in the state machine stopped every input controller, and again at each restart
 - [appliance-declines-its-own-lease](appliance-declines-its-own-lease.md): An appliance declined every lease
@@ -57,11 +89,15 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [audit-gap-hides-missing-changes](audit-gap-hides-missing-changes.md): The audit trail lacked changes outside the gaps that it listed
 - [audit-hides-changes-after-clock-step](audit-hides-changes-after-clock-step.md): After the leader's clock was behind, the audit trail omitted or deleted changes whose times were right
 - [audit-omits-tokens](audit-omits-tokens.md): The audit trail did not tell who issued a token, so one operator could act under another's name
+- [auto-prefix-ends-all-input-controllers](auto-prefix-ends-all-input-controllers.md): One `cidr6: auto` ended all input controllers, and again at each start
 - [backup-carries-adoption](backup-carries-adoption.md): A restored cluster took switches over with no `tern adopt`
 - [backup-ends-every-input-controller](backup-ends-every-input-controller.md): One backup ran all three input controllers out of memory
+- [blank-file-is-pruned](blank-file-is-pruned.md): `--prune` deleted what a blank file had described
+- [blank-tenants-opens-network](blank-tenants-opens-network.md): A blank `tenants:` opened a private external network to every tenant
 - [bulk-lane-outruns-admission](bulk-lane-outruns-admission.md): One tenant's large parts made another's changes take 13 s, with no 429
 - [busy-replica-reports-old-status](busy-replica-reports-old-status.md): A busy chassis controller went on saying that it served switches that it had handed back
 - [busy-takeover-darkens-guests](busy-takeover-darkens-guests.md): Guests lost packets for a moment when a busy switch was taken over from 0.3.0
+- [capital-ids-lose-rules](capital-ids-lose-rules.md): A rule that named its group in capitals never reached Tern
 - [certs-overwrites-authority-key](certs-overwrites-authority-key.md): `tern certs` overwrote the authority's key if `ca.pem` was missing
 - [certs-passes-void-certificate](certs-passes-void-certificate.md): `tern certs` said that a node had its certificate, though that was void
 - [check-fails-after-forced-recovery](check-fails-after-forced-recovery.md): `tern check` and `tern load` failed after any recovery
@@ -73,31 +109,44 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [command-succeeds-in-vain](command-succeeds-in-vain.md): `tern adopt NAME --from`, and an `apply` that went on, exited with 0 in vain
 - [commands-list-nothing-for-an-abridged-answer](commands-list-nothing-for-an-abridged-answer.md): `apply` and `drain` list no resources if the answer has none
 - [contested-association-believes-a-new-gateway](contested-association-believes-a-new-gateway.md): A revoked SCTP association went on after a migration and a later failover
+- [crash-loop-is-never-replaced](crash-loop-is-never-replaced.md): A node that crashes in a loop keeps its shards
 - [crashed-client-cannot-reconnect-from-its-port](crashed-client-cannot-reconnect-from-its-port.md): A crashed client could not connect again from the same port
 - [crossed-announcements-leave-no-owner](crossed-announcements-leave-no-owner.md): Two announcements at once left a shared address with no owner
 - [cut-driver-hides-dead-agent](cut-driver-hides-dead-agent.md): An input controller that did not hear a switch's driver showed none of that switch's trouble
+- [cut-fragments-count-twice](cut-fragments-count-twice.md): A fragment that was cut for an unfiltered port was counted whole and in pieces
 - [cut-off-gateway-serves-a-lost-prefix](cut-off-gateway-serves-a-lost-prefix.md): After a restore, a cut-off gateway went on serving an IPv6 prefix that another tenant had
 - [cut-off-gateway-serves-moved-addresses](cut-off-gateway-serves-moved-addresses.md): A gateway that was cut off from the controllers went on serving addresses that had moved
 - [cut-off-replica-counts-as-spare](cut-off-replica-counts-as-spare.md): The status counted on controllers whose links were cut
 - [cut-off-shard-gets-all-refused](cut-off-shard-gets-all-refused.md): A chassis shard that had lost only the logical layer got every tenant refused
+- [damaged-audit-file-shows-no-gap](damaged-audit-file-shows-no-gap.md): A damaged audit file ends the trail, and no gap is listed
+- [damaged-sole-member-goes-back](damaged-sole-member-goes-back.md): A sole member serves a log that was cut at damage
+- [database-reset-stops-delivery](database-reset-stops-delivery.md): After a reset of the database's machine, no change reached Tern
 - [dead-gateway-never-replaced](dead-gateway-never-replaced.md): A dead gateway was never replaced if its tenants were large
 - [dead-hypervisor-stops-outside-addresses](dead-hypervisor-stops-outside-addresses.md): After an upgrade from 0.4.0, one dead hypervisor stopped every allocation of an outside address
 - [dead-new-tier-pages-nobody](dead-new-tier-pages-nobody.md): In the middle of an upgrade, a dead shard of the new tier paged nobody
+- [dead-switch-moves-shards](dead-switch-moves-shards.md): A dead switch makes a sound chassis node count as stalled
 - [deaf-input-admits-everything](deaf-input-admits-everything.md): An input controller that heard no chassis controller admitted changes without limit
 - [deaf-input-silences-alerts](deaf-input-silences-alerts.md): One input controller that heard no chassis controller silenced the alerts on switches
 - [deaf-leader-keeps-dead-gateway](deaf-leader-keeps-dead-gateway.md): A dead gateway was never replaced while the leader heard no chassis controller
 - [decomposed-name-is-not-found](decomposed-name-is-not-found.md): A name was written, and not found at the same URL
 - [delete-by-file-ignores-revision](delete-by-file-ignores-revision.md): `tern delete -f` deleted what had changed since its `revision`
 - [delete-ignores-revision](delete-ignores-revision.md): A delete ignored a stale `revision`
+- [deleted-address-groups-rule-stays](deleted-address-groups-rule-stays.md): A rule that went with its address group stayed in Tern
+- [deleted-floating-ip-keeps-forwarding](deleted-floating-ip-keeps-forwarding.md): A deleted floating IP went on forwarding, and took the next project's callers
 - [deleted-switch-blocks-adopt](deleted-switch-blocks-adopt.md): A deleted switch in a backup made `tern adopt --all` adopt nothing, and was never emptied
+- [detached-subnet-stays-routed](detached-subnet-stays-routed.md): With a full quota of routers, a detached subnet stayed on its router
 - [diff-hides-icmp-type](diff-hides-icmp-type.md): `--diff` hid that an ICMP rule was widened
 - [diff-hides-replaced-tenant](diff-hides-replaced-tenant.md): `--diff` hid that a tenant would be deleted and made again
+- [diff-hides-rule-family](diff-hides-rule-family.md): `--diff` and `get` printed an IPv6 rule as the IPv4 one
 - [diff-refuses-large-export](diff-refuses-large-export.md): `apply --diff` refused a large export that `apply` then saved
 - [disabling-file-drops-sparing](disabling-file-drops-sparing.md): A file that disabled one running port could cut off others with no `--force`
+- [dns-answers-are-lost-or-wrong](dns-answers-are-lost-or-wrong.md): Three kinds of DNS answer are lost or wrong
 - [drain-ends-migration-early](drain-ends-migration-early.md): `drain` cut off a migrating guest, with no `--force`
+- [drain-leaves-only-a-cut-replica](drain-leaves-only-a-cut-replica.md): A drain leaves a shard to a replica that reaches no switch
 - [drain-unguarded-in-mid-upgrade](drain-unguarded-in-mid-upgrade.md): In an upgrade, a command cut off a running guest with no `--force`, and `drain` called a busy switch empty
 - [drained-switch-still-relays](drained-switch-still-relays.md): `tern drain` called a switch empty that still relayed for a migrated port
 - [dropped-offer-leaves-member-behind](dropped-offer-leaves-member-behind.md): A restarted member stayed behind for good after a failed copy of a snapshot
+- [dry-run-shows-balancers-to-compute-token](dry-run-shows-balancers-to-compute-token.md): A compute token could read any tenant's balancers
 - [early-adopt-reports-success](early-adopt-reports-success.md): `adopt --all --wait` exited with 0, having adopted nothing
 - [early-end-of-migration-needs-no-force](early-end-of-migration-needs-no-force.md): Ending a migration too early cut off a running guest, with no `--force`
 - [edit-in-takeover-goes-unreported](edit-in-takeover-goes-unreported.md): An edit by hand during a takeover went unreported for 8.7 s
@@ -116,14 +165,18 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [finished-migrations-reviews-only-the-first](finished-migrations-reviews-only-the-first.md): A hundred migrations that waited for a dead switch kept all others from ending for a minute
 - [first-changes-meet-no-budget](first-changes-meet-no-budget.md): A cluster that had just started admitted large changes without limit
 - [flipped-bit-drops-saved-change](flipped-bit-drops-saved-change.md): One flipped bit in the log's last record passed for an interrupted write
+- [flipped-bit-in-snapshot-list](flipped-bit-in-snapshot-list.md): One bit in the leader's list of its snapshot stops all members
 - [floating-connection-dies-after-failover-and-migration](floating-connection-dies-after-failover-and-migration.md): A connection through a floating IP died at a migration that followed a failover
 - [floating-ip-dark-after-address-change](floating-ip-dark-after-address-change.md): A floating IP's flows died for good when its port's address changed
 - [floating-ip-without-a-way-out](floating-ip-without-a-way-out.md): A floating IP let packets in after its router had lost its way out
+- [floating-ip-without-an-interface](floating-ip-without-an-interface.md): A floating IP was `ACTIVE`, or accepted, though no interface led to its port
 - [floating-ips-not-counted](floating-ips-not-counted.md): Floating IPs' rules were never counted against their gateway
 - [flood-behind-the-bulk-lane-is-refused-late](flood-behind-the-bulk-lane-is-refused-late.md): In an overload, a controller that had room took 4.5 s to refuse
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
 - [flow-outlives-its-floating-ip](flow-outlives-its-floating-ip.md): A guest with no egress rule went on through its router's address when its floating IP was deleted
+- [followers-cover-the-evidence](followers-cover-the-evidence.md): Followers overwrite the receipts that refute their log
 - [forced-drain-leaves-arriving-port](forced-drain-leaves-arriving-port.md): `drain --force` left a port that was migrating to the switch, and exited with 0
+- [forged-claim-shuts-a-router](forged-claim-shuts-a-router.md): One forged frame on an external network shut a router
 - [forged-source-passes-closed-group](forged-source-passes-closed-group.md): A forged source from outside took datagrams through a closed group
 - [forgotten-claim-darkens-shared-address](forgotten-claim-darkens-shared-address.md): A port that held a shared address with no claim on record went dark
 - [forwarding-test-loses-count](forwarding-test-loses-count.md): The forwarding test lost count of its frames, and failed with more seeds
@@ -138,6 +191,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [full-connection-table-stays-full](full-connection-table-stays-full.md): A guest that filled the connection table shut other tenants out for days
 - [full-disk-export-succeeds](full-disk-export-succeeds.md): Half an export, or a rotation that lost its new token, exited with 0
 - [full-tenant-cannot-delete-by-file](full-tenant-cannot-delete-by-file.md): A tenant whose kept answers were full could not delete by file
+- [full-zone-leaves-shards-single](full-zone-leaves-shards-single.md): Shards stay single when one zone has one node left
 - [gateway-asks-for-idle-neighbours](gateway-asks-for-idle-neighbours.md): A gateway asked for idle neighbours by ARP for an hour
 - [gateway-cuts-fragments-too-small](gateway-cuts-fragments-too-small.md): A gateway cut fragments too small to pass
 - [gateway-takes-a-neighbours-reply-for-a-call](gateway-takes-a-neighbours-reply-for-a-call.md): A flow between two floating IPs that is first answered after a failover gets only that answer
@@ -148,11 +202,16 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [given-up-newcomer-stops-power-on](given-up-newcomer-stops-power-on.md): A newcomer that never joined stopped the cluster at a later loss of power
 - [gone-heir-holds-up-changes](gone-heir-holds-up-changes.md): A gone switch held up older changes for good, if it had been registered again
 - [group-is-read-without-barrier](group-is-read-without-barrier.md): A member with no majority told how a group stands from its old state
+- [guarded-comparison-deletes](guarded-comparison-deletes.md): A comparison that said it deleted nothing deleted a router and a group
+- [hairpin-from-service-port-goes-dark](hairpin-from-service-port-goes-dark.md): A member that called its UDP balancer from the service's port went dark
 - [half-cut-shard-gets-all-refused](half-cut-shard-gets-all-refused.md): A chassis shard whose only logical controller is cut off gets every tenant refused
 - [healed-partition-darkens-shared-address](healed-partition-darkens-shared-address.md): A shared address went dark when its backup's partition healed
+- [heir-at-same-address-blocks-node-add](heir-at-same-address-blocks-node-add.md): An input controller at a removed one's address blocks every new node
+- [heir-never-follows-new-map](heir-never-follows-new-map.md): An heir keeps the map of a leader that it no longer hears
 - [heirs-fragmented-replies-never-arrive](heirs-fragmented-replies-never-arrive.md): Fragmented replies never arrived after a server's address passed to a new port
 - [hint-names-external-network](hint-names-external-network.md): A refusal told a tenant the name of an external network
 - [holder-waits-for-owners-silence](holder-waits-for-owners-silence.md): A guest that alone answered for a shared address stayed dark for 4 s after its switch had been away
+- [hopopt-allows-everything](hopopt-allows-everything.md): A rule for `hopopt` allowed every protocol
 - [hung-switches-stall-others](hung-switches-stall-others.md): When most switches hung, tenants on the healthy ones were refused for 6 s
 - [idle-cluster-without-logical-layer-pages-nobody](idle-cluster-without-logical-layer-pages-nobody.md): With every logical controller dead in an idle cluster, `TernNotInstalling` was silent
 - [idle-connection-turns-round](idle-connection-turns-round.md): An idle TCP connection was turned round when both switches had forgotten it
@@ -165,29 +224,41 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [interface-ids-with-one-mark](interface-ids-with-one-mark.md): Two ports could have interface ids that rules cannot tell apart
 - [internal-device-reads-as-up](internal-device-reads-as-up.md): An internal device that was set down read as up
 - [ipv6-errors-go-by-their-source](ipv6-errors-go-by-their-source.md): An IPv6 error for a server is not judged exactly as its connection
+- [ipv6-misses-failover-after-new-address](ipv6-misses-failover-after-new-address.md): IPv6 misses a failover that follows a router's new address
+- [kept-answer-ends-inputs](kept-answer-ends-inputs.md): One tenant's long answer, kept for its key, ends the input controllers
 - [kept-answers-outgrow-a-small-heap](kept-answers-outgrow-a-small-heap.md): The room for kept answers did not shrink with the heap
 - [kernel-drops-errors-to-the-outside](kernel-drops-errors-to-the-outside.md): On the kernel datapath, ICMP errors about a connection to the outside never left
-- [late-fragments-end-an-heirs-flows](late-fragments-end-an-heirs-flows.md): Late fragments for a former port ended its heir's flows through the router's address
+- [kernel-test-kills-a-process-of-the-host](kernel-test-kills-a-process-of-the-host.md): A test on the kernel datapath could end an unrelated process of the host
 - [labels-have-no-bound](labels-have-no-bound.md): One tenant's labels could fill the heap, and all tenants' could outgrow a snapshot's block
 - [lagging-sender-loses-shared-address-in-migration](lagging-sender-loses-shared-address-in-migration.md): A migration's end lost packets to a shared address
 - [lane-flood-refuses-other-large-tenants](lane-flood-refuses-other-large-tenants.md): An operator's burst for one busy tenant can get another tenant refused
+- [large-answers-starve-neighbour](large-answers-starve-neighbour.md): A guest's large DNS answers starve another tenant
 - [large-gateway-ping-dropped-by-icmp-type](large-gateway-ping-dropped-by-icmp-type.md): A large ping to the gateway failed under a rule with an ICMP type
 - [large-group-stops-second-events](large-group-stops-second-events.md): A large group, or outages that overlapped, stopped second events
 - [large-packets-vanish-between-networks](large-packets-vanish-between-networks.md): Large packets vanish between a tenant's networks whose MTUs differ
+- [last-live-node-is-drained](last-live-node-is-drained.md): The last live node gives its shards to a dead one
 - [last-moment-of-log-is-lost-unseen](last-moment-of-log-is-lost-unseen.md): A disk that lost the last 0.1 s of its log in a power loss did not count as damaged
+- [last-network-takes-quota-along](last-network-takes-quota-along.md): A project shed its quota by deleting its last network
 - [last-sharer-gets-nothing](last-sharer-gets-nothing.md): The only port that listed an address got none of its packets
+- [late-answer-steals-pin](late-answer-steals-pin.md): A stalled member's late answer took connections from a sound one
 - [late-changes-lose-their-second-event](late-changes-lose-their-second-event.md): With many tenants held up, late changes lost their second event, or it waited for a stranger's switch
+- [late-fragments-end-an-heirs-flows](late-fragments-end-an-heirs-flows.md): Late fragments for a former port ended its heir's flows through the router's address
 - [late-news-hides-switches-behind](late-news-hides-switches-behind.md): An input controller that had just learned of an old change omitted the switches that lacked it
 - [late-sharer-gets-owners-packets](late-sharer-gets-owners-packets.md): A port that joined a shared address got all of the owner's packets
 - [leader-cannot-be-replaced](leader-cannot-be-replaced.md): The manual's replacement of an input controller failed if that one led
+- [leader-with-hung-disk-goes-on-leading](leader-with-hung-disk-goes-on-leading.md): A leader whose disk hangs goes on leading a quiet cluster
 - [level-waits-for-replacement](level-waits-for-replacement.md): After an input controller was replaced in mid-upgrade, the feature level never rose
+- [limit-removed-by-tc-stays-off](limit-removed-by-tc-stays-off.md): A limit that is removed with tc stays off
+- [limited-port-stalls-its-hypervisor](limited-port-stalls-its-hypervisor.md): In user space, one port's limit drops other tenants' packets
+- [limited-port-stops-others-names](limited-port-stops-others-names.md): One port's limit stops other tenants' DNS
 - [living-switch-is-called-deleted](living-switch-is-called-deleted.md): After its datapath id was corrected, the status called a living switch deleted
 - [local-switch-taken-for-the-kernels](local-switch-taken-for-the-kernels.md): On a local cluster's switches, a peer reached all of a guest's SCTP ports
 - [local-upgrade-empties-switches](local-upgrade-empties-switches.md): `tern upgrade` emptied every switch of a local cluster
+- [logical-heir-dials-replaced-inputs](logical-heir-dials-replaced-inputs.md): After the input controllers were replaced, no logical shard can move or heal
+- [logical-histories-keep-more-than-they-count](logical-histories-keep-more-than-they-count.md): A tenant could run both logical replicas out of memory
+- [long-answers-end-an-input-controller](long-answers-end-an-input-controller.md): One dry run could run an input controller out of memory
+- [long-lease-leaves-busybox-without-address](long-lease-leaves-busybox-without-address.md): A long lease leaves BusyBox's client with no address
 - [long-pause-applies-change-again](long-pause-applies-change-again.md): A member that was paused for 11 minutes applied a retried change again
-- [packet-too-big-outlives-a-revocation](packet-too-big-outlives-a-revocation.md): A revoked IPv6 client can still send its server Packet Too Big
-- [removed-nodes-take-the-cluster-back](removed-nodes-take-the-cluster-back.md): Removed nodes took the cluster back
-- [repeated-revocation-needs-room](repeated-revocation-needs-room.md): With no room for answers, a repeated revocation gets a 429
 - [long-revocation-waits-for-room](long-revocation-waits-for-room.md): A tenant that has filled twice its room for kept answers cannot take a rule from a large group
 - [long-switch-name-fits-no-certificate](long-switch-name-fits-no-certificate.md): `tern certs` refused a long name of a switch with a library's words
 - [lost-change-waits-for-adoption](lost-change-waits-for-adoption.md): The steps of a restore did not say that some lost changes must wait for the adoption
@@ -197,18 +268,26 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [lost-revision-revives-deleted-port](lost-revision-revives-deleted-port.md): After a restore, a write with a lost write's revision made a deleted port again
 - [lower-layers-forget-new-inputs](lower-layers-forget-new-inputs.md): The lower layers forgot new input controllers, and did not follow one that had moved
 - [lower-layers-miss-new-input](lower-layers-miss-new-input.md): Saved changes were not installed once the logical controllers knew no living input controller
+- [mac-spelling-cuts-off-guest](mac-spelling-cuts-off-guest.md): A pair's MAC in another spelling disabled its port
+- [manual-gives-no-name-server](manual-gives-no-name-server.md): With the manual's configuration, guests got no name server
 - [many-headers-fill-heap](many-headers-fill-heap.md): 1,500 connections with no token ran an input controller out of memory
+- [many-refusals-delay-each-retry](many-refusals-delay-each-retry.md): Beside 200 refused ports, a floating IP was not tried again for 50 s
 - [many-uplinks-fail-over-only-in-part](many-uplinks-fail-over-only-in-part.md): Of a gateway's many external networks, only the first failed over
+- [member-hears-its-own-request](member-hears-its-own-request.md): A member got its own requests back from its balancer
+- [member-labels-stall-all-tenants](member-labels-stall-all-tenants.md): A burst of labels held all input controllers for 20 s
 - [member-misses-growth-to-four](member-misses-growth-to-four.md): A member that failed just as the cluster grew to four did not know the new one
 - [members-list-fails-with-own-token](members-list-fails-with-own-token.md): With an operator's own token, `tern members list` showed nobody once one member waited for proof
 - [members-set-gives-up-on-restarting-member](members-set-gives-up-on-restarting-member.md): `members set` failed if a member crashed meanwhile
 - [members-set-outlives-its-caller](members-set-outlives-its-caller.md): A change of members went on after its token was revoked, or after a later one that changed nothing
 - [migrated-guest-gets-old-packets](migrated-guest-gets-old-packets.md): A guest got seconds of old packets again after a live migration
+- [migrated-member-loses-udp-client](migrated-member-loses-udp-client.md): A member that spoke first after a migration lost its UDP client
 - [migrated-server-stalls-in-fragments](migrated-server-stalls-in-fragments.md): After a migration, a server's large datagrams through a floating IP wait for its client
 - [migrating-port-is-called-up](migrating-port-is-called-up.md): `spare_running` refused a change to a migrating port that was plugged in nowhere
 - [migrating-port-sends-without-any-group](migrating-port-sends-without-any-group.md): A migrating port with no group got data out
 - [migration-darkens-owner-with-a-rival](migration-darkens-owner-with-a-rival.md): After a partition, a migration darkened the holder of a shared address
 - [migration-to-gateway-loses-floating-traffic](migration-to-gateway-loses-floating-traffic.md): A migration to the gateway lost other guests' traffic to the floating IP
+- [missed-prefix-stays-preferred](missed-prefix-stays-preferred.md): A prefix that changes while the agent is away stays preferred
+- [moved-gateway-strands-dhclient](moved-gateway-strands-dhclient.md): A new gateway cuts dhclient guests off for good
 - [moved-onto-old-address](moved-onto-old-address.md): Logical controllers never dialed a moved input controller whose old address another had used
 - [moved-owner-misses-shared-packets](moved-owner-misses-shared-packets.md): The owner of a shared address could miss packets just after it had moved
 - [moved-sole-input-is-never-heard](moved-sole-input-is-never-heard.md): After a sole input controller was replaced, saved changes never reached a switch
@@ -218,15 +297,20 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [name-outgrows-its-limit](name-outgrows-its-limit.md): A name grew past its limit, and could then not be deleted or finish a migration
 - [names-with-one-hash-stop-a-member](names-with-one-hash-stop-a-member.md): Two tenants or switches whose names had one hash stopped an input controller
 - [narrow-leader-holds-up-changes](narrow-leader-holds-up-changes.md): Behind a long change, a leader with a narrow link held up all changes
-- [networkd-stops-renewing](networkd-stops-renewing.md): Guests with systemd-networkd stopped renewing their leases
+- [network-status-is-stale](network-status-is-stale.md): A network's `ERROR` for a refused group did not follow its ports
 - [new-agent-forgets-next-hops](new-agent-forgets-next-hops.md): A new agent made its gateway ask for every next hop again
 - [new-datapath-id-calls-revocation-installed](new-datapath-id-calls-revocation-installed.md): A revocation was called installed when its switch got a new datapath id
+- [new-field-breaks-stored-confirmations](new-field-breaks-stored-confirmations.md): An upgraded input controller ends on 0.6.0's file of confirmations
+- [new-node-gets-removed-nodes-key](new-node-gets-removed-nodes-key.md): A new node is certified with a lost machine's key
 - [new-port-inherits-nat-connections](new-port-inherits-nat-connections.md): A new port got a deleted port's traffic through a closed group
 - [new-port-inherits-pairs-connections](new-port-inherits-pairs-connections.md): A new port got a deleted port's replies from outside, if the address was a pair
 - [new-switch-after-restore-is-foreign](new-switch-after-restore-is-foreign.md): After a restore or a recovery, a switch that was registered later got no changes
 - [newer-disks-are-doubted](newer-disks-are-doubted.md): Putting the newer disks back stopped the cluster again, which the manual did not say
 - [next-hop-frozen-after-ovs-restart](next-hop-frozen-after-ovs-restart.md): After `ovs-ctl restart`, a gateway never followed its next hop's MAC
+- [next-instance-gets-former-metadata](next-instance-gets-former-metadata.md): A port's next instance gets the former one's metadata
 - [no-failover-while-other-gateway-is-on-probation](no-failover-while-other-gateway-is-on-probation.md): A failover took ten seconds in a rolling restart of the gateways
+- [node-list-is-stale](node-list-is-stale.md): The list of nodes misses acknowledged changes
+- [node-lost-in-upgrade-stops-healing](node-lost-in-upgrade-stops-healing.md): One dead node holds up an upgrade, the healing and its own removal
 - [null-guard-is-no-guard](null-guard-is-no-guard.md): A guard that was null or blank counted as no guard
 - [null-in-rule-allows-everyone](null-in-rule-allows-everyone.md): `remote_cidr: null` in the API opened a port to everyone
 - [null-names-a-tenant](null-names-a-tenant.md): `tenant: null` at the top of a file named a tenant called "null"
@@ -235,38 +319,53 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-copy-of-a-change-is-proposed](old-copy-of-a-change-is-proposed.md): A member that woke from a long pause proposed changes that had been retried elsewhere long before
 - [old-disks-say-installed](old-disks-say-installed.md): With old copies of the disks, a disabled port was called installed and still got traffic
 - [old-export-with-reserved-mac-is-refused](old-export-with-reserved-mac-is-refused.md): An export of 0.4.0 was refused if a port had a newly reserved MAC
+- [old-file-brings-old-tier-back](old-file-brings-old-tier-back.md): A machine that missed a resize brings the old tier back
 - [old-files-drop-new-members](old-files-drop-new-members.md): Two lost disks of five lost a saved change, just after the cluster had grown
 - [old-founder-stops-the-cluster](old-founder-stops-the-cluster.md): One old disk lost a saved change and stopped the majority, in a cluster that had grown from one member
 - [old-founder-takes-lower-layers-away](old-founder-takes-lower-layers-away.md): After an old image of the first member had led alone, nothing was installed any more
+- [old-installed-changes-lose-their-record](old-installed-changes-lose-their-record.md): Past 1,024 changes that were held up, a tenant's installed changes lost their record
 - [old-restore-makes-dead-switch-hold-all](old-restore-makes-dead-switch-hold-all.md): Long after a restore, one dead switch can hold up every tenant's revocations
 - [old-table-hides-tenant-that-left](old-table-hides-tenant-that-left.md): A tenant's leaving counted as installed while its switch was known to have an old table back
 - [old-tier-hides-overload](old-tier-hides-overload.md): In the middle of an upgrade, nothing was refused under overload
 - [older-backup-carries-adoption](older-backup-carries-adoption.md): A backup of 0.4.0 or earlier carried its adoptions into the restored cluster
 - [older-members-400-hides-a-saved-change](older-members-400-hides-a-saved-change.md): In the middle of an upgrade, a command reported a saved change as refused
+- [older-ports-mac-meets-a-slot](older-ports-mac-meets-a-slot.md): An older port with a reserved MAC could still get colliding rules
 - [older-tier-disowns-switch-after-restore](older-tier-disowns-switch-after-restore.md): After a restore in the middle of an upgrade, a new switch got no changes
+- [one-cut-link-stops-healing](one-cut-link-stops-healing.md): One cut link at the leader stops the healing
 - [one-frame-crashes-the-agent](one-frame-crashes-the-agent.md): One frame from any guest ended its hypervisor's agent
 - [one-request-holds-up-every-member](one-request-holds-up-every-member.md): One change within all limits froze every input controller, and again on replay
 - [one-tenant-fills-a-small-room](one-tenant-fills-a-small-room.md): With a small heap, one tenant got all tenants' keyed changes refused
 - [open-connection-outlives-retired-authority](open-connection-outlives-retired-authority.md): An open connection under a retired authority kept the switch
+- [orphan-goes-to-stalled-node](orphan-goes-to-stalled-node.md): A shard with no replica goes to a stalled node
 - [outside-address-changes-unseen](outside-address-changes-unseen.md): Public addresses and gateways changed with no revision, event, diff or audit entry
 - [outside-fragments-use-a-ports-allowance](outside-fragments-use-a-ports-allowance.md): Fragments from outside used up a port's allowance with the agent
 - [outside-heirs-fragmented-replies-never-arrive](outside-heirs-fragmented-replies-never-arrive.md): Fragmented replies never arrived after a server's address passed from a port to the outside
+- [outside-ignores-static-ipv6-route](outside-ignores-static-ipv6-route.md): The outside did not reach a public IPv6 range behind an appliance
 - [outside-overhears-its-own-bridge](outside-overhears-its-own-bridge.md): A test took its own bridge's IGMP report for a leak
 - [overload-bench-stops-while-populating](overload-bench-stops-while-populating.md): The overload benchmark could stop before its load, at a 429
 - [overload-refusals-come-late](overload-refusals-come-late.md): In an overload, over one refusal in a hundred took 4.5 s
 - [overload-with-three-kills](overload-with-three-kills.md): Under overload, with a controller of each layer killed, accepted changes took over 10 s
+- [own-cuts-count-against-other-nodes](own-cuts-count-against-other-nodes.md): A member's own cuts count as the nodes' absences
 - [own-floating-ip-unreachable-on-gateway](own-floating-ip-unreachable-on-gateway.md): A guest on its gateway could not reach its own floating IP
 - [owner-keeps-address-its-agent-missed](owner-keeps-address-its-agent-missed.md): An owner that kept a shared address configured never yielded to an announcement that its agent had missed
+- [owner-sheds-quarantine](owner-sheds-quarantine.md): A project lifted a quarantine by changing `device_owner`
+- [packet-too-big-outlives-a-revocation](packet-too-big-outlives-a-revocation.md): A revoked IPv6 client can still send its server Packet Too Big
 - [pair-reads-back-unwritable](pair-reads-back-unwritable.md): An address pair read back as a value that was refused
 - [parts-clash-past-one-change](parts-clash-past-one-change.md): `apply --in-parts` could still give away an outside address or `ofport` that a later part names
+- [parts-give-away-named-prefix](parts-give-away-named-prefix.md): In parts, `cidr6: auto` took prefixes that a later part named
 - [parts-give-away-outside-address](parts-give-away-outside-address.md): `apply --in-parts` gave one tenant an outside address that a later part named
+- [parts-put-network-before-its-tenants](parts-put-network-before-its-tenants.md): A large export could not be applied if an external network listed `tenants`
+- [passing-refusal-fails-boot](passing-refusal-fails-boot.md): A quota that was full for 3 s told Nova that a plug had failed
 - [patience-not-kept-by-long-commands](patience-not-kept-by-long-commands.md): `backup` and `members set` outlasted `--patience`
 - [pause-returns-before-it-holds](pause-returns-before-it-holds.md): `tern chaos pause` returned before the node stood still
+- [paused-leaders-old-map-wins](paused-leaders-old-map-wins.md): A node goes back to a paused leader's map
+- [paused-server-blocks-other-projects](paused-server-blocks-other-projects.md): A Neutron server that hung within a request held up other projects' requests
 - [paused-switch-stalls-others](paused-switch-stalls-others.md): One paused switch got every other tenant refused for 7 s
 - [pipelined-change-outlives-its-key](pipelined-change-outlives-its-key.md): A change that was pipelined behind long polls was applied again after its key had expired
 - [pipelined-change-refused-when-idle](pipelined-change-refused-when-idle.md): On an idle cluster, a change that was pipelined behind a wait got 429
 - [port-stays-up-while-no-chassis-is-heard](port-stays-up-while-no-chassis-is-heard.md): While no chassis controller of its shard was heard, a dead guest's port read as up
 - [port-takes-a-shared-address-mac](port-takes-a-shared-address-mac.md): A port could have a MAC that the rules keep for shared addresses
+- [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): On the kernel datapath, a GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [power-loss-in-a-replacement-stops-the-cluster](power-loss-in-a-replacement-stops-the-cluster.md): A loss of power in the middle of a replacement stopped the cluster, though all four machines returned
 - [proxys-answer-called-not-applied](proxys-answer-called-not-applied.md): A command said that nothing was applied, or that all was, on a proxy's word
 - [prune-cannot-repeat-its-key](prune-cannot-repeat-its-key.md): The advised repeat of `--prune` exited with 1, though its change was saved
@@ -274,42 +373,63 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [prune-lists-a-tenant-twice](prune-lists-a-tenant-twice.md): `apply --prune` failed if a tenant's name had a combining accent
 - [prune-rerun-never-sees-up](prune-rerun-never-sees-up.md): The repeat of `apply --prune --wait-up` under its key said that a running port was not up
 - [prune-skips-emptied-tenant](prune-skips-emptied-tenant.md): `--prune` chose the wrong tenants and files
+- [quarantine-is-overwritten](quarantine-is-overwritten.md): The driver enabled a port that had just been put in quarantine
+- [quiet-cluster-keeps-its-answers](quiet-cluster-keeps-its-answers.md): In a quiet cluster a full room for kept answers stayed full for hours
+- [racing-requests-pass-the-refusal](racing-requests-pass-the-refusal.md): Two requests together made what Tern cannot hold
+- [reachable-drain-waits-for-dead-switch](reachable-drain-waits-for-dead-switch.md): `drain --wait-reachable` waited for dead switches
 - [reached-on-a-cut-off-replicas-word](reached-on-a-cut-off-replicas-word.md): An input controller that hears only a cut-off chassis replica says reached too early
+- [reached-skips-busy-switch](reached-skips-busy-switch.md): `reached` left out a switch that was only busy
+- [ready-leader-hides-outage](ready-leader-hides-outage.md): A leader stays ready while hung disks leave no majority that can save
 - [reboot-while-agent-restarts-stays-dark](reboot-while-agent-restarts-stays-dark.md): A guest that rebooted while the agent was away stayed dark
 - [rebooted-member-hides-doubt](rebooted-member-hides-doubt.md): A rebooted member said that it was catching up, while the log was in doubt
 - [rebooted-old-machine-ousts-replacement](rebooted-old-machine-ousts-replacement.md): A replaced machine that booted again stopped a cluster that had a majority
+- [rebuilt-rules-stall-other-tenants](rebuilt-rules-stall-other-tenants.md): Changes that altered few rules or none held up other tenants for 50 s
 - [recovered-cluster-is-stopped-again](recovered-cluster-is-stopped-again.md): After `trust-disk`, the same lost group stopped the cluster again
 - [recovery-below-level-4-repeats-numbers](recovery-below-level-4-repeats-numbers.md): A recovery below feature level 4 gave out the lost numbers again
+- [recovery-drops-running-nodes](recovery-drops-running-nodes.md): After a recovery the map lacks the nodes that run
 - [recovery-in-mid-upgrade-revives-token](recovery-in-mid-upgrade-revives-token.md): A recovery in the middle of an upgrade revived a revoked token
 - [refusal-as-running-overtakes-earlier-try](refusal-as-running-overtakes-earlier-try.md): A command that was refused for a running guest could still be applied by its earlier try
 - [refusal-comes-just-after-its-time](refusal-comes-just-after-its-time.md): Under overload, a 429 can come just after the stated time
 - [refusal-ends-in-a-reset](refusal-ends-in-a-reset.md): A refusal that closed its connection could end in a reset
+- [refused-addresses-are-let-in](refused-addresses-are-let-in.md): Most addresses of a refused `add_addresses` were let in
+- [refused-external-network-is-active](refused-external-network-is-active.md): An external network that Tern refused stayed `ACTIVE`
+- [refused-group-blocks-revocation](refused-group-blocks-revocation.md): One project's oversized group kept another's revocation from Tern
 - [refused-packets-spend-the-allowance](refused-packets-spend-the-allowance.md): On the user-space datapath, SCTP that a port refuses can stop its allowed associations
 - [rejoined-port-never-stands-by](rejoined-port-never-stands-by.md): A former owner got a shared address's packets beside the new one, for good
 - [relay-ends-while-sender-lags](relay-ends-while-sender-lags.md): A sender that lagged for over a minute after a migration lost all its packets
+- [relay-spoils-http-answers](relay-spoils-http-answers.md): The metadata relay and health checks break small rules of HTTP
 - [removed-certificate-drives-switch](removed-certificate-drives-switch.md): A removed input controller's certificate could read and write any switch
 - [removed-member-keeps-its-say](removed-member-keeps-its-say.md): A removed input controller kept its say in the log until the others restarted
+- [removed-members-flow-resumes](removed-members-flow-resumes.md): A removed member's flow resumed through another balancer
 - [removed-newcomer-stops-power-on](removed-newcomer-stops-power-on.md): A member kept the name of a newcomer that was removed again, and the next loss of power stopped the cluster
+- [removed-node-is-still-heard](removed-node-is-still-heard.md): Controllers take a removed node's certificate
+- [removed-nodes-take-the-cluster-back](removed-nodes-take-the-cluster-back.md): Removed nodes took the cluster back
 - [renewed-switch-still-called-expired](renewed-switch-still-called-expired.md): A switch whose certificate was renewed in time was called expired
+- [repair-misses-operators-tenant](repair-misses-operators-tenant.md): `diff` and `repair` overlooked a tenant that an operator had made
 - [repeat-says-not-applied](repeat-says-not-applied.md): The repeat after exit 4 said that a saved change was not applied
 - [repeat-skips-former-datapath-with-no-port](repeat-skips-former-datapath-with-no-port.md): A repeated change of `datapath_id` said installed before a former machine with no port had been emptied
 - [repeated-merge-key-drops-rule](repeated-merge-key-drops-rule.md): A forgotten `-` between two `<<` lines saved one mixed rule
+- [repeated-revocation-needs-room](repeated-revocation-needs-room.md): With no room for answers, a repeated revocation gets a 429
 - [repeated-switch-write-says-installed](repeated-switch-write-says-installed.md): A repeated write of a switch says installed, while other switches still lack the first one
 - [replaced-uplink-is-not-announced](replaced-uplink-is-not-announced.md): Floating IPs stayed dark after the uplink had moved to another NIC
 - [replacing-two-members-hangs](replacing-two-members-hangs.md): Replacing two of three members at once hung for two minutes
 - [replies-through-appliance-dropped](replies-through-appliance-dropped.md): Replies through a one-port appliance were dropped
-- [rerun-says-installed](rerun-says-installed.md): After exit 5, the same command said "installed", though the switch still had the pruned port
+- [reported-name-does-not-resolve](reported-name-does-not-resolve.md): The name in a port's `dns_assignment` did not resolve
 - [rerun-says-installed-unheard](rerun-says-installed-unheard.md): A repeated write said installed while its switch was not heard of, or had been registered again
+- [rerun-says-installed](rerun-says-installed.md): After exit 5, the same command said "installed", though the switch still had the pruned port
 - [rerun-with-nothing-to-send-succeeds-early](rerun-with-nothing-to-send-succeeds-early.md): After exit 5, a rerun that had nothing left to send exited with 0
 - [resize-check-misses-unreachable-switches](resize-check-misses-unreachable-switches.md): A resize's check passed though the new tier reached no switch
 - [resize-retires-the-tier-that-works](resize-retires-the-tier-that-works.md): `tern resize` retired the only tier that worked
 - [resize-status-says-not-installing](resize-status-says-not-installing.md): Late in every resize and upgrade, the status said that changes were not installed
 - [restart-after-failed-upgrade-cuts-old-tier-off](restart-after-failed-upgrade-cuts-old-tier-off.md): After a failed `tern upgrade`, restarting the input controllers cut the old tier off
+- [restart-erases-receipts](restart-erases-receipts.md): A restart of the lower layers erases the evidence against old disks
 - [restart-forgets-port-events](restart-forgets-port-events.md): After a rolling restart, a cursor that was seconds old got 410 everywhere
 - [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client could not connect to the outside from its old port after a failover
+- [restarted-input-reports-no-fatal-loss](restarted-input-reports-no-fatal-loss.md): A restarted input controller reports no fatal loss
 - [restarts-put-healing-off](restarts-put-healing-off.md): A few general restarts put healing off for minutes
 - [resting-numbers-fill-heap](resting-numbers-fill-heap.md): Moves of many ports ran the input controllers of a healthy cluster out of memory
 - [restore-drops-guard-of-running-guests](restore-drops-guard-of-running-guests.md): Between a restore and the adoption, running guests could be cut off without `--force`
+- [restore-forgets-changed-zone](restore-forgets-changed-zone.md): A restore forgets the zones that were set later
 - [restore-in-mid-upgrade-raises-level](restore-in-mid-upgrade-raises-level.md): A restore in the middle of an upgrade ended the older members for good
 - [restore-on-other-machines-fails-tls](restore-on-other-machines-fails-tls.md): A restore onto other machines never started with TLS
 - [resumed-gateway-draws-traffic-it-drops](resumed-gateway-draws-traffic-it-drops.md): A gateway that woke from a pause drew its former tenants' traffic
@@ -319,10 +439,14 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [retry-after-upgrade-is-key-reused](retry-after-upgrade-is-key-reused.md): A retry across the rise of the feature level got 409 `key-reused`
 - [retry-refused-as-running](retry-refused-as-running.md): A retry of a saved change got 409 `running`
 - [retry-revives-revoked-token](retry-revives-revoked-token.md): A retry of a token's issue made a second, working token once the first was revoked
+- [retry-takes-installed-back](retry-takes-installed-back.md): A retry said `installed: false` after `true`
 - [returning-controller-says-not-installed](returning-controller-says-not-installed.md): An input controller that had been out of touch ended waits with `installed: false`
 - [returning-device-is-up-but-dark](returning-device-is-up-but-dark.md): A device that returned from another namespace read as up, and carried nothing
 - [reused-floating-ip-reaches-former-tenant](reused-floating-ip-reaches-former-tenant.md): Connections to a floating IP reached the tenant that had it before
+- [reused-ipv6-address-inherits-flows](reused-ipv6-address-inherits-flows.md): A port that got a public IPv6 address inherited its flows with the outside
 - [revocation-installed-beside-lost-rules](revocation-installed-beside-lost-rules.md): After a restore, a port's deletion was called installed while a switch still held its rules
+- [revocation-skips-left-switch](revocation-skips-left-switch.md): A revocation was `installed` while a switch that its tenant had left still held the rule
+- [revocation-waits-out-retry-after](revocation-waits-out-retry-after.md): A revocation in Neutron could wait out an earlier change's `Retry-After`
 - [revocations-fill-heap-with-answers](revocations-fill-heap-with-answers.md): One tenant's kept answers had no bound if each change took something away
 - [revoked-floating-connection-survives-migration](revoked-floating-connection-survives-migration.md): A revoked connection from outside went on after a migration
 - [revoked-flow-between-floating-ips-resumes](revoked-flow-between-floating-ips-resumes.md): A revoked flow between two floating IPs resumed, with no egress rule at either guest
@@ -346,6 +470,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [second-process-votes-away-change](second-process-votes-away-change.md): A member that was replaced while it hung woke, and voted saved changes away
 - [second-upgrade-excuses-the-first](second-upgrade-excuses-the-first.md): A second `tern upgrade` exited with 0, and left undone what the first had
 - [sender-two-migrations-behind-loses-packets](sender-two-migrations-behind-loses-packets.md): A sender that lags past the end of a second migration loses packets
+- [server-reaches-its-clients-heir](server-reaches-its-clients-heir.md): A server with no egress rule reached whoever got its client's address
 - [servers-not-told-of-mtu](servers-not-told-of-mtu.md): Servers were not told that their answers were too large
 - [settling-misses-a-switch-that-changed-shards](settling-misses-a-switch-that-changed-shards.md): Keys could be freed while a switch of an absent shard still had their rules
 - [shared-address-dark-after-migrating-back](shared-address-dark-after-migrating-back.md): A shared address went dark after its owner migrated away and back
@@ -358,23 +483,32 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [shrunk-cluster-is-told-to-drop-its-disk](shrunk-cluster-is-told-to-drop-its-disk.md): A cluster that was shrunk to one member was told to move its only disk away
 - [slow-agent-judges-too-early](slow-agent-judges-too-early.md): An agent that started slowly judged a shared address too early
 - [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change
+- [slow-follower-evicts-healthy-replicas](slow-follower-evicts-healthy-replicas.md): A slow follower and the leader fight over the map
 - [slow-link-backup-fails](slow-link-backup-fails.md): `tern backup` could not succeed over a slow line
 - [slow-link-never-catches-up](slow-link-never-catches-up.md): A member on a slow link never caught up
 - [slow-sender-is-taken-for-starved](slow-sender-is-taken-for-starved.md): A chassis controller on a very narrow line can be left out of admission
 - [slow-switches-keep-sound-one-empty](slow-switches-keep-sound-one-empty.md): Four slow switches kept a sound one empty for 14 s
 - [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes outran one switch, with no 429
 - [small-export-half-applied](small-export-half-applied.md): A refused export of seven resources was saved in part
+- [snapshot-hides-the-loss](snapshot-hides-the-loss.md): A snapshot past a lost entry hides its receipt
+- [sound-switch-counts-as-lost](sound-switch-counts-as-lost.md): Sound gateways and members were saved as down on one replica's or one tier's word
+- [spare-enabled-skips-unseen-guests](spare-enabled-skips-unseen-guests.md): `spare_enabled` guarded nothing on a switch that awaited adoption
 - [spare-running-misses-port-coming-up](spare-running-misses-port-coming-up.md): `spare_running` cut off a port that had read as up
 - [spare-uplink-hides-dead-one](spare-uplink-hides-dead-one.md): A gateway with a spare uplink stayed dark when the one in use lost its link
+- [spared-router-stays](spared-router-stays.md): A router that was detached during another change stayed in Tern, with its outside address
 - [stale-arp-darkens-shared-address](stale-arp-darkens-shared-address.md): A stale ARP cache darkened an address that stopped or started being shared
 - [stale-chassis-blocks-installed](stale-chassis-blocks-installed.md): A chassis replica that was cut off from the log blocked `installed` for good
 - [stale-chassis-reports-ports-down](stale-chassis-reports-ports-down.md): A chassis replica that was cut off from the log reported running ports as down
 - [stale-claim-outranks-standing](stale-claim-outranks-standing.md): A former owner took a shared address back if its agent died just after the takeover
 - [stale-logical-wedges-starting-chassis](stale-logical-wedges-starting-chassis.md): A starting chassis controller never loaded while one logical controller was cut off from the input layer
 - [stale-members-set-undoes-later-one](stale-members-set-undoes-later-one.md): A copy of `tern members set` at a paused member undid a later change of members
+- [stale-pass-revives-dead-member](stale-pass-revives-dead-member.md): A dead member got connections on the strength of an old health check
+- [stale-replica-reopens-saved-rules](stale-replica-reopens-saved-rules.md): A replica that lacked a revocation reopened a switch's saved rules
 - [stale-switch-write-undoes-change](stale-switch-write-undoes-change.md): A stale write-back of a switch undid its new `datapath_id`
 - [stale-write-revives-deleted-port](stale-write-revives-deleted-port.md): A stale write-back made a deleted resource again
+- [stalled-replica-hides-dead-switch](stalled-replica-hides-dead-switch.md): A stalled replica hid the death of a switch that it had never heard of
 - [stalled-shard-counts-as-installing](stalled-shard-counts-as-installing.md): With the logical layer cut off from the chassis layer, the status said that changes were being installed
+- [stalled-twins-are-never-replaced](stalled-twins-are-never-replaced.md): Nodes that are heard but do no work keep their shards
 - [standby-forgotten-at-agents-restart](standby-forgotten-at-agents-restart.md): After an agent restarted, a standby port also got a shared address's packets
 - [status-installed-passes-deleted-switch](status-installed-passes-deleted-switch.md): The status's `installed` passed a group that waited for a deleted switch
 - [status-installed-skips-unconfirmed-group](status-installed-skips-unconfirmed-group.md): The status's `installed` passed a group that a switch had not confirmed
@@ -386,23 +520,36 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [strangers-get-revocation-refused](strangers-get-revocation-refused.md): Four tenants within their limits kept another from revoking for ten minutes
 - [stray-external-ip-is-refused-only-when-repeated](stray-external-ip-is-refused-only-when-repeated.md): An outside address that a put named was dropped or replaced, and the repeat got a 400
 - [stray-in-version-table-blocks-changes](stray-in-version-table-blocks-changes.md): A rule in the version's table that no dump can spell kept its switch from getting changes
+- [stuck-heir-stops-all-moves](stuck-heir-stops-all-moves.md): An heir that cannot load stops all moves of its layer
 - [subnet-move-outlasts-40-seconds](subnet-move-outlasts-40-seconds.md): Guests were back 53 s after a subnet's move, not 40
+- [survives-counts-superseded-tier](survives-counts-superseded-tier.md): In mid-upgrade the status counts the old tier as spare
+- [survives-ignores-cut-logical](survives-ignores-cut-logical.md): The status counts a logical replica that no chassis controller hears
+- [sweep-silences-another-tenants-router](sweep-silences-another-tenants-router.md): A guest's sweep silences another tenant's IPv6
+- [switch-feed-leaves-up-wrong](switch-feed-leaves-up-wrong.md): A copy that followed one switch ended with the wrong `up`
 - [switch-follows-forked-history](switch-follows-forked-history.md): Once a log that had gone back had grown again, switches followed it, and the loss went unnoticed
 - [switch-registered-again-holds-lost-rules](switch-registered-again-holds-lost-rules.md): After a restore, a revocation read as installed while a switch that was registered again held lost rules
 - [switch-registered-again-is-overlooked](switch-registered-again-is-overlooked.md): A change was called installed while its switch was being registered again
 - [switch-restart-darkens-shared-address](switch-restart-darkens-shared-address.md): A restart of the master's switch left a shared address dark
 - [switch-status-forgets-waiting-change](switch-status-forgets-waiting-change.md): After the chassis controllers had restarted, a switch's status named the wrong changes and tenants
+- [syn-against-a-turned-entry-is-lost](syn-against-a-turned-entry-is-lost.md): On the kernel datapath, a crashed client cannot reconnect from its port through a floating IP whose gateway heard the server first
 - [syn-against-an-entry-is-misjudged](syn-against-an-entry-is-misjudged.md): A SYN against a half-open entry was judged as if it went the other way
 - [tenant-learns-external-network](tenant-learns-external-network.md): A refusal told a tenant the pool of an external network
 - [tenant-prune-repeat-never-installed](tenant-prune-repeat-never-installed.md): With a tenant's token, the advised repeat of `apply --prune --wait` always exited with 5
 - [tenant-request-stops-every-member](tenant-request-stops-every-member.md): One change from any tenant stopped all input controllers, and again at every restart
 - [tenants-empty-event-says-too-much](tenants-empty-event-says-too-much.md): A tenant's event with no `ops` came while earlier groups were not installed
+- [tenants-export-with-limits-is-refused](tenants-export-with-limits-is-refused.md): A tenant could not put a port back from its export if the port had had limits
 - [tenants-return-to-gateway-without-uplink](tenants-return-to-gateway-without-uplink.md): Tenants were moved back to a gateway that had no uplink
+- [thousands-dot-shrinks-limit](thousands-dot-shrinks-limit.md): `egress_kbps: 500.000` was saved as 500
 - [three-clocks-expire-keys](three-clocks-expire-keys.md): Three leaders whose clocks differed made idempotency keys expire early
 - [token-key-is-reusable](token-key-is-reusable.md): The idempotency key of a call for a token was accepted again for another request
+- [torn-append-revokes-every-token](torn-append-revokes-every-token.md): A loss of power in the middle of an append revokes every token
+- [trace-calls-a-balancer-not-up](trace-calls-a-balancer-not-up.md): A trace from outside said that a working balancer was not up
+- [trace-drops-a-balanced-reply](trace-drops-a-balanced-reply.md): A trace dropped a balancer's reply in a subnet with no router
+- [trace-drops-protocol-58](trace-drops-protocol-58.md): An IPv6 trace of protocol 58 said "dropped"
 - [trace-fails-for-floating-ip-at-gateway](trace-fails-for-floating-ip-at-gateway.md): A trace to the tenant's own floating IP gave a 500
 - [trace-from-outside-misjudges-arp](trace-from-outside-misjudges-arp.md): A trace from outside said that ARP for a floating IP is dropped
 - [trace-misaddresses-frames](trace-misaddresses-frames.md): `trace` said `dropped` of VRRP, and of packets along a subnet's host routes
+- [trace-runs-input-controller-out-of-memory](trace-runs-input-controller-out-of-memory.md): One trace could run an input controller out of memory
 - [trace-says-router-address-answers](trace-says-router-address-answers.md): A trace said that a router's outside address answers pings
 - [trace-to-port-follows-another](trace-to-port-follows-another.md): A trace to a port said `delivered`, for another port with the same address
 - [trust-disk-succeeds-in-vain](trust-disk-succeeds-in-vain.md): `trust-disk` answered 200 where it had done nothing
@@ -416,8 +563,10 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unchanged-port-gets-revision](unchanged-port-gets-revision.md): An unchanged port got a revision and an event
 - [unescaped-label-matches-nothing](unescaped-label-matches-nothing.md): A filter with an accent, as curl sends it, silently matched nothing
 - [unfiltered-fragments-contest-a-flow](unfiltered-fragments-contest-a-flow.md): An unfiltered server's first answer in fragments makes its client need an ingress rule
+- [unfiltered-member-loses-large-datagrams](unfiltered-member-loses-large-datagrams.md): An unfiltered port lost its largest pings once it joined a balancer
 - [unheard-switch-counts-as-idle](unheard-switch-counts-as-idle.md): An input controller that had not heard of an unadopted switch let its running guests be cut off
 - [unread-table-confirms](unread-table-confirms.md): After a restart, a change was called installed on a table that nobody had read
+- [unread-tables-crowd-out-awaited-ones](unread-tables-crowd-out-awaited-ones.md): After a cold start, small changes stood behind tables that no change waited for
 - [untagged-rule-outlives-repair](untagged-rule-outlives-repair.md): A rule that was added by hand for untagged frames was never removed, and never reported
 - [unwitnessed-restart-undoes-revocation](unwitnessed-restart-undoes-revocation.md): Revoked traffic passed again after an `ovs-ctl restart` that no agent saw
 - [up-returns-before-switch-is-filled](up-returns-before-switch-is-filled.md): `tern up` said "Ready" while a switch was empty
@@ -428,10 +577,12 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [variables-outrank-dir](variables-outrank-dir.md): A delete with `--dir` hit the cluster that the environment named
 - [vlan-tags-reach-the-uplink](vlan-tags-reach-the-uplink.md): A guest's tagged frames reached other guests and any VLAN of the uplink
 - [wait-to-be-parsed-is-not-counted](wait-to-be-parsed-is-not-counted.md): A long change's wait to be parsed did not count toward its deadline
+- [waiting-prefix-reads-as-exhausted](waiting-prefix-reads-as-exhausted.md): `cidr6: auto` said `exhausted` while a prefix was only waiting
 - [watched-tap-stays-dark](watched-tap-stays-dark.md): A rebooted guest stayed dark if tcpdump watched its tap
 - [way-out-reaches-tunnels](way-out-reaches-tunnels.md): A tenant could reach a tunnel's end through its way out
 - [wide-change-starves-on-unsettled](wide-change-starves-on-unsettled.md): A change that moved many ports got 503 for as long as other tenants moved theirs
 - [widening-needs-force-at-030](widening-needs-force-at-030.md): At a member of 0.3.0, widening a subnet asks for `--force`
 - [woken-controller-says-overloaded](woken-controller-says-overloaded.md): An input controller that woke from a pause answered 429
 - [woken-member-saves-late-change](woken-member-saves-late-change.md): An input controller that woke from a pause could save a change that had lain there too long
+- [wrong-member-on-duty](wrong-member-on-duty.md): A member acted on what it had seen while cut off, and none stepped in for a leader with a hung disk
 - [zeroed-log-end-loses-saved-changes](zeroed-log-end-loses-saved-changes.md): A log whose end was zeroed read as a shorter log, and saved changes vanished unseen
