@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** It also dials those that the node's links for the map have named. So does a chassis controller that a restore starts anew.
 
+A first version took a filed address for dead while it had only not answered yet. A node that had just started then dialed past its proxy, which is the likely cause of one failure of `SplitGroupTest`. An address now counts until a link to it has failed.
+
 **Test.** `ReplacedInputsTest`.

@@ -146,14 +146,19 @@ public final class MapLinks {
     }
   }
 
-  /** The file's address may be a proxy's, so it counts as long as something answers there. */
+  /** The file's address may be a proxy's, so it counts until a link to it has failed. */
   private List<Member> unfiledInputs() {
     List<String> reached =
-        file.inputs().stream().filter(it -> offerOf(it).isPresent()).map(Member::name).toList();
+        file.inputs().stream().filter(this::mayAnswer).map(Member::name).toList();
     return lines.values().stream()
         .map(line -> line.input)
         .filter(it -> !reached.contains(it.name()) && !file.inputs().contains(it))
         .toList();
+  }
+
+  private boolean mayAnswer(Member input) {
+    Line line = lines.get(deskOf(input));
+    return line != null && (line.offer != null || !line.failed);
   }
 
   private Optional<Offer> offerOf(Member input) {
