@@ -414,6 +414,8 @@ class Judge:
 
     def foretells(self, answer, state, new, reached, request):
         shown = {key_of(it): it for it in answer["resources"] + answer.get("also_changed", [])}
+        if request["who"] == "compute":  # It sees every port that changes, and nothing else.
+            reached = [key for key in reached if key[0] == "port"]
         for key in reached:
             it, was = new[home(key)].get(key), state.get(home(key), {}).get(key)
             if it and (
