@@ -8,6 +8,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
 - [cold-cluster-passes-the-bound](cold-cluster-passes-the-bound.md): A fresh cluster that is offered 20,000 changes a second can take over 10 s for some
+- [cold-copies-hide-the-loss](cold-copies-hide-the-loss.md): Old copies of disks that run on before a witness is in reach can hide their loss for good
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [cut-zone-gets-many-refused](cut-zone-gets-many-refused.md): In a region, a zone that is cut off costs 7 s and many 429s
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
