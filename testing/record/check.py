@@ -64,6 +64,8 @@ def corruptions(lines, logs):
         ),
         ("only a fault takes", lambda: [l.update(words=["none"]) for l in lines if l["what"] == "fault"]),
         ("a lost switch is taken", lambda: [l.update(since=l["since"] - 5) for l in lines if l["what"] == "loss"]),
+        ("only its own fault", lambda: [l.update(said="") for l in lines if l["what"] == "fault"]),
+        ("a lost node is", lambda: [l.update(promised=0) for l in lines if l["what"] == "node-loss"]),
     ]
 
 

@@ -1,5 +1,6 @@
-"""Judges Tern's own changes. Each gateway or member that it takes down needs a fault, and a dead switch its action."""
+"""Judges Tern's own changes. Each gateway, member or node that it gives up needs a fault, and each loss its action."""
 
+import re
 from collections.abc import Iterator
 from datetime import datetime
 from typing import TYPE_CHECKING
@@ -9,7 +10,7 @@ from model import home, key_of
 if TYPE_CHECKING:
     from judge import Judge
 
-FAILOVER = 3
+FAILOVER, PAIR_REPLACED, TWIN_REPLACED = 3, 10, 60
 """The promised seconds."""
 
 AFTERMATH = 10
@@ -38,7 +39,33 @@ def justified(switch: str, faults: list[list[str]], no_twin: bool) -> bool:
     return unserved or any(switch in words for words in faults)
 
 
+def places(nodes: dict) -> dict[str, int]:
+    """How many shards each node runs, by an answer of /v1/nodes."""
+    return {node["name"]: len(node["shards"]) for node in nodes["items"]}
+
+
+def replaced(lost: list[str], before: dict[str, int], after: dict[str, int]) -> bool:
+    return sum(after[name] - before[name] for name in lost) < 0
+
+
+def judge_maps(judge: "Judge") -> None:
+    """A node may give back what it has above its first share at any time. To fall below that, it needs a fault."""
+    seen = [(line["t1"], places(line["answer"])) for line in judge.by["map"]]
+    for (earlier, before), (time, after) in zip(seen, seen[1:]):
+        recent = [f for f in judge.by["fault"] if f["t0"] < time and earlier < f["t1"] + AFTERMATH]
+        hit = {name for f in recent for name in re.findall(r"[\w-]+", f["said"])}
+        for name, share in seen[0][1].items():
+            if after.get(name, share) < min(share, before.get(name, 0)):
+                words = [f["words"] for f in recent]
+                judge.check("only its own fault costs a node its share", name in hit, name, time, before, after, words)
+    for loss in judge.by["node-loss"]:
+        since = loss["since"]
+        took = [t - since for t, now in seen if t > since and replaced(loss["nodes"], loss["before"], now)]
+        judge.check("a lost node is replaced in time", took and took[0] < loss["promised"], loss, took[:1])
+
+
 def judge_own_changes(judge: "Judge") -> None:
+    judge_maps(judge)
     downs = list(taken_down(judge))
     faults = judge.by["fault"] + judge.by["switch-fault"]
     twinless = [

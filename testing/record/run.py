@@ -1,6 +1,5 @@
 """Starts a cluster, plays traffic and faults against it, and gathers how it ends."""
 
-import contextlib
 import hashlib
 import json
 import os
@@ -10,13 +9,11 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import quote
 
 from client import OWNED, PATHS, url
-from own_changes import FAILOVER
-from traffic import Traffic
+from drill import Drill
 
 
 def command_line(pid):
@@ -26,7 +23,7 @@ def command_line(pid):
         return ""
 
 
-class Run(Traffic):
+class Run(Drill):
     def faults(self, rng):
         def one():
             return rng.choice(["leader", "leader", "follower"])
@@ -80,7 +77,7 @@ class Run(Traffic):
                     t0=start,
                     t1=time.time(),
                     exit=result.returncode,
-                    said=(result.stdout + result.stderr)[-400:],
+                    said=result.stdout + result.stderr,
                 )
                 continue
             if rng.random() < 0.1:  # A switch refuses to commit for a while, beside the next fault.
@@ -108,7 +105,7 @@ class Run(Traffic):
                 t0=start,
                 t1=time.time(),
                 exit=result.returncode,
-                said=(result.stdout + result.stderr)[-400:],
+                said=result.stdout + result.stderr,
             )
 
     def stick(self, rng):
@@ -125,65 +122,6 @@ class Run(Traffic):
                 os.kill(pid, signal.SIGCONT)
             self.note(what="switch-fault", words=["pause", name], t0=start, t1=time.time())
         self.stop.wait(rng.uniform(1, 4))
-
-    @contextlib.contextmanager
-    def suffering(self, *faults: list[str]) -> Iterator[float]:
-        """Gives the time before the first fault began."""
-        self.call("status", 0, "GET", "/v1/status")
-        start = time.time()
-        for words in faults:
-            self.tern("chaos", *words).check_returncode()
-        yield start
-        self.tern("chaos", "mend")
-        self.ready(40)
-        for words in faults:
-            self.note(what="fault", words=words, within=True, t0=start, t1=time.time())
-
-    def drill(self, rng: random.Random) -> None:
-        """Plays faults that tempt Tern to take sound gateways and members down, and then some that oblige it to."""
-        own = dict(op="put", tenant="drill")
-        members = [dict(own, kind="port", name="m%d" % i, subnet="s0", switch=s) for i, s in enumerate(self.safe)]
-        listener = dict(protocol="udp", port=53, target_port=53)
-        balancer = dict(port="vip", members=[it["name"] for it in members], listeners=[listener])
-        self.change(
-            rng,
-            [
-                dict(op="put", kind="external_network", name="x2", cidr="192.0.2.0/24", switches=self.safe),
-                dict(op="put", kind="tenant", name="drill"),
-                dict(own, kind="network", name="n0"),
-                dict(own, kind="subnet", name="s0", network="n0", cidr="10.0.0.0/24"),
-                dict(own, kind="port", name="vip", subnet="s0"),
-                *members,
-                dict(own, kind="load_balancer", name="lb", **balancer),
-            ],
-            plain=True,
-        )
-        listed = json.loads((self.folder / "c/cluster.json").read_text())["nodes"]
-        first, second, *_ = (node["name"] for node in listed if node["role"] == "chassis")
-        harmless = [[["pause", "leader", first]]]
-        if self.o.cuts:
-            zone = ["input-0", first]
-            others = [node["name"] for node in listed if node["role"] != "switch" and node["name"] not in zone]
-            harmless += [
-                [["cut-switches", first], ["cut", *zone, "--from", *others]],
-                [["delay", "follower", "--delay", "600ms"]],
-                [["cut-switches", first], ["cut", second, "--from", "leader"]],
-            ]
-        for words in (["kill", self.safe[0]], ["pause", self.safe[1], first]):
-            with self.suffering(words) as start:
-                self.note(what="loss", switch=words[1], t0=start, since=time.time())
-                self.change(rng, [dict(members[2], name="after-" + words[0])], wait=False, plain=True)
-                time.sleep(FAILOVER)
-        for faults in harmless:
-            with self.suffering(*faults):
-                time.sleep(5)
-
-    def ready(self, seconds):
-        end = time.time() + seconds
-        for node in range(len(self.api)):
-            while self.raw(node, "GET", "/readyz", timeout=1)[0] != 200 and time.time() < end:
-                time.sleep(0.1)
-        return time.time() < end
 
     def loop(self, step, seed, *args):
         def body():
@@ -203,6 +141,7 @@ class Run(Traffic):
 
     def play(self):
         o, rng = self.o, random.Random(self.o.seed)
+        self.preload_hung_disk()
         up = self.tern(
             "up",
             "--small",
@@ -263,6 +202,7 @@ class Run(Traffic):
                 (self.tenants[-1], self.tenants[-1], True),
             ]
         ]
+        self.loop(self.follow_maps, "maps")
         steps = (
             [self.writer] * o.writers
             + [self.reader] * 3
