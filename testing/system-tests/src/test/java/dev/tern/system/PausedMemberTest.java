@@ -3,6 +3,7 @@ package dev.tern.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.client.TernClient;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Node;
 import java.io.BufferedReader;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
@@ -62,6 +64,14 @@ class PausedMemberTest {
     return cluster.client().send("POST", path, null, name).orThrow().json();
   }
 
+  private static long termAt(Node node) {
+    int input = cluster.select("input:all").indexOf(node);
+    try (var client =
+        new TernClient(cluster.local().access().only(input), Duration.ofSeconds(30))) {
+      return client.get("/v1/members").get("term").asLong();
+    }
+  }
+
   private static int tokenAt(Node node, String token) throws IOException {
     return statusOnceReady(node, token, "GET /v1/tenants");
   }
@@ -81,12 +91,13 @@ class PausedMemberTest {
     for (int turn = 0; turn < 5; turn++) {
       JsonNode issued = issue("alice-" + turn);
       String token = issued.get("token").asString();
-      Node follower = cluster.select("follower").getFirst();
-      Node other =
+      long term = termAt(cluster.select("leader").getFirst());
+      Node leader = cluster.select("leader").getFirst();
+      Node follower =
           cluster.select("input:all").stream()
-              .filter(node -> !node.equals(follower))
-              .findFirst()
-              .orElseThrow();
+              .filter(node -> !node.equals(leader))
+              .toList()
+              .get(turn % 2);
       List<String> calls =
           List.of(
               "POST /v1/tokens?role=operator&name=again",
@@ -106,7 +117,12 @@ class PausedMemberTest {
 
       cluster.chaos().inflict(Fault.PAUSE, List.of(follower));
       String revoke = "DELETE /v1/tokens/" + issued.get("id").asString();
-      assertThat(statusOnceReady(other, operator, revoke)).isEqualTo(200);
+      int revoked = status(send(leader, operator, revoke, ""));
+      if (revoked == 503) {
+        revoked = statusOnceReady(leader, operator, revoke);
+        assertThat(termAt(leader)).as("only an election excuses a 503").isGreaterThan(term);
+      }
+      assertThat(revoked).isEqualTo(200);
       Thread.sleep(1000);
       for (int i = 0; i < calls.size(); i++) {
         send(late.get(i), token, calls.get(i), calls.get(i).startsWith("PUT") ? members : "");
