@@ -16,7 +16,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [fault-beyond-an-uplink-causes-no-failover](fault-beyond-an-uplink-causes-no-failover.md): A gateway is not replaced for a fault beyond its uplink's live link
 - [filtering-stalls-tcp-that-had-fragments](filtering-stalls-tcp-that-had-fragments.md): On the kernel datapath, a TCP connection stalls when its port becomes filtered, if it had fragments before
 - [first-plug-switches-datapath](first-plug-switches-datapath.md): Nova moves a user-space bridge to the kernel's datapath, unless `user_space_switches` lists its hypervisor
-- [full-log-pipe-blocks-exit](full-log-pipe-blocks-exit.md): A controller that runs out of memory does not exit while nobody reads its output
 - [giant-tables-stay-unchecked](giant-tables-stay-unchecked.md): After a takeover or a cold start, an edit to one of many giant tables is repaired late
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
 - [kernel-loses-udp-lite](kernel-loses-udp-lite.md): On the kernel datapath, a few allowed packets were lost for no known cause
@@ -191,6 +190,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [full-answers-say-retry-in-a-second](full-answers-say-retry-in-a-second.md): The 429 for a full room of kept answers said to retry in a second, for ten minutes
 - [full-connection-table-stays-full](full-connection-table-stays-full.md): A guest that filled the connection table shut other tenants out for days
 - [full-disk-export-succeeds](full-disk-export-succeeds.md): Half an export, or a rotation that lost its new token, exited with 0
+- [full-log-pipe-blocks-exit](full-log-pipe-blocks-exit.md): A controller that runs out of memory does not exit while nobody reads its output
 - [full-tenant-cannot-delete-by-file](full-tenant-cannot-delete-by-file.md): A tenant whose kept answers were full could not delete by file
 - [full-zone-leaves-shards-single](full-zone-leaves-shards-single.md): Shards stay single when one zone has one node left
 - [gateway-asks-for-idle-neighbours](gateway-asks-for-idle-neighbours.md): A gateway asked for idle neighbours by ARP for an hour

@@ -1,13 +1,15 @@
 # A controller that runs out of memory does not exit while nobody reads its output
 
-Status: open
+Status: fixed
 
-**Found by** a reading of [merely-stuck](../merely-stuck.md), and then shown on a bare JVM.
+**Found by** a reading of [merely-stuck](../merely-stuck.md).
 
-**How it showed.** With its standard output a full pipe, a JVM with `-XX:+ExitOnOutOfMemoryError` was still there after 15 s. It was not shown on a controller, whose output is full only if it shares a pipe with the log.
+**How it showed.** With its standard output a full pipe, a controller that had run out of memory was still there after 60 s.
 
 **Cause.** The JVM prints its last line itself, past the log's queue.
 
-**Fix.** None yet. `-XX:-DisplayVMOutput` ends the hang, but then no exit for lack of memory would say why.
+**Fix.** If a controller's standard output is a pipe or a socket, `bin/tern` gives the JVM a pipe of its own, which `cat` empties. Only the JVM writes there, so it has room. `-XX:-DisplayVMOutput` also ends the hang, but then no exit for lack of memory would say why.
 
-**Test.** None.
+**Cost.** One idle `cat` beside each such controller, and its machine needs `bash`.
+
+**Test.** `UnreadOutputTest`.
