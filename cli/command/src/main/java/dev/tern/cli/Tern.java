@@ -60,7 +60,7 @@ import picocli.CommandLine.ScopeType;
       "2:invalid command line or file",
       "3:the cluster is unavailable; nothing was applied",
       "4:the change may or may not have been applied",
-      "5:saved, but not yet installed when the wait ran out"
+      "5:saved, but not yet installed, up or adopted when the wait ran out"
     })
 public final class Tern {
   private static final List<Class<?>> COMMANDS =

@@ -50,7 +50,9 @@ final class ShapeOptions {
       description = "The first of 400 ports, plus one a switch; 0 finds a free run (up: 8400).")
   @Nullable Integer basePort;
 
-  @Option(names = "--tls", description = "Use TLS for the API and between controllers.")
+  @Option(
+      names = "--tls",
+      description = "Use TLS for the API, between controllers and to real switches.")
   boolean tls;
 
   @Option(

@@ -40,7 +40,9 @@ public final class TokenCommand {
         description = "The tenant, or the operator or compute service.")
     String name = "";
 
-    @Option(names = "--operator", description = "NAME is an operator, who may do anything.")
+    @Option(
+        names = "--operator",
+        description = "NAME is an operator, who may do anything but trust-disk.")
     boolean operator;
 
     @Option(
