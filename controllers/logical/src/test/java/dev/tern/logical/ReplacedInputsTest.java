@@ -10,29 +10,21 @@ import dev.tern.node.LinkHandler;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
-import dev.tern.node.Tuning;
 import dev.tern.node.map.Copies;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapDesk;
 import dev.tern.node.map.MapLinks;
+import dev.tern.node.map.MapPost;
 import dev.tern.node.map.ShardMap;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReplacedInputsTest {
-  private static final ClusterFile FILE =
-      new ClusterFile(
-          ClusterFile.FORMAT,
-          "",
-          null,
-          true,
-          Layers.inZones("input", "a"),
-          Layers.inZones("logical", "abc"),
-          Layers.inZones("chassis", "a"),
-          Tuning.DEFAULTS);
+  private static final ClusterFile FILE = Layers.file("a", "abc", "a");
 
   private final SimWorld world = new SimWorld(1);
 
@@ -88,5 +80,27 @@ class ReplacedInputsTest {
         List.of());
     world.run(ofSeconds(2));
     assertThat(newcomer.asked).isTrue();
+  }
+
+  @Test
+  void aFiledProxyThatHasYetToAnswerIsNotDialedPast() {
+    ClusterFile file = Layers.file("ab", "abc", "a");
+    Member proxy = file.member("input-1");
+    SimHost proxyHost = world.host(proxy.host());
+    Loop mute = proxyHost.newLoop("proxy");
+    var founder = new Input(file.member("input-0"));
+    mute.execute(
+        () -> Links.serve(mute, file.endpoint(proxy, Member.Service.GROUPS), () -> founder));
+    var behindIt = new Member("input-1", "behind", 1000);
+    founder.desk.offer(
+        ShardMap.of(file).numbered(1), true, List.of(file.member("input-0"), behindIt));
+    var posts = new ArrayList<MapPost>();
+    var _ = new MapLinks(world.host("logical-2").newLoop("map"), file, "logical-2", posts::add);
+    world.run(ofSeconds(2));
+    assertThat(posts.getFirst().unfiledInputs()).isEmpty();
+
+    proxyHost.kill();
+    world.run(ofSeconds(2));
+    assertThat(posts.getFirst().unfiledInputs()).containsExactly(behindIt);
   }
 }

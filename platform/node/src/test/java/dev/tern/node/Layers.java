@@ -20,4 +20,17 @@ public final class Layers {
             node -> new Member(role + "-" + node, role + "-" + node, 1000, "" + zones.charAt(node)))
         .toList();
   }
+
+  /** A cluster file whose layers are each {@link #inZones}. */
+  public static ClusterFile file(String inputs, String logical, String chassis) {
+    return new ClusterFile(
+        ClusterFile.FORMAT,
+        "",
+        null,
+        true,
+        inZones("input", inputs),
+        inZones("logical", logical),
+        inZones("chassis", chassis),
+        Tuning.DEFAULTS);
+  }
 }

@@ -8,7 +8,6 @@ import dev.tern.input.http.ApiException;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
 import dev.tern.node.Layers;
-import dev.tern.node.Tuning;
 import dev.tern.node.map.ShardMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,16 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeEditsTest {
-  private static final ClusterFile FILE =
-      new ClusterFile(
-          ClusterFile.FORMAT,
-          "",
-          null,
-          true,
-          Layers.inZones("input", "a"),
-          Layers.inZones("logical", "ab"),
-          Layers.inZones("chassis", "ab"),
-          Tuning.DEFAULTS);
+  private static final ClusterFile FILE = Layers.file("a", "ab", "ab");
   private static final ShardMap MAP = ShardMap.of(FILE);
 
   private static NodeEdits on(ShardMap map) {

@@ -6,9 +6,7 @@ import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.confirm.tier.InstallStatus.Reporter;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.http.InputMetrics;
-import dev.tern.node.ClusterFile;
 import dev.tern.node.Layers;
-import dev.tern.node.Tuning;
 import dev.tern.node.map.ShardMap;
 import dev.tern.node.sim.SimWorld;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
@@ -17,16 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class RollCallTest {
   private static boolean superseded(Reporter... heard) {
-    var file =
-        new ClusterFile(
-            ClusterFile.FORMAT,
-            "",
-            null,
-            true,
-            Layers.inZones("input", "a"),
-            Layers.inZones("logical", "ab"),
-            Layers.inZones("chassis", "ab"),
-            Tuning.DEFAULTS);
+    var file = Layers.file("a", "ab", "ab");
     return RollCall.superseded(
         ShardMap.of(file),
         new InstallStatus(

@@ -2,10 +2,8 @@ package dev.tern.node.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.ClusterFile;
 import dev.tern.node.Layers;
 import dev.tern.node.Member;
-import dev.tern.node.Tuning;
 import dev.tern.node.Wire;
 import dev.tern.node.sim.Seeds;
 import io.netty.buffer.Unpooled;
@@ -53,17 +51,7 @@ class PlannerTest {
     final List<String> feeds = new ArrayList<>();
 
     Farm(String logical, String chassis) {
-      map =
-          ShardMap.of(
-              new ClusterFile(
-                  ClusterFile.FORMAT,
-                  "",
-                  null,
-                  true,
-                  Layers.inZones("input", "a"),
-                  Layers.inZones("logical", logical),
-                  Layers.inZones("chassis", chassis),
-                  Tuning.DEFAULTS));
+      map = ShardMap.of(Layers.file("a", logical, chassis));
     }
 
     Life life(String name) {
