@@ -33,7 +33,7 @@ Each is fixed, no bug, or open. A limit is open by design, and [open-faults](ope
 | K28, K29, K115 | Small changes were not counted against a switch, whose speed nobody had measured | [Fixed](bugs/small-changes-outrun-one-switch.md), and [measured](bound.md#what-open-vswitch-writes) |
 | K32, K82 | A switch that suddenly slows, or has not been timed, is given too much | Open, and not reproduced. The guarantee asks for switches that are well |
 | K33 | The lower layers missed a new input controller | [Fixed](bugs/lower-layers-miss-new-input.md) |
-| K34 | A gateway with a dead uplink stayed | [Fixed](bugs/gateway-with-dead-uplink-is-not-replaced.md). A fault beyond a live link [is not noticed](open-faults.md#seen-or-suspected-and-not-mended) |
+| K34 | A gateway with a dead uplink stayed | [Fixed](bugs/gateway-with-dead-uplink-is-not-replaced.md). A fault beyond a live link [is not noticed](bugs/fault-beyond-an-uplink-causes-no-failover.md) |
 | K35 | Large packets vanished between networks | [Fixed](bugs/large-packets-vanish-between-networks.md) |
 | K36 | A late sender lost packets after a migration | [Fixed](bugs/relay-ends-while-sender-lags.md) |
 | K38, K88, K116 | A migration lost packets when its tap was made | The test is strict again. [Open](bugs/device-change-drops-tunnel-traffic.md) on the user-space datapath |

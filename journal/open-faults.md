@@ -1,7 +1,7 @@
 # Known faults and gaps
 
 The open bugs are the [known issues](../docs/known-issues.md). Each has a file in [bugs/](bugs/README.md#open), and most have a test that is expected to fail.
-This page adds what has no such test: limits that follow from the design, misses of speed, and what was never tried.
+This page adds what is no bug: limits that follow from the design, misses of speed, and what was never tried.
 
 ## Limits
 
@@ -18,22 +18,12 @@ This page adds what has no such test: limits that follow from the design, misses
 | After a restore or a recovery, an outside address can still lead to the tenant that [lost it](bugs/lost-gateway-keeps-an-address.md), if an operator names it for another, or if its gateway joined the network in the lost history and is [not listed again](bugs/unlisted-gateway-without-agent-keeps-serving.md). Until the cluster has feature level 7, only the gateways in the backup count. It ends when the old gateway hears the new one, for an IPv6 prefix only if its agent runs | The log cannot tell such a gateway from a dead hypervisor, and a member of 0.5.0 would not hold more back |
 | A switch that stays away takes about 16,000 new ports, and the cluster 8 million new networks and routers meanwhile. Later ones can get a 503 `unsettled`, and so can earlier ones if it has been away since before level 7 | The switch may hold [another tenant's rules](absent-switches.md) |
 | Until a switch has the new rules, packets to and from it have the faults of the release that wrote them | Finish the upgrade |
+| After a forced recovery with the chassis controllers stopped, a change that leaves an outside address out gets a 503 until they run | As after a restore, a gateway may still serve that address |
+| A 429 from a controller that is cut off from its client [arrives when the cut ends](bound.md#late-refusals) | No answer crosses a cut |
 | Tunnels are neither encrypted nor authenticated | That would be a new feature |
 | Among 200 hypervisors a blocked tunnel can take 80 s to show, and `up` does not change for it. Nor does it when a guest sets its own end down, also if that is [an internal device](bugs/internal-device-reads-as-up.md) in the guest's namespace | `up` is about the device in the hypervisor's namespace |
 | A switch that restarts while no controller reaches it stays empty | A copy kept on the hypervisor could be older than a revocation |
 | All guests of a hypervisor share the room for fragments, a cached verdict can outlast `installed` by milliseconds, and a stopped `ovsdb-server` stops the switch | These are [limits of Open vSwitch](../docs/switches.md#limits-of-open-vswitch) |
-
-## Seen or suspected, and not mended
-
-These have no test yet.
-
-- After a forced recovery with the chassis controllers stopped, a change that leaves an outside address out gets a 503 until they run. Name the addresses, as after a restore.
-- Under overload, a 429 from a controller that is cut off [arrives when the cut ends](bound.md#late-refusals).
-- On starved cores, `stories.py upgrade` [can lose a few packets](story-losses.md) when a device of the host changes, also with no upgrade and with `--disable-system-route`. The likely place is Open vSwitch's output to a tap of its own in another namespace.
-- `AbsentShardTest` exhausts no heap.
-- Beside [impatient clients](bound.md#impatient-clients) on the same cores, a patient one waited up to 17.5 s. With [cores of their own](bound.md#impatient-clients-on-cores-of-their-own) it waited 1.15 s.
-- `UpheavalsTest`, which [the packet model](packet-model.md) has replaced, once failed on a busy machine for no known cause. Its failure on the kernel datapath [most likely](bugs/new-agent-forgets-next-hops.md) had one that is fixed.
-- Once, a restarted switch's table never equalled the copy that a test had taken before. The copy may have lacked the agent's rules. In 96 restarts, many in mid-fill, no switch stayed unfilled.
 
 ## Speed
 
@@ -76,6 +66,7 @@ At `28de0b6c`, `tools/kernel-test` ran every class but the packet model in one p
 ## Never tried
 
 - Guests were namespaces, taps, and Debian under emulated QEMU. Neither libvirt nor a real Nova was tried, nor vhost-user, nor Open vSwitch before 3.0.
+- `AbsentShardTest` exhausts no heap.
 - The controllers' units have never run under systemd.
 - `AssociationsTest` does not run on the kernel datapath, and the upgrade from 0.5.0 has run only in user space.
 - The packet model runs no health checks, and [missed three of 16 old bugs](packet-model.md#bugs-that-it-finds-again).

@@ -47,6 +47,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
 - [reported-ipv6-name-does-not-resolve](reported-ipv6-name-does-not-resolve.md): The name that Neutron makes from a port's IPv6 address does not resolve
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
+- [restarted-table-differed-once](restarted-table-differed-once.md): Once, a restarted switch's table differed from its earlier copy
 - [reused-port-waits-at-a-balancer](reused-port-waits-at-a-balancer.md): A client outside that calls a member directly and then through its balancer, from one port, can wait a minute
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for

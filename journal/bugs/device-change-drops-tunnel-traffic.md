@@ -16,3 +16,5 @@ gives that setting, and `tern-attach` says if it is missing. It is an option of 
 order, while pings count.
 
 **Test.** `SwitchCachesTest.aTunnelLosesNothingWhileDevicesOfItsHostComeAndGo`, on a switch without the setting. It is expected to fail.
+
+On starved cores, `stories.py upgrade` [can lose a few packets](../story-losses.md) when a device of the host changes, also with no upgrade and with `--disable-system-route`. The likely place is Open vSwitch's output to a tap of its own in another namespace.

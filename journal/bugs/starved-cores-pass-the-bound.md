@@ -4,7 +4,7 @@ Status: open
 
 **Found by** [the audit, and trials with impatient clients](../bound.md#the-audit-on-starved-cores).
 
-**How it showed** Changes took up to 21 s when the controllers shared a few cores with clients and other work.
+**How it showed** Changes took up to 21 s when the controllers shared a few cores with clients and other work. Beside [impatient clients](../bound.md#impatient-clients) on the same cores, a patient one waited up to 17.5 s.
 
 **Cause** Admission goes by the speed of the last seconds, and the controllers then lose their cores. No other cause is known.
 
