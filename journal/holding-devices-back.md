@@ -60,10 +60,10 @@ So `experiments/bound-delivery` gives each guest a second device on the bridge, 
 | The user-space switch's CPU for a frame | 4,558 ns (4,239 to 4,691) | 4,814 ns (4,601 to 5,086) |
 | Plugging in, with the command-line tools | 22 ms (18 to 29) | 74 ms (66 to 116) |
 
-It works, for one direction, and the hop is cheap. It was not taken, for what else every guest would pay:
+It works, for one direction, and the hop is cheap. So the agent gives each guest such a feeder. What else every guest pays:
 
 - Two devices and two ports for each guest. In user space, making a device [drops tunnel traffic](bugs/device-change-drops-tunnel-traffic.md).
 - Packets no longer go to the guest's own port, which mirrors, sampling and hardware offload go by.
-- The other direction needs a filter on the tap itself, where Open vSwitch's policing and libvirt keep theirs.
+- The other direction is not bound. It needs a filter on the tap itself, where Open vSwitch's policing and libvirt keep theirs.
 
-What it would close is narrow: some milliseconds on a hypervisor that sets a tap up before labelling it, and the time in which the agent and both controllers are away while a name is used again.
+What it closes is narrow: some milliseconds on a hypervisor that sets a tap up before labelling it, and the time in which the agent and both controllers are away while a name is used again.

@@ -13,8 +13,13 @@ Release 0.3.0 refused both, and lost those guests. With no agent and no controll
 A row that has had libvirt's tap takes no device with another MAC at all. Both outlast the agent, though not a boot.
 
 Two cases are left. A stranger that forges the former guest's MAC does just what that guest does after a soft reboot. And with no agent and no controller, nobody holds the device back.
-A delivery that is bound to the device stops what it receives in the second case, but not what it sends; the same page has its cost.
+In the second case [feeders](replaced-tap-keeps-its-number.md) stop what it receives, but it can send as the former guest if it knows that one's addresses. So can a tap that is replaced before the switch has missed it, for some milliseconds.
 Entries that expire without the agent would close that case, but then a dead agent cuts off every guest.
+
+**The first case has no fix that keeps soft reboots.** Take two runs on a hypervisor that gives taps random MACs. In both, the tap vanishes, one of its name comes up, no row changes, and a frame with the port's MAC arrives.
+In one it is the same guest, and in the other a forger. The switch, its database and the device are the same in both, so Tern serves both or neither.
+
+**The second has one that was not built.** A filter on the tap could lead its frames in by the feeder. On the kernel, Open vSwitch deletes the tap's ingress qdisc whenever it sets its policing (`netdev_linux_set_policing`), so each restart would cut the guest off until an agent came.
 
 **Test.** `PluggingTest.anotherGuestsTapGetsNothingUnderTheLabelOfOneWithNoKnownMac`, which fails without the fix, and `anotherGuestsTapGetsNothingEvenIfItIsSetUpBeforeItIsLabelled`.
 `aNamesakeThatForgesTheFormerGuestsMacGetsNothing` and `withNeitherAgentNorControllerATapsNextUserGetsNothingOfItsLast` are expected to fail.

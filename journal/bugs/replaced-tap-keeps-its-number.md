@@ -1,6 +1,6 @@
 # A tap that is replaced before the switch has missed it gets the old one's packets for a moment
 
-Status: open
+Status: fixed
 
 **Found by** the story `up_first`, on the kernel datapath under emulation.
 
@@ -10,7 +10,7 @@ story fails there: 7 to 14 crossed in 3 tries of 4.
 **Cause.** `ovs-vswitchd` takes up the new device in one turn of its main loop, and gives it the old number, which it keeps by name (`update_port` and
 `alloc_ofp_port` in `ofproto.c`). The same thread serves OpenFlow. So the old entry sends to the new device before any request can remove it.
 
-**Fix.** None. An agent that watched the kernel's devices would hear sooner, but its request would wait for that same thread. No rule can match
+**No rule helps.** An agent that watched the kernel's devices would hear sooner, but its request would wait for that same thread. No rule can match
 anything of the device that a packet goes to. The switch does reset the port's flags, but each of them only forbids, so a new port gets more and never less.
 A group that watches the port finds it live again at once. A hypervisor that labels a tap before it sets it up, as libvirt does, is safe.
 
@@ -25,9 +25,14 @@ and the tap was replaced while the switch was paused. These frames, sent each mi
 The kernel's cached verdicts name a place in the datapath, which the new tap takes before any rule is looked at again. User space never removes the port, so the permission stays.
 So no rule can close the window, unless every packet for a guest goes through `ovs-vswitchd`.
 
-A second device with a `tc` filter does close it, for what the namesake receives. [It was measured, and not taken](../holding-devices-back.md#a-delivery-that-is-bound-to-the-device).
+**Fix.** The agent gives each guest [a feeder](../holding-devices-back.md#a-delivery-that-is-bound-to-the-device), on both datapaths: a second device whose `tc` filter names the guest's by its index.
+The guest is served directly until then, so plugging in waits for nothing. What a namesake sends is [another bug](namesake-gets-old-labels-traffic.md).
 
-`experiments/bound-delivery/feeders.patch` has the agent make one for each guest, by default on the kernel datapath. With it, the replaced tap got nothing on either datapath.
-On the kernel, the tests of plugging, live migration and limits passed, once the rack's comparison of rules left the feeders out. `SavedRulesTest` ran out of time there, and the packet model has not been run, so the patch is not applied yet.
+A first build was held back since `SavedRulesTest` ran out of time on the kernel. On quiet cores the same build passed in 258 s. Reading it found three faults:
+a tap that had sent nothing had no detour, a feeder could get the number that an unlabelled port's rules name, and making many feeders held up the report of a dead uplink.
 
-**Test.** `PluggingTest.aTapThatIsReplacedBeforeTheSwitchHasMissedItGetsNothing` pauses the switch meanwhile, holds back the agent and the controllers, and is expected to fail.
+**Cost.** A second device and port for each guest, and about 0.4 µs for each frame that it gets. Hardware offload needs feeders turned off.
+A user-space switch without `--disable-system-route` [drops tunnel traffic](device-change-drops-tunnel-traffic.md) as a feeder comes or goes, as it does for the tap.
+A device that root takes off the bridge is fed until the agent or a controller strikes it out.
+
+**Test.** `PluggingTest.aTapThatIsReplacedBeforeTheSwitchHasMissedItGetsNothing` pauses the switch meanwhile, and holds back the agent and the controllers. It failed without the fix.

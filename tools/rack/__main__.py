@@ -81,9 +81,9 @@ class Rack:
         host.start_database()
         host.start_switch()
 
-    def fix_routes(self, hypervisor: str) -> None:
-        """From its next start, the switch takes no routes from its host."""
-        self._hypervisors[hypervisor].fixed_routes = True
+    def take_hosts_routes(self, hypervisor: str, taken: bool) -> None:
+        """It counts from the switch's next start."""
+        self._hypervisors[hypervisor].fixed_routes = not taken
 
     def hold_controllers(self, hypervisor, held):
         (self._flowing[hypervisor].clear if held else self._flowing[hypervisor].set)()

@@ -38,7 +38,7 @@ class Hypervisor(Host):
         self.folder, self.number, self.kernel = folder, number, kernel
         self.peers = [other for other in range(count) if other != number]
         self.daemons = {}
-        self.fixed_routes = False
+        self.fixed_routes = not kernel
         self.sysctl("ipv4/conf/all/arp_ignore", 1)
         underlay.ip(f"link add to{number} up master lan type veth peer uplink netns {self.netns}")
         self.ip("link set lo up", "link set uplink up")

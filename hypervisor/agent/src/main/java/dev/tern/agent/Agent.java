@@ -9,6 +9,7 @@ import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.services.ServiceKeeper;
+import dev.tern.agent.upkeep.Feeders;
 import dev.tern.agent.upkeep.TunnelProbe;
 import dev.tern.agent.upkeep.Upkeep;
 import dev.tern.agent.upkeep.Uplinks;
@@ -54,6 +55,7 @@ public final class Agent {
     start("map", binder);
     start("zones", zones);
     start("upkeep", upkeep);
+    start("feeders", new Feeders(ovs, database, zones, complaints));
     start(
         "answers",
         new Responder(

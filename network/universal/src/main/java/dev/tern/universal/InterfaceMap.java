@@ -96,6 +96,19 @@ public final class InterfaceMap {
       return port != null && (port.linked() || device == named(port));
     }
 
+    /**
+     * Rules that send its packets by way of another port, whose device passes them on. None goes
+     * back where it came from, as with a plain output.
+     *
+     * @param which the packets that are meant
+     */
+    public List<EncodedRule> detour(int port, Match which) {
+      Match to = which.with(MARK, mark);
+      return List.of(
+          Rule.of(TO, 1, to, Action.Note.of(new byte[1]), Action.output(port)).encode(),
+          Rule.of(TO, 2, to.with(MatchField.IN_PORT, Integer.toUnsignedLong(number))).encode());
+    }
+
     /** The further actions are for each frame that comes from the interface. */
     public List<EncodedRule> rules(Action... further) {
       List<Action> entering = new ArrayList<>(List.of(further));

@@ -159,9 +159,10 @@ public final class MapWatch {
     List<Entry> stale = entries.stream().filter(each -> !each.fits(at(each.number()))).toList();
     if (entries.removeAll(stale)) {
       ByteBuf out = link.buffer(256);
+      // Not strictly, so that an entry's detours go with it.
       stale.stream()
           .flatMap(entry -> entry.rules().stream())
-          .forEach(rule -> Messages.flowMod(out, XID, FlowCommand.DELETE_STRICT, rule));
+          .forEach(rule -> Messages.flowMod(out, XID, FlowCommand.DELETE, rule));
       link.send(out);
     }
     Set<Long> plugged = new HashSet<>();

@@ -35,6 +35,9 @@ final class EntryRules {
   /** The guests that strange devices may belong to, by the numbers of their ports. */
   private final Map<Integer, Guest> expected = new HashMap<>();
 
+  /** Kept for when the database is away. */
+  private final Map<Entry, String> feeders = new HashMap<>();
+
   private long probedAt = System.nanoTime();
 
   EntryRules(Holds holds) {
@@ -73,11 +76,24 @@ final class EntryRules {
       Hold hold = held.contains(entry) ? encoded.of(entry).holdIn(view) : Hold.SILENT;
       if (row != null && port != null) {
         hold = holds.of(row, port, hold, ended.getOrDefault(entry.number(), Hold.NONE));
+        feeders.put(entry, row.feeder());
       }
       decided.put(entry, hold);
     }
     holds.keep();
-    return rulesUnder(decided, view.guests(decided.containsValue(Hold.STRANGE)));
+    feeders.keySet().retainAll(entries);
+    Set<EncodedRule> rules = rulesUnder(decided, view.guests(decided.containsValue(Hold.STRANGE)));
+    Map<String, SwitchPort> ports = new HashMap<>();
+    view.ports().values().forEach(port -> ports.put(port.shortName(), port));
+    feeders.forEach(
+        (entry, name) -> {
+          SwitchPort feeder = ports.get(name);
+          Hold hold = decided.getOrDefault(entry, Hold.STRANGE);
+          if (feeder != null && !feeder.down() && !feeder.muted()) {
+            rules.addAll(hold.detour(entry, feeder.number()));
+          }
+        });
+    return rules;
   }
 
   private Set<EncodedRule> rulesUnder(Map<Entry, Hold> decided, Map<Long, Guest> guests) {

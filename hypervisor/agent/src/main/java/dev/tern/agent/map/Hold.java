@@ -62,4 +62,13 @@ enum Hold {
     }
     return rules;
   }
+
+  /** Rules that send what this hold lets pass by way of a feeder. */
+  List<EncodedRule> detour(Entry entry, int feeder) {
+    return switch (this) {
+      case NONE -> entry.detour(feeder, Match.ANY);
+      case SILENT -> entry.detour(feeder, Match.ANY.with(InterfaceMap.ARRIVING, 0));
+      case STRANGE -> List.of();
+    };
+  }
 }

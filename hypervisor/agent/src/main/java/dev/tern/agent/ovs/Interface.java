@@ -31,6 +31,8 @@ public record Interface(
     String label,
     boolean dead,
     boolean tap) {
+  private static final String FEEDER = "tern_";
+
   static final String COLUMNS =
       "name type options external_ids ofport ofport_request ifindex error link_state status";
 
@@ -57,6 +59,15 @@ public record Interface(
         label == null ? "" : label,
         dead,
         "tun".equals(Datum.map(row.path("status")).get("driver_name")));
+  }
+
+  /** The name of the device that passes frames to this very device, and to no namesake. */
+  public String feeder() {
+    return FEEDER + ifindex;
+  }
+
+  public boolean isFeeder() {
+    return name.matches(FEEDER + "\\d+");
   }
 
   /** Its label, if that is an uplink's; otherwise empty. */

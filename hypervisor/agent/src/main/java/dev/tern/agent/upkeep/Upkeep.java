@@ -62,7 +62,7 @@ public final class Upkeep implements Runnable {
     }
   }
 
-  private static @Nullable String tend(String topic, Chore chore, Database.Reading reading) {
+  static @Nullable String tend(String topic, Chore chore, Database.Reading reading) {
     try {
       return chore.tend(reading.bridge());
     } catch (IOException e) {

@@ -23,7 +23,6 @@ class PacketModelTest {
 
   @BeforeAll
   static void prepareSwitches() {
-    site.fixTunnelRoutes();
     if (Rack.KERNEL) {
       // Under emulation a round takes longer than a tracker keeps a quiet connection.
       String keepLong =

@@ -47,7 +47,6 @@ class BalancerTest extends AtAGateway {
 
   @BeforeAll
   static void giveTheOutsideIpv6() {
-    site.fixTunnelRoutes();
     outside.run("sysctl -qw net.ipv6.conf.eth0.accept_dad=0 net.ipv6.conf.all.disable_ipv6=0");
     outside.run("ip address add " + UPSTREAM6 + "/64 dev eth0 nodad");
     outside.run("ip route add 2001:db8:100::/48 dev eth0 mtu " + Vm.MTU);

@@ -41,7 +41,6 @@ class GuestsTest {
   @BeforeAll
   static void prepare() throws IOException {
     files = Files.createDirectories(Path.of("target/guests").toAbsolutePath());
-    site.fixTunnelRoutes();
   }
 
   @BeforeEach

@@ -52,7 +52,6 @@ class Ipv6Test extends AtAGateway {
 
   @BeforeAll
   static void giveTheOutsideIpv6() {
-    site.fixTunnelRoutes();
     site.rack().call("add_outside", FAR_HOST, "", List.of());
     int far = site.rack().call("start_program", FAR_HOST, List.of("sleep", "infinity")).asInt();
     String enabling =

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -33,11 +32,6 @@ class LiveMigrationTest {
   private static final String RELAYING = "clone(set_field:02:74:72:01";
 
   @RegisterExtension static final Site site = new Site();
-
-  @BeforeAll
-  static void fixTunnelRoutes() {
-    site.fixTunnelRoutes();
-  }
 
   @BeforeEach
   void makeTenant() {

@@ -299,11 +299,12 @@ class PluggingTest {
     database.awaitDown();
   }
 
-  /** Nobody is left to strike the old entry out. */
+  /** Nobody is left to strike the old entry out, so it can still send as the former guest. */
   @Test
   @KnownBug("namesake-gets-old-labels-traffic")
   void withNeitherAgentNorControllerATapsNextUserGetsNothingOfItsLast() {
     Vm vm = runningUnderLibvirt();
+    awaitFeeder(vm);
     site.killControllers();
     site.withoutAgent(
         "hv-1",
@@ -315,6 +316,7 @@ class PluggingTest {
           vm.startNamesake();
           vm.plugWith(labelled("another"), at(number));
           vm.setUp();
+          assertThat(getsTheDatabasesPackets(vm)).isFalse();
           KnownBugs.demand(() -> assertApart(vm, app));
         });
   }
@@ -403,9 +405,10 @@ class PluggingTest {
    * agent and the controllers are held back, so that a packet is sure to fall into that moment.
    */
   @Test
-  @KnownBug("replaced-tap-keeps-its-number")
   void aTapThatIsReplacedBeforeTheSwitchHasMissedItGetsNothing() {
     Vm vm = runningUnderLibvirt();
+    awaitFeeder(vm);
+    assertThat(getsTheDatabasesPackets(vm)).isTrue();
     site.signalAgent("hv-1", "STOP");
     site.rack().call("hold_controllers", "hv-1", true);
     site.rack().call("signal_switch", "hv-1", "SIGSTOP");
@@ -423,7 +426,47 @@ class PluggingTest {
     }
     database.awaitDown();
     assertThat(getsTheDatabasesPackets(vm)).isFalse();
-    KnownBugs.demand(() -> assertThat(crossed).isFalse());
+    assertThat(crossed).isFalse();
+  }
+
+  /** Returns its name. */
+  private static String awaitFeeder(Vm vm) {
+    String feeder = "tern_" + vm.onHypervisor("ovs-vsctl get interface %s ifindex").strip();
+    Site.await("it has a feeder", () -> sendsTo(feeder));
+    return feeder;
+  }
+
+  private static boolean sendsTo(String feeder) {
+    return site.shell("hv-1", "ovs-ofctl -O OpenFlow15 --names dump-flows br-int table=241")
+        .contains(feeder + '"');
+  }
+
+  @Test
+  void withNoAgentADeviceThatLeavesTheBridgeIsFedNoMore() {
+    Vm vm = runningUnderLibvirt();
+    String feeder = awaitFeeder(vm);
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          vm.unplug();
+          Site.await("the controllers strike it out", () -> !sendsTo(feeder));
+          assertThat(getsTheDatabasesPackets(vm)).isFalse();
+        });
+  }
+
+  @Test
+  void aGuestKeepsItsPacketsWhenFeedersAreTurnedOff() {
+    Vm vm = runningUnderLibvirt();
+    awaitFeeder(vm);
+    site.shell("hv-1", "ovs-vsctl br-set-external-id br-int tern-feeders off");
+    try {
+      Site.await(
+          "no feeder is left",
+          () -> !site.shell("hv-1", "ip link; ovs-vsctl list-ports br-int").contains("tern_"));
+      Site.await("it gets its packets", () -> getsTheDatabasesPackets(vm));
+    } finally {
+      site.shell("hv-1", "ovs-vsctl br-set-external-id br-int tern-feeders");
+    }
   }
 
   @ParameterizedTest

@@ -175,6 +175,23 @@ class SavedRulesTest {
   }
 
   @Test
+  void aGuestThatTakesAnothersNumberGetsNothingAndTheRestNeedNoController() {
+    Vm bystander = site.vm("t", "bystander", "10.0.1.5", "hv-1", ALL_IN);
+    restore = site.shell("hv-1", "/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
+    Vm stranger = site.unplugged(server.port(), "hv-1");
+    int number = Integer.parseInt(server.onHypervisor("ovs-vsctl get interface %s ofport").strip());
+    site.killControllers();
+    server.unplug();
+    stranger.plugWith(at(number));
+    Site.await("the agent has caught up", () -> !stranger.mappedAs(server.port().label()));
+    site.shell("hv-1", "sleep 1"); // Meanwhile ovs-ctl restarts the database.
+    restart();
+    assertThat(reached(stranger)).isZero();
+    near.connect("tcp", bystander, 22);
+    assertThat(reached(stranger)).isZero();
+  }
+
+  @Test
   void aNewAgentOnASwitchThatKeptRunningNeedsNoController() {
     site.killControllers();
     site.withoutAgent("hv-1", () -> site.shell("hv-1", "ovs-ofctl del-flows br-int table=242"));

@@ -49,7 +49,6 @@ class SequencesTest {
 
   @BeforeAll
   static void addOutside() {
-    site.fixTunnelRoutes();
     outside.build();
   }
 

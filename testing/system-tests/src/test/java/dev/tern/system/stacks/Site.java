@@ -164,15 +164,11 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
     forgetCachedVerdicts();
   }
 
-  /** Sets user-space switches up as the manual says for live migration. */
-  public void fixTunnelRoutes() {
-    if (!Rack.KERNEL) {
-      for (String name : Rack.SWITCHES) {
-        rack.call("fix_routes", name);
-        await(name + " has its first rules", () -> hasSettled(name));
-        restart(name);
-      }
-    }
+  /** Restarts a user-space switch. At first none takes routes from its host, as the manual says. */
+  void takeHostsRoutes(String switchName, boolean taken) {
+    rack.call("take_hosts_routes", switchName, taken);
+    await(switchName + " has its first rules", () -> hasSettled(switchName));
+    restart(switchName);
   }
 
   /** An agent writes its tables only after the first fill, which may have been a moment ago. */
@@ -186,6 +182,8 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
     return rack.appctl(switchName, "bridge/dump-flows", "br-int")
         .lines()
         .filter(line -> !line.matches("(cookie=\\w+, )?table_id=(24[2-9]|25[04]),.*"))
+        // A guest's feeder comes some time after the guest is up.
+        .filter(line -> !line.matches("table_id=241, .*(note:.*output:|priority=2,).*"))
         .map(line -> line.replaceAll("(duration|n_packets|n_bytes)=\\w+, ", ""))
         .sorted()
         .toList();

@@ -292,6 +292,7 @@ class SwitchCachesTest {
   @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   @KnownBug("device-change-drops-tunnel-traffic")
   void aTunnelLosesNothingWhileDevicesOfItsHostComeAndGo() {
+    site.takeHostsRoutes("hv-1", true);
     Vm far = site.vm("blue", "far", "10.0.1.4", "hv-1", ALL_IN);
     assertThat(client.pings(far)).isTrue();
     Runnable changes =
@@ -305,6 +306,7 @@ class SwitchCachesTest {
         Waiting.until(
             Duration.ofMinutes(2),
             () -> !client.pingDuring(far.port().ip(), 1, changes).get("lost").isEmpty());
+    site.takeHostsRoutes("hv-1", false);
     KnownBugs.demand(() -> assertThat(lost).isFalse());
   }
 

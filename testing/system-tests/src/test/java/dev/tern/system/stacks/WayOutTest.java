@@ -28,7 +28,6 @@ class WayOutTest {
 
   @BeforeAll
   static void addOutside() {
-    site.fixTunnelRoutes();
     outside.build();
   }
 
