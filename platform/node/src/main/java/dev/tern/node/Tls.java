@@ -10,15 +10,16 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One node's PEM files: the cluster's authority, its certificate, and its PKCS #8 key. */
@@ -44,11 +45,19 @@ public record Tls(Path authority, Path certificate, Path key) {
   }
 
   private static Instant lastEnd(Path file) {
+    return read(file).stream()
+        .map(each -> each.getNotAfter().toInstant())
+        .max(Instant::compareTo)
+        .orElseThrow();
+  }
+
+  private static List<X509Certificate> read(Path file) {
     try (InputStream pem = Files.newInputStream(file)) {
-      return CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
-          .map(each -> ((X509Certificate) each).getNotAfter().toInstant())
-          .max(Instant::compareTo)
-          .orElseThrow(() -> new CertificateException("it holds none"));
+      var all = CertificateFactory.getInstance("X.509").generateCertificates(pem);
+      if (all.isEmpty()) {
+        throw new CertificateException("it holds none");
+      }
+      return all.stream().map(X509Certificate.class::cast).toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (CertificateException e) {
@@ -101,8 +110,13 @@ public record Tls(Path authority, Path certificate, Path key) {
   private SslContext build(SslContextBuilder builder) {
     try {
       // The store never leaves memory, and the default kind takes long to encrypt the key.
-      return builder.keyStoreType("JKS").trustManager(authority.toFile()).build();
-    } catch (SSLException e) {
+      return builder
+          .keyStoreType("JKS")
+          .trustManager(Revocations.trusting(read(authority)))
+          .build();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException("cannot use " + authority, e);
+    } catch (IOException e) {
       throw new UncheckedIOException("cannot use " + certificate, e);
     }
   }

@@ -3,7 +3,6 @@ package dev.tern.launcher;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.tern.node.ClusterFile;
-import dev.tern.node.Identity;
 import dev.tern.node.Member;
 import dev.tern.node.Tls;
 import java.io.IOException;
@@ -16,8 +15,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x500.X500NameBuilder;
-import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -74,7 +71,7 @@ public final class Authority {
   private static X509CertificateHolder found(Path keyFile) {
     var claim =
         new Signer.Claim(
-            subject(NAME, false),
+            Subjects.plain(NAME),
             Pem.newKey(keyFile),
             List.of(
                 Signer.extension(Extension.basicConstraints, true, new BasicConstraints(0)),
@@ -104,7 +101,7 @@ public final class Authority {
     // Java lets either purpose dial. OpenSSL, and so Open vSwitch, lets only the first.
     KeyPurposeId dialing =
         role == Role.CHASSIS ? KeyPurposeId.id_kp_clientAuth : KeyPurposeId.anyExtendedKeyUsage;
-    X500Name subject = subject(name, role == Role.INPUT);
+    X500Name subject = Subjects.inRole(Subjects.unique(name), name, role == Role.INPUT);
     List<Extension> uses =
         uses(
             new GeneralName(kind, Tls.nameOf(controller.host())),
@@ -117,6 +114,7 @@ public final class Authority {
     if (isSwitch(old)) {
       throw new IllegalArgumentException(name + " is a switch's name in " + folder);
     }
+    subject = Subjects.inRole(old.getSubject(), name, role == Role.INPUT);
     boolean fits =
         old.getSubject().equals(subject)
             && uses.stream().allMatch(use -> use.equals(old.getExtension(use.getExtnId())));
@@ -128,14 +126,18 @@ public final class Authority {
     return true;
   }
 
-  /** Deletes a controller's certificate and key, so that the next of its name gets its own. */
-  public static void discard(Path folder, String name) {
+  /**
+   * Has {@code ca.pem} void a controller's certificate, and deletes that and its key, so that the
+   * next of its name gets its own.
+   */
+  public static void revoke(Path folder, String name) {
     var authority = new Authority(folder);
     if (name.equals(NAME)
         || !Files.exists(authority.fileOf(name))
         || isSwitch(authority.read(name))) {
       return;
     }
+    authority.exclude(name);
     try {
       Files.delete(authority.fileOf(name));
       Files.deleteIfExists(folder.resolve(name + ".key"));
@@ -144,11 +146,36 @@ public final class Authority {
     }
   }
 
+  /** The same for every input controller but these. Returns their names. */
+  public static List<String> revokeInputsExcept(Path folder, Collection<String> kept) {
+    var authority = new Authority(folder);
+    List<String> former =
+        authority.holders().stream()
+            .filter(
+                name -> !kept.contains(name) && Subjects.isInput(authority.read(name).getSubject()))
+            .toList();
+    former.forEach(name -> revoke(folder, name));
+    return former;
+  }
+
+  private void exclude(String name) {
+    X500Name subject = read(name).getSubject();
+    Signer signer = Signer.of(key, trusted());
+    trust(
+        trusted().stream()
+            .map(
+                own ->
+                    signer.signed(own)
+                        ? signer.sign(Subjects.excluding(own, subject, name), OWN_LIFE)
+                        : own)
+            .toList());
+  }
+
   /** Writes a switch's {@code NAME.pem} and {@code NAME.key}, and says whether it had to. */
   public boolean issueToSwitchIfMissing(String name) {
     // With no DNS name here, a client would match a host against the common name.
     var noHost = new GeneralName(GeneralName.dNSName, "switch.invalid");
-    return issueIfMissing(name, subject(name, false), uses(noHost, KeyPurposeId.id_kp_serverAuth));
+    return issueIfMissing(name, Subjects.unique(name), uses(noHost, KeyPurposeId.id_kp_serverAuth));
   }
 
   private static List<Extension> uses(GeneralName host, KeyPurposeId... purposes) {
@@ -193,14 +220,6 @@ public final class Authority {
 
   private X509CertificateHolder read(String name) {
     return Pem.read(fileOf(name), X509CertificateHolder.class).getFirst();
-  }
-
-  private static X500Name subject(String name, boolean input) {
-    var names = new X500NameBuilder().addRDN(BCStyle.O, "Tern");
-    if (input) {
-      names.addRDN(BCStyle.OU, Identity.INPUT_UNIT);
-    }
-    return names.addRDN(BCStyle.CN, name).build();
   }
 
   /** Whether {@code ca.pem} was given a later end, as it would not have outlasted a certificate. */

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.client.ApiAccess;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Member;
 import dev.tern.node.Tls;
 import io.netty.buffer.ByteBufAllocator;
@@ -28,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuthorityTest {
   @TempDir Path dir;
@@ -74,15 +73,53 @@ class AuthorityTest {
         .hasMessageContaining("is a switch's name");
   }
 
-  @Test
-  @KnownBug("removed-node-drives-switches")
-  void aRemovedChassisControllerIsNotLetInByOpenSsl() throws Exception {
-    Files.copy(dir.resolve("by-address.pem"), dir.resolve("stolen"));
-    Authority.discard(dir, "by-address");
+  /** Earlier releases gave all keys of a name one subject. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovedControllerIsLetInNowhereThoughItsNameIsUsedAgain(
+      boolean ofAnEarlierRelease, @TempDir Path thief) throws Exception {
+    Tls own = files("by-address");
+    if (ofAnEarlierRelease) {
+      var claim =
+          Signer.Claim.of(Pem.read(own.certificate(), X509CertificateHolder.class).getFirst());
+      var signer =
+          Signer.of(dir.resolve("ca.key"), Pem.read(own.authority(), X509CertificateHolder.class));
+      var plain =
+          new Signer.Claim(Subjects.plain("by-address"), claim.publicKey(), claim.extensions());
+      Pem.write(own.certificate(), List.of(signer.sign(plain, Duration.ofDays(1))));
+    }
+    var stolen =
+        new Tls(
+            Files.copy(own.authority(), thief.resolve("ca")),
+            Files.copy(own.certificate(), thief.resolve("pem")),
+            Files.copy(own.key(), thief.resolve("key")));
+    assertThat(openSslLetsIn(stolen)).isTrue();
+
+    Authority.revoke(dir, "by-address");
+    authority.issue(new Member("by-address", "192.0.2.7", 8400), Role.CHASSIS);
+    authority.issue(new Member("former", "192.0.2.8", 8400), Role.INPUT);
+    assertThat(Authority.revokeInputsExcept(dir, List.of("by-name"))).containsExactly("former");
+
+    assertThat(openSslLetsIn(new Tls(own.authority(), stolen.certificate(), stolen.key())))
+        .isFalse();
+    assertThat(shakeHands(stolen.client(), "one.example", files("by-name"))).isFalse();
+    assertThat(shakeHands(files("by-name").client(), "192.0.2.7", stolen)).isFalse();
+    assertThat(openSslLetsIn(own)).isTrue();
+    assertThat(shakeHands(own.client(), "one.example", files("by-name"))).isTrue();
+    assertThat(openSslLetsIn(new Tls(stolen.authority(), own.certificate(), own.key()))).isTrue();
+  }
+
+  private static boolean openSslLetsIn(Tls caller) throws Exception {
     var verify =
-        new ProcessBuilder("openssl verify -CAfile ca.pem -purpose sslclient stolen".split(" "));
-    int status = verify.directory(dir.toFile()).start().waitFor();
-    KnownBugs.demand(() -> assertThat(status).isNotZero());
+        new ProcessBuilder(
+            "openssl",
+            "verify",
+            "-CAfile",
+            caller.authority().toString(),
+            "-purpose",
+            "sslclient",
+            caller.certificate().toString());
+    return verify.start().waitFor() == 0;
   }
 
   /** Open vSwitch checks nothing of a caller but what OpenSSL does. */
@@ -92,11 +129,7 @@ class AuthorityTest {
     // Earlier releases made this kind for all.
     authority.issue(new Member("caller", "192.0.2.9", 8400), Role.CHASSIS);
     authority.issue(new Member("caller", "192.0.2.9", 8400), role);
-    var verify =
-        new ProcessBuilder(
-            "openssl verify -CAfile ca.pem -purpose sslclient caller.pem".split(" "));
-    assertThat(verify.directory(dir.toFile()).start().waitFor() == 0)
-        .isEqualTo(role == Role.CHASSIS);
+    assertThat(openSslLetsIn(files("caller"))).isEqualTo(role == Role.CHASSIS);
     assertThat(shakeHands(files("caller").client(), "one.example", files("by-name"))).isTrue();
   }
 

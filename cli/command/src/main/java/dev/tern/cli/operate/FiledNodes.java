@@ -65,7 +65,7 @@ final class FiledNodes {
     if (tls != null) {
       if (!files(name)) {
         // A former node of that name may have been lost with its disk.
-        Authority.discard(Path.of(tls), name);
+        Authority.revoke(Path.of(tls), name);
       }
       Authority.open(Path.of(tls)).issue(node, role);
     }
@@ -136,7 +136,7 @@ final class FiledNodes {
       }
       String tls = file.tls();
       if (tls != null && lower.contains(name)) {
-        Authority.discard(Path.of(tls), name);
+        Authority.revoke(Path.of(tls), name);
       }
     }
     return "Now stop and disable "
@@ -144,6 +144,6 @@ final class FiledNodes {
         + "."
         + (file.tls() == null
             ? ""
-            : " Switches still take a removed chassis controller's certificate, and controllers would if its name were used again. If a key may be in other hands, run 'tern certs --replace-authority'.");
+            : " Their certificates are revoked in ca.pem. Copy that to every hypervisor, where it counts at once, and to every controller, for its next start.");
   }
 }

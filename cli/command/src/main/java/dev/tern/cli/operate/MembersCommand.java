@@ -7,11 +7,19 @@ import dev.tern.client.ApiAccess;
 import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
 import dev.tern.client.UnavailableException;
+import dev.tern.daemon.ClusterOption;
 import dev.tern.daemon.Converters;
+import dev.tern.launcher.Authority;
+import dev.tern.launcher.Deployment;
+import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
+import dev.tern.node.Member;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -125,6 +133,28 @@ public final class MembersCommand {
       try (TernClient api = client.connectForLongWork(Duration.ofMinutes(2))) {
         JsonNode changed = api.callStepwise("PUT", PATH, Map.of("members", names));
         output.print(changed, out -> out.println("The members are " + names(changed) + "."));
+      }
+      revokeFormerMembers();
+    }
+
+    /** One that the cluster file still lists may be meant to come back. */
+    private void revokeFormerMembers() {
+      var option = new ClusterOption();
+      option.file = client.dir.path().resolve(Deployment.FILE);
+      ClusterFile file = Files.exists(option.file) ? option.read() : null;
+      if (file == null || file.tls() == null) {
+        return;
+      }
+      Set<String> listed = file.inputs().stream().map(Member::name).collect(Collectors.toSet());
+      if (listed.equals(Set.copyOf(names))) {
+        for (String name : Authority.revokeInputsExcept(Path.of(file.tls()), listed)) {
+          output
+              .err()
+              .printf(
+                  "The certificate of %s is revoked in ca.pem. Copy that to every controller, for its next start.%n",
+                  name)
+              .flush();
+        }
       }
     }
   }
