@@ -19,7 +19,7 @@ The proof that nothing could be done compared B and C in two runs. It left out t
 
 ## The design
 
-A **receipt** says that an entry is committed: cluster, term (and so era), index, the entry's digest, who gave it, whether that was the only voter, and a
+A **receipt** says that an entry is committed: cluster, term (and so era), index, the entry's digest, who gave it, whether that was the only voter, its lineage, and a
 hash over all this. A member makes one for each entry that it applies and that forms a group. Budgets and empty entries get none, so
 losing only those stops nobody.
 
@@ -30,8 +30,8 @@ A leader gives its newest receipt at once to two witnesses of each layer, then r
 A witness shows what it has on each new link. A member that follows no leader also asks one witness every 100 ms, in turn.
 
 A receipt **refutes** a member that follows no leader, if it is of the member's cluster and of its present era or a later one, and the log lacks that very entry.
-Below the snapshot, only a later term than the snapshot's refutes. It must come from one of the member's voters, and not from a sole one: old images of a founder or of removed members
-must not stop the real ones. A sole voter takes anyone's. A member remembers receipts for as long as it runs.
+Below the snapshot, it goes by [the term, its leader's opening and a short digest](bugs/cold-copies-hide-the-loss.md). It must come from one of the member's voters, and not from a sole one: old images of a founder or of removed members
+must not stop the real ones. A sole voter takes anyone's, and any member takes that of a giver [whose members are later than its own](bugs/old-copies-ignore-later-members.md). A member remembers receipts for as long as it runs.
 
 A **hearing** dials every witness anew. It ends when each has answered or refused, or after 500 ms; a process's first has 2 s, for its cold TLS.
 
@@ -61,6 +61,21 @@ damaged one fails its hash. Its reports are still weighed as before, by two.
 A failover waits for nothing, since the survivors' link is old, however many witnesses fall silent with the leader. On a new link, a dead witness costs a refused dial, and a silent one 500 ms, or twice that if a hearing was under way.
 With the leader, a logical and a chassis controller paused at once, the next change was saved after 118 to 274 ms in six tries, against 114 to 363 ms in 0.5.0 (two cores of a busy machine).
 
+## A loss needs every witness away
+
+Let W keep a receipt for a lost change, and answer within a hearing's time. Each step below was once a bug, and has a test in `WitnessedTest`.
+
+1. **W is asked.** A member dials the nodes of its map and its file, and [any that calls it](bugs/added-node-is-no-witness.md). It does so before it counts a vote. [Each answer](bugs/answer-precedes-its-receipt.md) also waits for a witness.
+2. **W still has the receipt.** It is [on disk](bugs/restart-erases-receipts.md). Only a later one from the same giver replaces it, and a member [gives none](bugs/followers-cover-the-evidence.md) on a link until its log has all that W showed there.
+3. **The receipt counts.** Either the members are the same as when the copy was taken, and the giver is one of them, or they [have changed since](bugs/old-copies-ignore-later-members.md).
+4. **The log is seen to lack it,** by the entry's digest, also [below a snapshot](bugs/cold-copies-hide-the-loss.md).
+
+So the copies elect nobody, or stop when W comes within reach. The limits are these:
+
+- Copies from before a restore are another cluster, and a new history has given its losses up.
+- Step 3 fails if every giver was removed before the copy and added again since. With a witness of 0.6.0, only its first half holds.
+- Step 4 reaches back 4,096 terms. Within one leader's term it reaches 16 million entries, at members that applied them.
+
 ## Checks
 
 The claim is that an entry with a receipt from before a rollback is never replaced, and no other is committed in its place.
@@ -82,4 +97,4 @@ The claim is that an entry with a receipt from before a rollback is never replac
 - A machine that goes back also forgets its votes and terms. So two members can lead one term afterwards, or one leader use an index twice. Followers [tell such entries apart](bugs/resumed-leader-appends-to-its-own-log.md) by their marks.
 - A machine that resumes from an image serves its old state while it reaches no witness, after 1.5 s. If it reached none when the image was taken, it does so at once.
 - Old images of most present members, running beside the real ones, give receipts that count. They have saved changes that the real log lacks, so the stop is right.
-- Only the lower controllers in an input controller's cluster file are its witnesses. A candidate of 0.5.0 holds no hearing, and a lower controller of 0.5.0 refuses the dial.
+- A candidate of 0.5.0 holds no hearing, and a lower controller of 0.5.0 refuses the dial.

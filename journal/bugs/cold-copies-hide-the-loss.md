@@ -1,6 +1,6 @@
 # Old copies of disks that run on before a witness is in reach can hide their loss for good
 
-Status: open
+Status: fixed
 
 **Found by** the tester of [the fix for snapshots](snapshot-hides-the-loss.md).
 
@@ -8,6 +8,11 @@ Status: open
 
 **Cause.** The copies elect the very term of the lost entries. Below a snapshot, a receipt is checked only by its term and index.
 
-**Fix.** Not tried.
+**Fix.** Each leader already opened its term with a random number. A receipt now carries that (`Lineage`), and a snapshot keeps it for each of its last 4,096 terms. Copies that elect the same term draw another.
 
-**Test.** None yet.
+A leader that resumes with its memory keeps its term and its number. So each member also keeps a short digest of each change among the last 16 million entries that it has applied (`DigestFile`).
+Marking where a leader lost its witnesses was weighed instead, and leaves the entries before it notices unchecked.
+
+**Cost.** 24 bytes for each receipt, which a witness of 0.6.0 drops. A hash of each change on the apply thread, one more sync for each snapshot, and a file of up to 128 MiB.
+
+**Test.** `WitnessedTest.aSnapshotPastTheLostEntryHidesNothing` and `aSnapshotHidesNoEntryThatTheSameLeaderWroteTwice`.

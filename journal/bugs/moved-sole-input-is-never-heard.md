@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause** A sole voter [is named to nobody](old-founder-takes-lower-layers-away.md), so the lower layers could hear of the newcomer only while both were members. That lasted under 0.3 s, and they often missed it.
 
-**Fix** The last but one member is not removed until 2 s after a member last joined. Nothing waits for the lower layers' word: a controller that is paused or cut off for all of that time needs a restart with the new cluster file, as one that was down does.
+**Fix** The last but one member is not removed until 2 s after a member last joined. A controller that is paused or cut off for all of that time [is called later](paused-node-misses-new-sole-input.md).
 
 **Cost** Such a change of members takes 2 s longer.
 

@@ -1,6 +1,6 @@
 # A sole member's disk from before the others were removed elects nobody
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the operator's tools.
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** By reading: the gate recalls a removed member with the best log only if most members have forgotten. The old copy needs the others' votes, which their longer logs refuse.
 
-**Fix.** None was tried, for lack of time: a change of the gate needs its model checked. Move the old folder away, and the cluster goes on from a removed member's disk.
+**Fix.** The gate stays shut if it has heard everyone and no member could win an election. It then asks for `trust-disk`, which calls the removed member back in a new history.
+It does not do so by itself, since the sole member may have saved changes that a newer disk still has. A gate that stays shut loses nothing, so the model needs no change.
 
-**Test.** `SoleMemberTest.aDiskFromBeforeTheOthersWereRemovedCanBeRecovered`, which is expected to fail. It has two members, and also checks that an empty folder gets the cluster going.
+**Test.** `SoleMemberTest.aDiskFromBeforeTheOthersWereRemovedCanBeRecovered`.

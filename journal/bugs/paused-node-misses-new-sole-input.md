@@ -1,6 +1,6 @@
 # A lower controller that misses the replacement of a sole input controller needs a restart
 
-Status: open
+Status: fixed
 
 **Found by** the fix of [a related bug](moved-sole-input-is-never-heard.md).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** It can learn of the newcomer only from an input controller that it knows, and only while both are members.
 
-**Fix.** Not tried. The newcomer does dial it for receipts, and could give its address there. Restart the node with the new cluster file.
+**Fix.** The input controllers dial each node for receipts, and now leave a `CallingCard` there. A node that hears no other leader dials the one that called, with all its links. It first must have heard who was removed, from an input controller of its own file. Otherwise a removed member's key could take it over in an outage.
+So a node that starts with a file that names no running member still needs the new file.
 
-**Test.** `RecoveryTest.aLowerControllerThatWasPausedFindsANewSoleInputController`, which is expected to fail.
+**Test.** `RecoveryTest.aLowerControllerThatWasPausedFindsANewSoleInputController`, `ReplacedInputsTest` and `WitnessLinksTest`.
+As an expected failure the first rested on a race: by reading, the old member's word of the newcomer could wait in the paused node's socket.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Below the snapshot, every receipt of an earlier term passed for an entry of the log.
 
-**Fix.** Each snapshot carries where its last 256 terms ended (`AppliedTerms`). A receipt whose index lies in another term is lacked. Below a snapshot, a lost entry still passes if the log has another of the same term at its index.
+**Fix.** Each snapshot carries where its latest terms ended (`AppliedTerms`). A receipt whose index lies in another term is lacked. An entry [of the same term](cold-copies-hide-the-loss.md) took another fix.
 
 **Cost.** A few bytes for each term in a snapshot's list, which older releases skip.
 

@@ -135,7 +135,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           new SnapshotSchedule(settings.snapshotAfterBytes(), new Random(), System.nanoTime());
       node = RaftNodes.create(self);
       var marks = new LogMarks(node);
-      applier = new Applier<>(self, machine, folder, marks, schedule, new Applied());
+      applier = new Applier<>(self, machine, folder, node, marks, schedule, new Applied());
       applier.start();
       laggards = new Laggards(loop::nanoTime, () -> applier.snapshotEnd().index());
       electionTimer =
@@ -639,7 +639,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       return new Pong(
           leads,
           availability.refusal() == null ? roundTrips.delayNanos() : 0,
-          stall.heldUp(),
+          stall.heldUp() || applier.loadingAtStart(),
           availability.diskHangs());
     }
 

@@ -18,6 +18,7 @@ import dev.tern.node.Digests;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
 import dev.tern.node.Member.Service;
+import dev.tern.node.receipt.CallingCard;
 import dev.tern.node.receipt.Receipt;
 import dev.tern.node.receipt.ShownReceipts;
 import dev.tern.node.receipt.WitnessLinks;
@@ -53,9 +54,6 @@ final class Scrutiny {
   /** Longer than a hearing, or a witness's restart. */
   private static final long UNWITNESSED_NANOS = 5_000_000_000L;
 
-  /** An entry that changed the state. */
-  private record Change(long cluster, LogEnd entry, ByteBuffer data, long group) {}
-
   final WitnessBarriers barriers;
   private final String self;
   private final Executor loop;
@@ -68,7 +66,7 @@ final class Scrutiny {
   private final StateMachine<?> machine;
   private final List<Runnable> awaitingCallers = new ArrayList<>();
   private List<Endpoint> dialed;
-  private final Alibi alibi = new Alibi(this::has);
+  private final Alibi alibi = new Alibi(this::has, this::membersSettledAt);
   private final Set<PeerLink> cleared = new HashSet<>();
 
   /** The input controllers that this member's folder or cluster file names. */
@@ -84,11 +82,9 @@ final class Scrutiny {
   private @Nullable Receipt refutation;
   private volatile boolean refuted;
   private volatile boolean alone = true;
-  private volatile @Nullable Change change;
 
-  // Only the witnesses' loop uses these.
-  private @Nullable Change receipted;
-  private @Nullable Receipt receipt;
+  /** For the last entry that changed the state. */
+  private volatile @Nullable Receipt receipt;
 
   Scrutiny(
       String self,
@@ -141,10 +137,16 @@ final class Scrutiny {
     return PeerNames.names(node.getCurrentConf());
   }
 
+  /** They were members before this log's last change of them, so they witness no later entry. */
+  private List<String> removed() {
+    return List.copyOf(peers.certificates.ofOthersThan(voters()).keySet());
+  }
+
   /** A witness that was down has no late receipt, but its cluster file may tell of a growth. */
   void weigh(ShownReceipts shown, Runnable judged) {
     List<String> inputs = shown.inputs();
-    shown.receipts().forEach(alibi::shown);
+    List<String> removed = removed();
+    shown.receipts().stream().filter(it -> !removed.contains(it.giver())).forEach(alibi::shown);
     long cluster = folder.promises().cluster();
     if (awaitsFirstHearing()
         && !justBegun
@@ -191,26 +193,25 @@ final class Scrutiny {
 
   /** For the apply thread. */
   void changed(LogEnd entry, ByteBuffer data, long group, boolean leading) {
-    change = new Change(folder.promises().cluster(), entry, data, group);
+    Receipt made =
+        Receipt.of(
+            folder.promises().cluster(),
+            self,
+            alone,
+            entry.term(),
+            entry.index(),
+            digest(data),
+            group);
+    applier.digests.applied(made);
+    receipt = made.in(applier.terms.lineage());
     if (leading) {
       witnesses.giveSoon();
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // Equality would read the whole entry.
   private @Nullable Receipt newest() {
-    if (refuted) {
-      return null;
-    }
     // Its own receipt would pass for a sign that the witness has kept running.
-    Change now = awaitsFirstHearing() || stranger != null ? null : change;
-    if (now != null && now != receipted) {
-      receipted = now;
-      LogEnd at = now.entry;
-      receipt =
-          Receipt.of(now.cluster, self, alone, at.term(), at.index(), digest(now.data), now.group);
-    }
-    return receipt;
+    return refuted || awaitsFirstHearing() || stranger != null ? null : receipt;
   }
 
   private static long digest(ByteBuffer data) {
@@ -224,11 +225,17 @@ final class Scrutiny {
       LogEnd snapshot = applier.snapshotEnd();
       return shown.index() <= snapshot.index()
           && shown.term() <= snapshot.term()
-          && applier.terms.allow(new LogEnd(shown.term(), shown.index()));
+          && applier.terms.allow(shown)
+          && !applier.digests.refutes(shown);
     }
     return entry.getId().getTerm() == shown.term()
         && entry.getData() != null
         && digest(entry.getData()) == shown.content();
+  }
+
+  private long membersSettledAt() {
+    long lastSet = Internals.membersIndex(node);
+    return lastSet > applier.applied().index() ? lastSet : applier.terms.membersSettledAt();
   }
 
   /** Call at each tick. */
@@ -247,6 +254,10 @@ final class Scrutiny {
     answeredNanos = answering > 0 ? System.nanoTime() : answeredNanos;
     witnessed = System.nanoTime() - answeredNanos < UNWITNESSED_NANOS;
     judge();
+    witnesses.present(
+        node.getLeaderId() == null
+            ? null
+            : new CallingCard(file.member(self), node.isLeader(), removed()));
     barriers.review();
   }
 

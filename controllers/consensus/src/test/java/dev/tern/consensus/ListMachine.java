@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -31,6 +32,8 @@ final class ListMachine implements StateMachine<Integer> {
 
   /** Gives null until every lower controller has had the time to call. */
   Supplier<List<Member>> callers = List::of;
+
+  CompletableFuture<Void> mayLoad = CompletableFuture.completedFuture(null);
 
   final AtomicInteger terms = new AtomicInteger();
 
@@ -136,7 +139,12 @@ final class ListMachine implements StateMachine<Integer> {
   }
 
   @Override
-  public synchronized void restore(InputStream image) throws IOException {
+  public void restore(InputStream image) throws IOException {
+    mayLoad.join();
+    load(image);
+  }
+
+  private synchronized void load(InputStream image) throws IOException {
     var in = new DataInputStream(image);
     cluster = in.readLong();
     commands.clear();

@@ -59,6 +59,7 @@ final class Members implements AutoCloseable {
   private int witnessPort = 1050;
   ClusterFile cluster;
   volatile List<Member> callers = List.of();
+  CompletableFuture<Void> mayLoad = CompletableFuture.completedFuture(null);
 
   Members(Path root, Map<String, Long> tuning, String... names) {
     this.root = root;
@@ -164,6 +165,7 @@ final class Members implements AutoCloseable {
     var process = new NettyHost(cluster, name);
     var machine = new ListMachine();
     machine.callers = () -> callers;
+    machine.mayLoad = mayLoad;
     try {
       var log = ReplicatedLog.start(process, seenBy(name), name, data(name), found, machine);
       running.put(name, new Running(process, log, machine));
@@ -184,7 +186,7 @@ final class Members implements AutoCloseable {
   /** Starts "logical" or "chassis", but only as a witness. */
   void startWitness(String name) {
     witnesses.put(name, new NettyHost(null));
-    ReceiptKeeper.start(witnesses.get(name), cluster, name, null);
+    ReceiptKeeper.start(witnesses.get(name), cluster, name, null, _ -> {});
   }
 
   void stopWitness(String name) {

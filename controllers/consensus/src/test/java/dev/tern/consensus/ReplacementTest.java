@@ -606,4 +606,34 @@ class ReplacementTest {
     members.start("d", "e");
     assertThat(members.read("c")).containsExactly("before", "saved by five");
   }
+
+  /** The cluster files of c and d lack each other, and b's log is the shortest. */
+  @Test
+  void threeOfFourElectInTheMiddleOfAReplacement() {
+    var oldFile = members.cluster;
+    members.describe("a", "b", "d");
+    members.start("d");
+    members.await(
+        "a leader that d knows",
+        () -> {
+          if (members.leader().equals("c")) {
+            members.stop("c");
+            members.read("a");
+            members.cluster = oldFile;
+            members.start("c");
+          }
+          members.read("c");
+          return members
+              .log("a")
+              .changeMembers(Set.of("a", "b", "c", "d"))
+              .handle((_, e) -> e == null)
+              .join();
+        });
+    members.stop("b");
+    members.save("a", "without b");
+    members.stop("a");
+
+    members.start("b");
+    assertThat(members.read("b")).containsExactly("before", "without b");
+  }
 }

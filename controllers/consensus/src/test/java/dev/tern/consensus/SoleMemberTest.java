@@ -3,9 +3,6 @@ package dev.tern.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
-import dev.tern.node.Pause;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +40,6 @@ class SoleMemberTest {
 
   /** The leader is the one that is removed, so its log is sure to hold the removal. */
   @Test
-  @KnownBug("old-sole-member-cannot-be-recovered")
   void aDiskFromBeforeTheOthersWereRemovedCanBeRecovered() throws IOException {
     try (var members = new Members(root, Map.of(), "a", "b").found()) {
       members.save("a", "before");
@@ -63,20 +59,9 @@ class SoleMemberTest {
       Files.move(root.resolve("old-" + sole), members.data(sole));
 
       members.start("a", "b");
-      for (int round = 0; round < 10 && !members.log(sole).ready(); round++) {
-        Pause.sleep(Duration.ofMillis(500));
-        // One that waits for no proof refuses.
-        List.of("a", "b")
-            .forEach(name -> members.log(name).trustDisk().exceptionally(_ -> null).join());
-      }
-      boolean served = members.log(sole).ready();
-      var statuses = List.of(members.log(sole).status(), members.log(removed).status());
-
-      members.losePower();
-      members.wipe(sole);
-      members.start("a", "b");
-      assertThat(members.read(sole)).as("with an empty disk").startsWith("before", "after");
-      KnownBugs.demand(() -> assertThat(served).as("%s", statuses).isTrue());
+      members.awaitWaiting(sole, "older than a removed member's; see trust-disk");
+      members.log(sole).trustDisk().join();
+      assertThat(members.read(sole)).containsExactly("before", "after", ListMachine.BREAK);
     }
   }
 

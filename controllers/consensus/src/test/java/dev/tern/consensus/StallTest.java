@@ -2,7 +2,12 @@ package dev.tern.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.net.Peers;
+import dev.tern.node.Loop;
 import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +65,34 @@ class StallTest {
         freed.complete(null);
       }
       assertThat(members.read(stuck)).hasSize(8);
+    }
+  }
+
+  /** It owes nothing while its leader loads too, and as leader it would be no quicker. */
+  @Test
+  void aMemberThatIsLoadingItsSnapshotIsNoHeir(@TempDir Path root) throws Exception {
+    try (var members = new Members(root, Map.of("snapshot_after_bytes", 1024L), "a", "b").found()) {
+      Applier<?> applier = members.part("a", "applier", Applier.class);
+      DataFolder folder = members.part("a", "folder", DataFolder.class);
+      members.await(
+          "a snapshot",
+          () -> {
+            members.save("a", "x".repeat(500));
+            return Files.exists(folder.snapshot(applier.snapshotEnd().index()));
+          });
+      members.stop("a", "b");
+      members.mayLoad = new CompletableFuture<>();
+      try {
+        members.start("a");
+        Field field = Peers.class.getDeclaredField("listener");
+        field.setAccessible(true);
+        var listener = (Peers.Listener) field.get(members.part("a", "peers", Peers.class));
+        Loop loop = members.part("a", "loop", Loop.class);
+        assertThat(CompletableFuture.supplyAsync(() -> listener.pong("b"), loop).join().heldUp())
+            .isTrue();
+      } finally {
+        members.mayLoad.complete(null);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.NoteFile;
+import dev.tern.node.Digests;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
@@ -12,6 +13,8 @@ import dev.tern.node.Pause;
 import dev.tern.node.receipt.Receipt;
 import dev.tern.node.receipt.ShownReceipts;
 import dev.tern.node.receipt.WitnessLinks;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.net.InetAddress;
@@ -22,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.file.PathUtils;
@@ -328,8 +332,9 @@ class WitnessedTest {
     assertThat(mayGive).isFalse();
   }
 
-  @Test
-  void aSnapshotPastTheLostEntryHidesNothing() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSnapshotPastTheLostEntryHidesNothing(boolean inTheSameTerm) throws IOException {
     members =
         new Members(root, Map.of("snapshot_after_bytes", 1024L, "log_segment_bytes", 1024L), "a");
     members.startWitness("logical");
@@ -342,13 +347,17 @@ class WitnessedTest {
     }
     members.awaitReceipt("a");
     long index = members.log("a").status().lastIndex();
+    long term = members.log("a").status().term();
     members.losePower();
     putBack("a");
     members.hideWitness();
     members.start("a");
     members.read("a");
-    members.stop("a");
-    members.start("a"); // In a later term than the lost entries'.
+    assertThat(members.log("a").status().term()).isEqualTo(term);
+    if (!inTheSameTerm) {
+      members.stop("a");
+      members.start("a");
+    }
     DataFolder folder = members.part("a", "folder", DataFolder.class);
     members.await(
         "a snapshot past the entry",
@@ -358,8 +367,63 @@ class WitnessedTest {
               && Uncheck.get(() -> folder.entry(index)) == null;
         });
     members.stop("a");
+    Files.delete(members.data("a").resolve("digests")); // As if it had been sent the snapshot.
     members.showWitness();
     members.start("a");
     assertStopped("a");
+  }
+
+  /** No member of the copies gave a receipt for a lost change, but as the only voter. */
+  @Test
+  void oldCopiesFromBeforeAChangeOfMembersElectNobody() throws IOException {
+    found("a", "b", "c");
+    members.losePower();
+    for (String name : List.of("a", "b", "c")) {
+      copy(name);
+    }
+    members.start("a", "b", "c");
+    members.awaitReady();
+    members.log("a").changeMembers(Set.of("a")).join();
+    members.read("a");
+    members.save("a", "saved");
+    members.awaitReceipt("a");
+    members.losePower();
+    for (String name : List.of("a", "b", "c")) {
+      putBack(name);
+    }
+
+    members.start("a", "b", "c");
+    assertStopped("a", "b", "c");
+  }
+
+  /** A leader that resumes from an image goes on in its term, so only the digest differs. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void aSnapshotHidesNoEntryThatTheSameLeaderWroteTwice(long difference) throws IOException {
+    members =
+        new Members(root, Map.of("snapshot_after_bytes", 1024L, "log_segment_bytes", 1024L), "a");
+    members.found().save("a", "written again");
+    DataFolder folder = members.part("a", "folder", DataFolder.class);
+    var disk = folder.promises();
+    long index = disk.log().index();
+    long content =
+        Digests.of(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(folder.entry(index).getData())));
+    members.await(
+        "a snapshot past the entry",
+        () -> {
+          members.save("a", "x".repeat(500));
+          return Uncheck.get(() -> folder.entry(index)) == null;
+        });
+    members.stop("a");
+    members.startWitness("logical");
+    members.leaveWithWitness(
+        Receipt.of(disk.cluster(), "a", true, disk.term(), index, content ^ difference, 1));
+
+    members.start("a");
+    if (difference == 0) {
+      assertThat(members.read("a")).startsWith("written again");
+    } else {
+      assertStopped("a");
+    }
   }
 }

@@ -10,6 +10,7 @@ import dev.tern.node.receipt.ReceiptKeeper;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -35,8 +36,11 @@ final class LowerNode {
         new AdminRoutes(
             () -> false, () -> Map.of("name", name, "ready", false, "group", 0), Optional::empty);
     host = new NettyHost(cluster, name);
-    ReceiptKeeper.start(host, cluster, name, data);
+    // The witness listens first, since an input controller asks each node that calls it.
+    var links = new CompletableFuture<MapLinks>();
+    ReceiptKeeper.start(host, cluster, name, data, leader -> links.join().calledBy(leader));
     maps = new MapLinks(host.newLoop("map"), cluster, name, this::start);
+    links.complete(maps);
   }
 
   private void start(MapPost post) {

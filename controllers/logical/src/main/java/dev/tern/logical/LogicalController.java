@@ -110,6 +110,8 @@ public final class LogicalController {
     var node = new LogicalController(host, cluster, name, maps, promptRules);
     Loop loop = node.seconds.loop();
     maps.follow(loop, map -> node.follow(map, maps));
+    maps.onRelisting(
+        loop, () -> node.replicas.values().forEach(it -> it.relistInputs(maps.unfiledInputs())));
     loop.execute(() -> loop.every(TELLING_NANOS, () -> maps.tell(node.readiness())));
     loop.execute(() -> loop.every(TimeUnit.SECONDS.toNanos(1), () -> maps.tellBusy(node.busy())));
     return node;

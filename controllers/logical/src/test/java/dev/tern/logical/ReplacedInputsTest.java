@@ -103,4 +103,29 @@ class ReplacedInputsTest {
     world.run(ofSeconds(2));
     assertThat(posts.getFirst().unfiledInputs()).containsExactly(behindIt);
   }
+
+  @Test
+  void aRunningReplicaFollowsALeaderThatOnlyCalledIt() {
+    var stranger = new Member("new", "new", 1000);
+    var founder = new Input(FILE.member("input-0"));
+    var newcomer = new Input(stranger);
+    ShardMap map = ShardMap.of(FILE).numbered(1);
+    founder.desk.offer(map, true, List.of());
+    newcomer.desk.offer(map, true, List.of());
+    SimHost node = world.host("logical-0");
+    var links =
+        new MapLinks(
+            node.newLoop("map"),
+            FILE,
+            "logical-0",
+            post -> LogicalController.start(node, FILE, "logical-0", post));
+    world.run(ofSeconds(2));
+    links.calledBy(stranger);
+    world.run(ofSeconds(2));
+    assertThat(newcomer.asked).as("while another leads").isFalse();
+
+    founder.host.kill();
+    world.run(ofSeconds(5));
+    assertThat(newcomer.asked).isTrue();
+  }
 }

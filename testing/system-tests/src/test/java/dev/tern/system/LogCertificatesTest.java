@@ -154,6 +154,30 @@ class LogCertificatesTest {
     }
   }
 
+  @Test
+  void aMemberThatJoinsLaterLearnsWhoWasRemoved() throws Exception {
+    try (Ports ports = Ports.reserve(2 * Member.PORTS)) {
+      var first = new Member("input-0", "127.0.0.1", ports.base());
+      var later = new Member("input-1", "127.0.0.1", ports.base() + Member.PORTS);
+      ClusterFile file = cluster(first, later);
+      for (Member each : file.inputs()) {
+        Authority.open(tls).issue(each, Role.INPUT);
+        voters.put(each.name(), List.of("input-0", "input-1"));
+      }
+      saved.put("input-0", Map.of("input-old", 7L));
+      try (var firstHost = new NettyHost(file, first.name());
+          var laterHost = new NettyHost(file, later.name())) {
+        start(firstHost, file, first);
+        start(laterHost, file, later);
+        assertThat(
+                Waiting.until(
+                    Duration.ofSeconds(60),
+                    () -> saved.getOrDefault("input-1", Map.of()).containsKey("input-old")))
+            .isTrue();
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"true, false", "false, true"})
   void anInputControllersCertificateOpensNoOtherPort(boolean input, boolean opens)

@@ -11,8 +11,6 @@ import dev.tern.launcher.Node;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -133,7 +131,6 @@ class RecoveryTest {
   }
 
   @Test
-  @KnownBug("paused-node-misses-new-sole-input")
   void aLowerControllerThatWasPausedFindsANewSoleInputController() {
     List<Member> inputs = new ArrayList<>(ClusterFile.read(dir.resolve(Deployment.FILE)).inputs());
     cluster.cli("members", "set", "input-0", "--force").ok();
@@ -149,8 +146,9 @@ class RecoveryTest {
           Waiting.until(
               Duration.ofSeconds(10),
               () -> client.get("/status").path("last_heard_ms").has("chassis-0"));
-      KnownBugs.demand(() -> assertThat(heard).isTrue());
+      assertThat(heard).isTrue();
     }
+    assertInstallsAreHeardAt(next, 2);
   }
 
   /** No chassis controller has been restarted, so none has the new machine in its file. */

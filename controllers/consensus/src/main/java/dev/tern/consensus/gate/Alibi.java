@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class Alibi {
   private static final int MOST_UNFOUND = 128;
 
   private final Log log;
+  private final LongSupplier membersSettledAt;
   private final Receipts shown = new Receipts();
 
   /** Kept beside each giver's latest, which another witness may have from after the loss. */
@@ -34,7 +36,11 @@ public final class Alibi {
   /** A committed entry stays, so it is read once. */
   private final Set<Receipt> found = new HashSet<>();
 
-  public Alibi(Log log) {
+  /**
+   * @param membersSettledAt gives an index after which the log has no change of members
+   */
+  public Alibi(Log log, LongSupplier membersSettledAt) {
+    this.membersSettledAt = membersSettledAt;
     this.log = log;
   }
 
@@ -86,9 +92,12 @@ public final class Alibi {
 
   /**
    * Old images of a sole voter, or of removed members, may have led by themselves. That must not
-   * stop the real members. A sole voter may be such an image, so it takes anyone's word.
+   * stop the real members. A sole voter may be such an image, so it takes anyone's word. And a
+   * giver whose members changed after this log's did is no old image.
    */
-  private static boolean counts(Receipt receipt, List<String> voters) {
-    return voters.size() == 1 || (!receipt.alone() && voters.contains(receipt.giver()));
+  private boolean counts(Receipt receipt, List<String> voters) {
+    return voters.size() == 1
+        || (!receipt.alone() && voters.contains(receipt.giver()))
+        || receipt.lineage().membersSince() > membersSettledAt.getAsLong();
   }
 }

@@ -149,7 +149,8 @@ public final class Gate {
       prove(best, round.highestTerm() >= nextEra ? nextEra : eraAfter(best.term()));
     } else if (round.highestTerm() >= nextEra || round.majorityForgot()) {
       prove(best, 0);
-    } else {
+    } else if (round.canElect()) {
+      // Else only a removed member can lead, whose log may lack what was saved without it.
       prove(round.bestLogOfMembers(), 0);
     }
   }
@@ -283,6 +284,9 @@ public final class Gate {
           yield "the data folders of the input controllers come from different clusters";
         }
         List<String> missing = round.missing();
+        if (missing.isEmpty() && !round.canElect()) {
+          yield "the members' disks are older than a removed member's; see trust-disk";
+        }
         yield missing.isEmpty()
             ? "every data folder is empty: restore a backup, or start a new cluster with --found"
             : "%s cannot tell whether its disk is old until it hears from %s"

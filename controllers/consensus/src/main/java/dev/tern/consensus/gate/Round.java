@@ -127,6 +127,19 @@ final class Round {
             .map(Map.Entry::getValue));
   }
 
+  /** If not, each member needs the vote of one that has a later log, and has been removed in it. */
+  boolean canElect() {
+    return reports.entrySet().stream().anyMatch(each -> canWin(each.getKey(), each.getValue()));
+  }
+
+  private boolean canWin(String name, Report candidate) {
+    return candidate.standing() == Standing.LEADER
+        || (candidate.voters().contains(name)
+            && Voters.majority(
+                candidate.voters().current(),
+                voter -> candidate.log().reaches(reports.getOrDefault(voter, candidate).log())));
+  }
+
   /** Who has the best log, if that reaches the floor and no member's does. */
   @Nullable String outsiderWith(LogEnd floor) {
     LogEnd best = bestLog();

@@ -46,6 +46,11 @@ public final class Internals {
     return ((ConfigurationEntry) read(CONF, node)).getOldConf();
   }
 
+  /** Of the log's last entry that sets the members. */
+  public static long membersIndex(NodeImpl node) {
+    return ((ConfigurationEntry) read(CONF, node)).getId().getIndex();
+  }
+
   /** The node's own call gives only what its apply thread has got round to. */
   public static long committedIndex(NodeImpl node) {
     return ((BallotBox) read(BALLOT_BOX, node)).getLastCommittedIndex();

@@ -100,6 +100,7 @@ public final class Peers {
   private List<Member> listed = List.of();
   private List<Member> heard = List.of();
   private String lack = "";
+  private Map<String, Long> removed = Map.of();
   private Roster own;
   private @Nullable Lives lives;
   private volatile Doubt doubt = Doubt.NONE;
@@ -116,7 +117,17 @@ public final class Peers {
     this.loop = loop;
     this.self = self;
     this.own =
-        new Roster(self, List.of(), List.of(), Map.of(), Doubt.NONE, growth, false, List.of(), "");
+        new Roster(
+            self,
+            List.of(),
+            List.of(),
+            Map.of(),
+            Doubt.NONE,
+            growth,
+            false,
+            List.of(),
+            "",
+            Map.of());
     this.process = process;
     this.clusterId = clusterId;
     this.listener = listener;
@@ -173,6 +184,11 @@ public final class Peers {
     departed.removeAll(names);
     if (whole) {
       names.stream().flatMap(this::linksOf).forEach(link -> certificates.add(link.certificate));
+      rosters()
+          .filter(it -> names.contains(it.speaker().name()))
+          .map(Roster::removed)
+          .forEach(certificates::recall);
+      removed = certificates.ofOthersThan(names);
     }
     heard =
         rosters()
@@ -181,7 +197,7 @@ public final class Peers {
             .sorted(Comparator.comparing(Member::name))
             .toList();
     own = roster(names);
-    if (own.lacksProof()) {
+    if (own.lacksProof() || names.contains(self.name())) {
       seekUnlisted();
     }
     ticksWithoutMajority = names.isEmpty() || hearsMajority(names) ? 0 : ticksWithoutMajority + 1;
@@ -195,8 +211,9 @@ public final class Peers {
   }
 
   /**
-   * A proof may need everyone whom any disk names. In a replacement, the newcomer and the member
-   * that leaves are missing from each other's cluster files, so the others tell where they are.
+   * A proof may need everyone whom any disk names, and an election any voter. In a replacement, the
+   * newcomer and the member that leaves are missing from each other's cluster files, so the others
+   * tell where they are.
    */
   private void seekUnlisted() {
     for (Member peer : rosters().flatMap(roster -> roster.heard().stream()).toList()) {
@@ -249,7 +266,8 @@ public final class Peers {
         growth,
         lives().lacksProof(),
         heard,
-        lack);
+        lack,
+        removed);
   }
 
   Lives lives() {

@@ -6,7 +6,8 @@ package dev.tern.consensus.net;
  *
  * @param leads whether the sender leads, with the receiver among its voters
  * @param delayNanos what the network would add to a change if the sender led, or 0 if unknown
- * @param heldUp whether the sender has entries to apply, and gets nowhere
+ * @param heldUp whether the sender is loading its snapshot, or has entries to apply and gets
+ *     nowhere
  * @param diskHangs whether the sender can save nothing
  */
 public record Pong(boolean leads, long delayNanos, boolean heldUp, boolean diskHangs) {}

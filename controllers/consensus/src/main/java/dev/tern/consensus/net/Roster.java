@@ -14,6 +14,7 @@ import java.util.TreeMap;
  * @param growth what its disk has of one
  * @param heard the peers with a say that it has a link to
  * @param lack why it may not lead, if it has no leader and a receipt refutes it; else empty
+ * @param removed its {@link VoterCertificates} of former voters
  */
 public record Roster(
     Member speaker,
@@ -24,7 +25,8 @@ public record Roster(
     Enlargement growth,
     boolean lacksProof,
     List<Member> heard,
-    String lack) {
+    String lack,
+    Map<String, Long> removed) {
   void write(ByteBuf out) {
     speaker.write(out);
     Wire.writeList(out, voters, Wire::writeString);
@@ -34,6 +36,7 @@ public record Roster(
     growth.write(out);
     Wire.writeList(out.writeBoolean(lacksProof), heard, (to, peer) -> peer.write(to));
     Wire.writeString(out, lack);
+    writeLives(out, removed);
   }
 
   /** Whether the speaker has it for a voter, or for one that may have become a voter. */
@@ -41,7 +44,7 @@ public record Roster(
     return voters.contains(name) || growth.newcomers().contains(name);
   }
 
-  /** Release 0.5.0 writes no lack. */
+  /** Release 0.5.0 ends before the lack, and 0.6.0 after it. */
   static Roster read(ByteBuf in) {
     return new Roster(
         Member.read(in),
@@ -52,7 +55,8 @@ public record Roster(
         Enlargement.read(in),
         in.readBoolean(),
         Wire.readList(in, Member::read),
-        in.isReadable() ? Wire.readString(in) : "");
+        in.isReadable() ? Wire.readString(in) : "",
+        in.isReadable() ? readLives(in) : Map.of());
   }
 
   public static void writeLives(ByteBuf out, Map<String, Long> lives) {

@@ -2,6 +2,7 @@ package dev.tern.consensus.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.receipt.Lineage;
 import dev.tern.node.receipt.Receipt;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,7 @@ class AlibiTest {
       boolean alone,
       String voters,
       boolean counts) {
-    var alibi = new Alibi(_ -> false);
+    var alibi = new Alibi(_ -> false, () -> 0);
     alibi.shown(Receipt.of(cluster, giver, alone, term, 5, 7, 3));
     var disk = new Promises(1, 1_000_001, "", new LogEnd(1_000_001, 4));
     assertThat(alibi.refutation(disk, List.of(voters.split(" "))) != null)
@@ -39,12 +40,21 @@ class AlibiTest {
 
   @Test
   void aGiversLaterReceiptAtAnotherWitnessHidesNoLostOne() {
-    var alibi = new Alibi(receipt -> receipt.term() == 3);
+    var alibi = new Alibi(receipt -> receipt.term() == 3, () -> 0);
     var disk = new Promises(1, 3, "", new LogEnd(3, 9));
     List<String> voters = List.of("a", "b", "c");
     var lost = Receipt.of(1, "b", false, 2, 5, 7, 5);
     alibi.shown(Receipt.of(1, "b", false, 3, 9, 7, 9));
     alibi.shown(lost);
     assertThat(alibi.refutation(disk, voters)).isEqualTo(lost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "2, false", "3, false", "4, true"})
+  void aStrangersReceiptCountsIfItsMembersAreLaterThanTheLogs(long since, boolean counts) {
+    var alibi = new Alibi(_ -> false, () -> 3);
+    alibi.shown(Receipt.of(1, "d", true, 2, 5, 7, 3).in(new Lineage(9, since)));
+    var disk = new Promises(1, 1, "", new LogEnd(1, 3));
+    assertThat(alibi.lacked(disk, List.of("a", "b", "c"))).hasSize(counts ? 1 : 0);
   }
 }

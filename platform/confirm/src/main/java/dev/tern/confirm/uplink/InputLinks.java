@@ -139,10 +139,15 @@ public final class InputLinks {
   }
 
   public void start(List<Endpoint> inputs) {
-    listed = inputs;
-    dialAll();
+    relist(inputs);
     loop.every(ASK_AGAIN_NANOS, () -> open.forEach(ToInput::ask));
     loop.every(ASK_AGAIN_NANOS, () -> open.forEach(ToInput::showStamps));
+  }
+
+  /** Links to those that stay are kept. */
+  public void relist(List<Endpoint> inputs) {
+    listed = inputs;
+    dialAll();
   }
 
   private void dialAll() {

@@ -49,6 +49,12 @@ public final class MapLinks {
   private volatile @Nullable String misfit;
   private long ticks;
 
+  /** The last leader to call this node, if the file lacks its name. */
+  private @Nullable Member caller;
+
+  /** The caller, for as long as no other is heard to lead. */
+  private @Nullable Member calledBack;
+
   /**
    * Dials at once.
    *
@@ -73,6 +79,25 @@ public final class MapLinks {
     return misfit;
   }
 
+  /** An input controller has called this node as the leader. Any thread may say so. */
+  public void calledBy(Member leader) {
+    boolean listed = file.inputs().stream().anyMatch(it -> it.name().equals(leader.name()));
+    loop.execute(() -> caller = listed ? null : leader);
+  }
+
+  private void callBack() {
+    boolean anotherLeads =
+        lines.values().stream()
+            .anyMatch(
+                line -> line.offer != null && leads(line.offer) && !line.input.equals(caller));
+    Member wanted = anotherLeads ? null : caller;
+    if (post != null && !Objects.equals(wanted, calledBack)) {
+      calledBack = wanted;
+      dial();
+      post.relistInputs(unfiledInputs());
+    }
+  }
+
   private Stream<Offer> offers() {
     return lines.values().stream().flatMap(line -> Stream.ofNullable(line.offer));
   }
@@ -80,7 +105,10 @@ public final class MapLinks {
   /** Keeps links to the file's input controllers, and to any other that one of them names. */
   private void dial() {
     List<Member> named = offers().flatMap(offer -> offer.inputs().stream()).toList();
-    List<Member> inputs = Stream.concat(file.inputs().stream(), named.stream()).toList();
+    List<Member> inputs =
+        Stream.of(file.inputs().stream(), named.stream(), Stream.ofNullable(calledBack))
+            .flatMap(some -> some)
+            .toList();
     List<Endpoint> wanted = inputs.stream().map(this::deskOf).toList();
     for (Endpoint dialed : List.copyOf(lines.keySet())) {
       if (!wanted.contains(dialed) && !named.isEmpty()) {
@@ -99,6 +127,7 @@ public final class MapLinks {
     if (++ticks == PATIENCE_TICKS) {
       choose();
     }
+    callBack();
     if (post != null && misfit == null) {
       Beat beat = post.beat();
       lines.values().forEach(line -> line.tell(beat));

@@ -4,6 +4,7 @@ import dev.tern.node.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
  */
 public final class MapPost {
   private final List<Consumer<ShardMap>> followers = new ArrayList<>();
+  private final List<Runnable> relisters = new CopyOnWriteArrayList<>();
   private ShardMap map;
   private volatile Map<Integer, Float> busy = Map.of();
   private volatile List<Member> unfiledInputs = List.of();
@@ -49,6 +51,18 @@ public final class MapPost {
 
   void unfiledInputsAre(List<Member> now) {
     unfiledInputs = now;
+  }
+
+  /**
+   * Runs the task whenever the controller's own links may not lead to the {@link #unfiledInputs}.
+   */
+  public void onRelisting(Executor loop, Runnable task) {
+    relisters.add(() -> loop.execute(task));
+  }
+
+  void relistInputs(List<Member> unfiled) {
+    unfiledInputsAre(unfiled);
+    relisters.forEach(Runnable::run);
   }
 
   public boolean hasRemoved(String name) {

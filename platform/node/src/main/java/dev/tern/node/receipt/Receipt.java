@@ -21,18 +21,24 @@ public record Receipt(
     long index,
     long content,
     long group,
-    long seal) {
+    long seal,
+    Lineage lineage) {
   public static Receipt of(
       long cluster, String giver, boolean alone, long term, long index, long content, long group) {
-    var open = new Receipt(cluster, giver, alone, term, index, content, group, 0);
+    var open = new Receipt(cluster, giver, alone, term, index, content, group, 0, Lineage.UNKNOWN);
     long seal = Digests.of(Wire.toBytes(open::write));
-    return new Receipt(cluster, giver, alone, term, index, content, group, seal);
+    return new Receipt(cluster, giver, alone, term, index, content, group, seal, Lineage.UNKNOWN);
+  }
+
+  public Receipt in(Lineage known) {
+    return new Receipt(cluster, giver, alone, term, index, content, group, seal, known);
   }
 
   boolean follows(Receipt other) {
     return term > other.term || (term == other.term && index > other.index);
   }
 
+  /** Without the lineage, which goes where an older release skips it. */
   void write(ByteBuf out) {
     Wire.writeString(out.writeLong(cluster), giver);
     out.writeBoolean(alone).writeLong(term).writeLong(index);
@@ -53,5 +59,33 @@ public record Receipt(
       throw new ProtocolException("a receipt is damaged");
     }
     return receipt;
+  }
+
+  void writeLineage(ByteBuf out) {
+    out.writeLong(lineage.opening()).writeLong(lineage.membersSince()).writeLong(lineageSeal());
+  }
+
+  Receipt readLineage(ByteBuf in) {
+    if (!in.isReadable()) {
+      return this;
+    }
+    Receipt whole = in(new Lineage(in.readLong(), in.readLong()));
+    if (in.readLong() != whole.lineageSeal()) {
+      throw new ProtocolException("a receipt's lineage is damaged");
+    }
+    return whole;
+  }
+
+  void writeWhole(ByteBuf out) {
+    write(out);
+    writeLineage(out);
+  }
+
+  static Receipt readWhole(ByteBuf in) {
+    return read(in).readLineage(in);
+  }
+
+  private long lineageSeal() {
+    return Digests.HASH.hashLongLongLongToLong(seal, lineage.opening(), lineage.membersSince());
   }
 }

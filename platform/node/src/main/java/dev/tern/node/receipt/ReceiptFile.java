@@ -76,7 +76,7 @@ final class ReceiptFile {
     boolean news = false;
     try {
       while (in.isReadable()) {
-        news |= kept.add(Receipt.read(in));
+        news |= kept.add(Receipt.readWhole(in));
       }
     } catch (RuntimeException _) {
       // Each receipt is sealed, and they end where one is not.
@@ -89,7 +89,7 @@ final class ReceiptFile {
     if (!loaded) {
       read();
     }
-    byte[] bytes = Wire.toBytes(out -> kept.all().forEach(each -> each.write(out)));
+    byte[] bytes = Wire.toBytes(out -> kept.all().forEach(each -> each.writeWhole(out)));
     try (var file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       file.write(ByteBuffer.wrap(bytes), (long) half * HALF_BYTES);
     }

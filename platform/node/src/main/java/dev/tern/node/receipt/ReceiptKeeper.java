@@ -15,6 +15,7 @@ import io.netty.buffer.ByteBuf;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A logical or chassis controller's keeping of receipts, on a loop of its own. */
@@ -22,7 +23,7 @@ public final class ReceiptKeeper {
   /** To the witness: one receipt. */
   static final int KEEP = 1;
 
-  /** To the witness: nothing. Back: its {@link ShownReceipts}. */
+  /** To the witness: a {@link CallingCard} or nothing. Back: its {@link ShownReceipts}. */
   static final int SHOW = 2;
 
   /** Past this, it serves without what its disk has, until that comes. */
@@ -31,9 +32,12 @@ public final class ReceiptKeeper {
   private final Receipts kept = new Receipts();
   private final List<String> inputs;
   private final @Nullable ReceiptFile file;
+  private final Consumer<Member> leaders;
   private boolean restarted = true;
+  private @Nullable CallingCard lastCard;
 
-  private ReceiptKeeper(ClusterFile cluster, @Nullable Path folder) {
+  private ReceiptKeeper(ClusterFile cluster, @Nullable Path folder, Consumer<Member> leaders) {
+    this.leaders = leaders;
     inputs = cluster.inputs().stream().map(Member::name).toList();
     file = folder == null ? null : new ReceiptFile(folder, kept);
   }
@@ -42,10 +46,16 @@ public final class ReceiptKeeper {
    * Listens until the host stops.
    *
    * @param folder null to keep receipts in memory only
+   * @param leaders is told of each input controller that calls as the leader
    */
-  public static void start(Host host, ClusterFile cluster, String name, @Nullable Path folder) {
+  public static void start(
+      Host host,
+      ClusterFile cluster,
+      String name,
+      @Nullable Path folder,
+      Consumer<Member> leaders) {
     Loop loop = host.newLoop("receipts");
-    var keeper = new ReceiptKeeper(cluster, folder);
+    var keeper = new ReceiptKeeper(cluster, folder, leaders);
     if (keeper.file != null) {
       keeper.file.load().completeOnTimeout(null, DISK_PATIENCE_SECONDS, TimeUnit.SECONDS).join();
     }
@@ -53,26 +63,52 @@ public final class ReceiptKeeper {
     loop.execute(() -> Links.serve(loop, local, Identity::input, () -> keeper.new Caller()));
   }
 
+  /** Until it knows who was removed, it takes only the word of one that its file lists. */
+  private void take(CallingCard card) {
+    String name = card.caller().name();
+    if (lastCard == null ? inputs.contains(name) : !lastCard.removed().contains(name)) {
+      lastCard = card;
+      if (card.leads()) {
+        leaders.accept(card.caller());
+      }
+    }
+  }
+
   private final class Caller implements LinkHandler {
     private @Nullable Link link;
+    private @Nullable Identity holder;
 
     @Override
     public void opened(Link opened) {
       link = opened;
+      holder = opened.peer();
     }
 
     @Override
     public void frame(ByteBuf frame) {
       int type = frame.readByte();
       if (type == KEEP) {
+        Receipt receipt = Receipt.readWhole(frame);
+        requireCertificateOf(receipt.giver());
         restarted = false;
-        if (kept.add(Receipt.read(frame)) && file != null) {
+        if (kept.add(receipt) && file != null) {
           file.saveSoon();
         }
       } else if (type != SHOW) {
         throw new ProtocolException("unknown frame type " + type);
       } else if (link != null && link.writable()) {
         Wire.send(link, SHOW, new ShownReceipts(kept.all(), inputs, restarted)::write);
+      }
+      if (type == SHOW && frame.isReadable()) {
+        CallingCard card = CallingCard.read(frame);
+        requireCertificateOf(card.caller().name());
+        take(card);
+      }
+    }
+
+    private void requireCertificateOf(String name) {
+      if (holder != null && !holder.name().equals(name)) {
+        throw new ProtocolException(name + " shows the certificate of " + holder.name());
       }
     }
 

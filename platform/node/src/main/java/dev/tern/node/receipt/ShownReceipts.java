@@ -15,12 +15,14 @@ public record ShownReceipts(List<Receipt> receipts, List<String> inputs, boolean
     Wire.writeList(out, receipts, (to, each) -> each.write(to));
     Wire.writeList(out, inputs, Wire::writeString);
     out.writeBoolean(restarted);
+    receipts.forEach(each -> each.writeLineage(out));
   }
 
   static ShownReceipts read(ByteBuf in) {
+    List<Receipt> receipts = Wire.readList(in, Receipt::read);
+    List<String> inputs = Wire.readList(in, Wire::readString);
+    boolean restarted = in.isReadable() && in.readBoolean();
     return new ShownReceipts(
-        Wire.readList(in, Receipt::read),
-        Wire.readList(in, Wire::readString),
-        in.isReadable() && in.readBoolean());
+        receipts.stream().map(each -> each.readLineage(in)).toList(), inputs, restarted);
   }
 }

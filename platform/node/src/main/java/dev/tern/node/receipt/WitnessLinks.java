@@ -11,6 +11,7 @@ import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -34,6 +35,9 @@ public final class WitnessLinks {
   /** For so long a consultation awaits any witness. New ones have called by then. */
   private static final int SILENCE_TICKS = 15;
 
+  /** A former leader's card may arrive late. */
+  private static final int TICKS_PER_CARD = 20;
+
   /** Takes what witnesses show. */
   public interface Judge {
     /**
@@ -54,8 +58,10 @@ public final class WitnessLinks {
   private List<Runnable> inThisHearing = List.of();
   private List<Runnable> inNextHearing = new ArrayList<>();
   private volatile boolean asks;
+  private volatile @Nullable CallingCard card;
   private int ticksLeft;
   private int turn;
+  private long ticks;
   private List<Runnable> inThisConsultation = List.of();
   private List<Runnable> inNextConsultation = new ArrayList<>();
   private long consultation;
@@ -140,6 +146,11 @@ public final class WitnessLinks {
     asks = wanted;
   }
 
+  /** Has each witness get this card now and then. */
+  public void present(@Nullable CallingCard now) {
+    card = now;
+  }
+
   /** How many witnesses have answered on a link that is still open. */
   public long answering() {
     return calls.stream().filter(call -> call.answering).count();
@@ -173,7 +184,10 @@ public final class WitnessLinks {
 
   private void tick() {
     give(calls.stream());
-    calls.stream().filter(call -> !call.judged).forEach(Call::ask);
+    if (++ticks % TICKS_PER_CARD == 0) {
+      calls.forEach(call -> call.presented = null);
+    }
+    calls.stream().filter(call -> !call.judged || call.owesCard()).forEach(Call::ask);
     tickConsultation();
     if (asks) {
       turn = (turn + 1) % calls.size();
@@ -205,6 +219,7 @@ public final class WitnessLinks {
     private final Loop.Handle dialing;
     private @Nullable Link link;
     private @Nullable Receipt given;
+    private @Nullable CallingCard presented;
     private boolean asking;
     private boolean judged;
     private long askedIn = -1;
@@ -219,6 +234,7 @@ public final class WitnessLinks {
     public void opened(Link opened) {
       link = opened;
       given = null;
+      presented = null;
       asking = false;
       judged = false;
       askedIn = -1;
@@ -240,14 +256,27 @@ public final class WitnessLinks {
     void give(Receipt receipt) {
       if (judged && link != null && link.writable() && !receipt.equals(given)) {
         given = receipt;
-        Wire.send(link, ReceiptKeeper.KEEP, receipt::write);
+        Wire.send(link, ReceiptKeeper.KEEP, receipt::writeWhole);
       }
+    }
+
+    boolean owesCard() {
+      return !Objects.equals(card, presented);
     }
 
     void ask() {
       if (link != null && !asking) {
         asking = true;
-        Wire.send(link, ReceiptKeeper.SHOW, _ -> {});
+        Wire.send(link, ReceiptKeeper.SHOW, this::addCard);
+      }
+    }
+
+    private void addCard(ByteBuf out) {
+      if (judged && owesCard()) {
+        presented = card;
+        if (presented != null) {
+          presented.write(out);
+        }
       }
     }
 

@@ -34,6 +34,7 @@ class WitnessLinksTest {
   private final SimWorld world = new SimWorld(1);
   private final SimHost logical = world.host("logical");
   private final SimHost chassis = world.host("chassis");
+  private final Set<String> leaders = new HashSet<>();
   private final Input giver = new Input("a");
   private final Input asker = new Input("b");
 
@@ -42,7 +43,7 @@ class WitnessLinksTest {
   }
 
   private static Receipt receipt(String giver, long term, long index) {
-    return Receipt.of(1, giver, false, term, index, 7, index);
+    return Receipt.of(1, giver, false, term, index, 7, index).in(new Lineage(-term, index));
   }
 
   private final class Input {
@@ -93,8 +94,8 @@ class WitnessLinksTest {
   @BeforeEach
   void start() {
     world.maxDelay(Duration.ofMillis(1));
-    ReceiptKeeper.start(logical, CLUSTER, "logical", null);
-    ReceiptKeeper.start(chassis, CLUSTER, "chassis", null);
+    ReceiptKeeper.start(logical, CLUSTER, "logical", null, leader -> leaders.add(leader.name()));
+    ReceiptKeeper.start(chassis, CLUSTER, "chassis", null, _ -> {});
     world.run(SOON);
     assertThat(giver.hearsWithin(SOON)).isTrue();
     assertThat(asker.hearsWithin(SOON)).isTrue();
@@ -142,7 +143,8 @@ class WitnessLinksTest {
   @Test
   void neitherAnEarlierReceiptNorAnothersNorADamagedOneReplacesIt() {
     world.allowBadFrames();
-    var damaged = new Receipt(1, "a", false, 9, 9, 7, 9, receipt("a", 2, 5).seal());
+    var damaged =
+        new Receipt(1, "a", false, 9, 9, 7, 9, receipt("a", 2, 5).seal(), Lineage.UNKNOWN);
     for (Receipt each :
         List.of(receipt("a", 2, 5), receipt("a", 1, 8), receipt("c", 3, 1), damaged)) {
       giver.give(each);
@@ -183,5 +185,20 @@ class WitnessLinksTest {
     world.run(Duration.ofSeconds(1));
     assertThat(asker.hearsWithin(SOON)).isTrue();
     assertThat(asker.shown).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatTheFileLacksIsCalledBackOnlyIfItIsKnownNotToBeRemoved() {
+    present("early", true, List.of());
+    present("a", false, List.of("removed"));
+    present("removed", true, List.of());
+    present("new", true, List.of("removed", "a"));
+    present("a", true, List.of());
+    assertThat(leaders).containsExactly("new");
+  }
+
+  private void present(String name, boolean leads, List<String> removed) {
+    giver.links.present(new CallingCard(layer(name).getFirst(), leads, removed));
+    world.run(Duration.ofMillis(200));
   }
 }

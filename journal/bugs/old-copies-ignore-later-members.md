@@ -1,0 +1,13 @@
+# Old copies from before a change of members ignore the receipts of the later members
+
+Status: fixed
+
+**Found by** checking whether each loss needs every witness to be away.
+
+**How it showed.** Three members were copied, and cut down to one, which saved a change. All went back to the copies. They elected a leader and served without the change, though the witness was in reach.
+
+**Cause.** A receipt counted only from one of the log's own voters, and not from a sole one, so that old images of former members could not stop the real ones.
+
+**Fix.** A receipt says at which index its giver's members last changed. It also counts if that is later than the last change in the member's own log. An old image's is earlier. Receipts from a member that is known to be removed do not count, and a witness takes a receipt only with its giver's certificate.
+
+**Test.** `WitnessedTest.oldCopiesFromBeforeAChangeOfMembersElectNobody`, and `AlibiTest`.
