@@ -50,7 +50,7 @@ final class AnswerCodec {
   }
 
   /**
-   * Writes the answer without its resources, in place of one of this length. It returns that
+   * Writes the answer without its resources, to be counted as so much longer. It returns that
    * answer.
    */
   static Result writeAbridged(ByteBuf out, Result.Accepted whole, int length) {

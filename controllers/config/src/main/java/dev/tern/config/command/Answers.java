@@ -217,7 +217,8 @@ public final class Answers {
               && HEAD_BYTES + length > Math.max(room.bytes(), SHORT_BYTES)
               && !holdsUnder(caller, 4);
       if ((crowded || length > longest) && result instanceof Result.Accepted whole) {
-        result = AnswerCodec.writeAbridged(scratch.clear(), whole, length);
+        // One that no room would hold counts as it is kept, or it alone would fill its caller's.
+        result = AnswerCodec.writeAbridged(scratch.clear(), whole, length > longest ? 0 : length);
       }
       append(high, low, body, caller.key(), scratch);
       clearAndShrink(scratch);

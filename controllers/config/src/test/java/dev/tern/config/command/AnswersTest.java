@@ -86,11 +86,15 @@ class AnswersTest {
         OperationParser.change(change.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
     var view = new View(ops.getFirst().target(), 1, ops.getFirst().fields());
     var whole = new Result.Accepted(1, Collections.nCopies(500, view), List.of(), List.of());
-    var key = Answers.Key.of(Access.OPERATOR, "k", 0);
+    var tenant = new Access(5, "t", Access.Role.TENANT, "token");
+    var key = Answers.Key.of(tenant, "k", 0);
 
     answers.tick(0, FeatureLevel.SOUND);
-    Result first = answers.answer(Access.OPERATOR, key, ops, _ -> whole);
+    Result first = answers.answer(tenant, key, ops, _ -> whole);
     assertThat(answers.bytes()).isLessThan(100);
     assertThat(answers.kept(key, ops)).isEqualTo(first).isEqualTo(accepted(1));
+    var next = Answers.Key.of(tenant, "next", 0);
+    assertThat(answers.answer(tenant, next, ops, room -> room.isLimited() ? FULL : accepted(2)))
+        .isEqualTo(accepted(2));
   }
 }
