@@ -70,4 +70,24 @@ class SharingMacsTest {
     driver.accept("patch port acme/both {enabled: false}");
     driver.accept("patch port acme/both {mac: '52:54:00:00:00:01', migrating_to: 'hv-2'}");
   }
+
+  @Test
+  void norDoesItsWholeSubnetCarryItThere() {
+    Driver driver = Driver.atLevel(FeatureLevel.GUESTS).addTenants();
+    driver.accept(
+        "put network acme/far",
+        "put network acme/empty",
+        "put subnet acme/far {network: 'far', cidr: '10.9.0.0/24'}",
+        "put port acme/far {subnet: 'far', mac: '0e:80:0a:00:00:c8'}",
+        "put port acme/a {subnet: 'web', allowed_address_pairs: [{ip: '10.0.0.200'}]}");
+    driver.apply(new Command.RaiseLevel(FeatureLevel.SOUND));
+    for (String op :
+        List.of(
+            "patch subnet acme/web {network: 'far'}",
+            "patch subnet acme/far {network: '%s'}"
+                .formatted(driver.field("subnet acme/web", "network")))) {
+      assertThat(driver.refuse(op)).startsWith("409").contains("needs the MAC 0e:80:");
+    }
+    driver.accept("patch subnet acme/far {network: 'empty'}");
+  }
 }

@@ -3,6 +3,7 @@ package dev.tern.config.change;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.Limits;
 import dev.tern.config.numbers.ReleasedOfports;
+import dev.tern.config.schema.AddressPairs;
 import dev.tern.config.schema.Claim;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.schema.SubnetSchema;
@@ -74,6 +75,7 @@ final class SubnetMove {
       if (!(resource instanceof Port port
           && move.fits(port, range, gateway)
           && keepsItsPlace(state, port)
+          && !(state.levels.current() >= FeatureLevel.SOUND && AddressPairs.mayMeetASlot(port))
           && !Balancers.anyNames(port, state.store)
           && !(move.shifts
               && state.levels.current() >= FeatureLevel.MENDED

@@ -92,13 +92,21 @@ record Writing(Resolver resolver, Draft draft, int tenant, long revision) implem
   }
 
   @Override
-  public boolean follows(Field<String> reference) {
+  public @Nullable Resource formerly(Field<String> reference) {
+    Draft named = draftOf(reference);
+    return named == null ? null : named.before;
+  }
+
+  private @Nullable Draft draftOf(Field<String> reference) {
     String name = fields().get(reference);
     Kind kind = Objects.requireNonNull(reference.target);
-    Draft led =
-        name == null || level() < FeatureLevel.MENDED
-            ? null
-            : resolver.drafts().find(draft.name.referent(kind, name));
+    return name == null ? null : resolver.drafts().find(draft.name.referent(kind, name));
+  }
+
+  @Override
+  public boolean follows(Field<String> reference) {
+    Kind kind = Objects.requireNonNull(reference.target);
+    Draft led = level() < FeatureLevel.MENDED ? null : draftOf(reference);
     Resource old = led == null ? null : led.before;
     Resource now = led == null ? null : led.after;
     Schema<?> schema = Schema.of(kind);

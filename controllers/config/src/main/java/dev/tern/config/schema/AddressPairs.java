@@ -103,20 +103,32 @@ public final class AddressPairs {
                     .in(PortSchema.PAIRS));
   }
 
+  /** Whether {@link #checkMacsOfSlots} could object to the port anywhere. */
+  public static boolean mayMeetASlot(Port port) {
+    return !port.pairs().isEmpty() || Addresses.isForSharing(port.mac());
+  }
+
   /**
    * An older port may have the very MAC that stands for a slot. No change may bring the two
    * together, or begin a migration of either, since their rules could then have one key.
    */
   static void checkMacsOfSlots(Port port, Written it) {
-    if ((port.pairs().isEmpty() && !Addresses.isForSharing(port.mac()))
-        || (it.continued() instanceof Port old
-            && old.mac() == port.mac()
-            && old.subnet() == port.subnet()
-            && old.pairs().containsAll(port.pairs())
-            && (port.migratingTo() == null || port.migratingTo().equals(old.migratingTo())))) {
+    if (!mayMeetASlot(port)) {
       return;
     }
-    int network = ((Subnet) it.saved(Kind.SUBNET, port.subnet())).network();
+    var own = (Subnet) it.saved(Kind.SUBNET, port.subnet());
+    int network = own.network();
+    boolean carried =
+        it.formerly(PortSchema.SUBNET) instanceof Subnet was
+            && (was.network() != network || !was.cidr().equals(own.cidr()));
+    if (!carried
+        && it.continued() instanceof Port old
+        && old.mac() == port.mac()
+        && old.subnet() == port.subnet()
+        && old.pairs().containsAll(port.pairs())
+        && (port.migratingTo() == null || port.migratingTo().equals(old.migratingTo()))) {
+      return;
+    }
     for (AddressPair pair : port.pairs()) {
       if (pair.slot() != AddressPair.NO_SLOT) {
         long mac = Addresses.ofSlot(pair.range().base(), pair.slot());

@@ -66,6 +66,9 @@ public interface Written {
    */
   boolean follows(Field<String> reference);
 
+  /** What the reference's name stood for before the change, if the change writes that. */
+  @Nullable Resource formerly(Field<String> reference);
+
   /** Whether no other resource has the claim, or is about to keep it. */
   boolean mayTake(Claim claim);
 
