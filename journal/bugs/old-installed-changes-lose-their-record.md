@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause** A tenant kept 1,024 spans, and each change that is held up parts two.
 
-**Fix** From level 8, all tenants share a million more. That is about as many changes as the default history holds. Past that million a tenant's oldest still go, since memory must have a bound. Joining old spans would call pending changes installed.
+**Fix** From level 8, all tenants share a million more. That is about as many changes as the default history holds. At first, a full room cost whichever tenant came next its oldest span, which could be seconds old. Now the oldest of all tenants go. So a change loses its record only once a million later spans are kept, and over 1,024 of its own tenant's. Joining old spans would call pending changes installed.
 
 **Test** `InstalledRecordTest`.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.command.Command;
 import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.confirm.log.InstalledChanges;
 import dev.tern.confirm.log.InstalledSpan;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -66,5 +67,17 @@ class InstalledRecordTest {
     assertThat(installed.covers(new AwaitedChange(2, 7))).isEqualTo(outlasts);
     assertThat(installed.covers(new AwaitedChange(3, 7))).isFalse();
     assertThat(installed.covers(new AwaitedChange(9000, 7))).isTrue();
+  }
+
+  @Test
+  void whenTheRoomIsFullTheOldestRecordOfAnyTenantGoes() {
+    var installed = new InstalledChanges();
+    for (int group = 2; group <= 10_000; group += 2) {
+      installed.add(0, List.of(new InstalledSpan(group <= 6000 ? 7 : 8, group, group)), 2000);
+    }
+    assertThat(installed.covers(new AwaitedChange(2, 7))).isFalse();
+    assertThat(installed.covers(new AwaitedChange(3000, 7))).isTrue();
+    assertThat(installed.covers(new AwaitedChange(6002, 8))).isTrue();
+    assertThat(installed.spans()).hasSizeLessThanOrEqualTo(2000 + 2 * 1024);
   }
 }

@@ -1,9 +1,11 @@
 package dev.tern.confirm.log;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
@@ -30,6 +32,9 @@ public final class InstalledChanges {
   private static final long KEPT_GROUPS = 1 << 24;
 
   private static final long EXPIRY_STEP = 1 << 16;
+
+  /** One part in so many of the shared spans goes at a time. */
+  private static final int DROPPED_PARTS = 256;
 
   private int shared;
 
@@ -78,19 +83,31 @@ public final class InstalledChanges {
   /**
    * Takes one command of the log.
    *
-   * @param mostShared past this, a subject that gains a span loses its oldest
+   * @param mostShared past this, the oldest of the shared spans go
    */
   public void add(long allThrough, List<InstalledSpan> spans, int mostShared) {
     if (allThrough > through) {
       through = allThrough;
       dropThrough(allThrough);
     }
-    List<InstalledSpan> news = spans.stream().filter(span -> span.through() > through).toList();
-    news.forEach(this::join);
-    for (InstalledSpan span : news) {
-      NavigableMap<Long, InstalledSpan> own = of(span.subject());
-      for (; shared > mostShared && excess(own) > 0; shared--) {
-        own.pollFirstEntry();
+    spans.stream().filter(span -> span.through() > through).forEach(this::join);
+    if (shared > mostShared) {
+      dropOldest(mostShared - mostShared / DROPPED_PARTS);
+    }
+  }
+
+  /** The oldest of all, since their changes are the first to leave the history and the answers. */
+  private void dropOldest(int sharedLeft) {
+    var subjects =
+        new PriorityQueue<>(
+            Comparator.<Integer>comparingLong(subject -> of(subject).firstKey())
+                .thenComparing(Comparator.naturalOrder()));
+    bySubject.keySet().stream().filter(subject -> excess(of(subject)) > 0).forEach(subjects::add);
+    for (; shared > sharedLeft; shared--) {
+      int subject = subjects.remove();
+      of(subject).pollFirstEntry();
+      if (excess(of(subject)) > 0) {
+        subjects.add(subject);
       }
     }
   }
