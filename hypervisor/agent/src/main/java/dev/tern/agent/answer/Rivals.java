@@ -126,11 +126,12 @@ final class Rivals {
     return !held.isEmpty();
   }
 
+  /** With no address it only prepares for notices, since the first may come while it is down. */
   void tick(long now) {
-    if (busy() && Math.abs(now - askedAt) >= ROUND_MILLIS) {
+    if (Math.abs(now - askedAt) >= ROUND_MILLIS) {
       askedAt = now;
       askForVersion();
-      if (++rounds > SILENT_ROUNDS) {
+      if (busy() && ++rounds > SILENT_ROUNDS) {
         notices.takeOver();
       }
     }
@@ -330,7 +331,7 @@ final class Rivals {
     if (version != null) {
       List<Held> kept = kept(held);
       notices.listen(version.cluster);
-      if (signatures.demanded()) {
+      if (busy() && signatures.demanded()) {
         notices.ignoreForNow();
       }
       if (version.group >= LEAST_RESTORED_GROUP) {

@@ -116,23 +116,37 @@ class CutOffGatewayTest extends AtAGateway {
     Site.await("it serves again", call::passes);
   }
 
-  @ParameterizedTest(name = "the notice reaches it, but no agent has left a rule for that: {0}")
-  @ValueSource(booleans = {false, true})
+  @Test
+  void itYieldsThoughItBecameAGatewayWhileItsAgentWasDown() {
+    Vm vm = floating(ALL_IN, ALL_OUT);
+    RawFlow call = RawFlow.inward(17, outside, 9, vm, FLOATING_AT_ALL);
+    String only = "{'op':'patch','kind':'external_network','name':'public','switches':['%s']}";
+    site.install(only.formatted("hv-2"));
+    site.withoutAgent(
+        "hv-1", () -> site.shell("hv-1", "ovs-ofctl del-flows br-int table=247,arp,arp_op=25"));
+    awaitTheRuleForNotices();
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          site.install(only.formatted("hv-1"));
+          Site.await("it serves", call::passes);
+          send(NOTICE_FOR_THE_FLOATING_IP);
+          Site.await("it is shut", () -> !call.passes());
+        });
+    Site.await("it serves again", call::passes);
+  }
+
+  @Test
   @KnownBug("unlisted-gateway-without-agent-keeps-serving")
-  void itYieldsAnAddressThoughItMissesTheNotice(boolean unprepared) {
+  void itYieldsAnAddressThoughItMissesTheNotice() {
     RawFlow call = RawFlow.inward(17, outside, 9, floating(ALL_IN, ALL_OUT), FLOATING_AT_ALL);
     assertThat(call.arrives(1)).isTrue();
     awaitTheRuleForNotices();
     site.withoutAgent(
         "hv-1",
         () -> {
-          if (unprepared) {
-            site.shell("hv-1", "ovs-ofctl del-flows br-int table=247,arp,arp_op=25");
-            send(NOTICE_FOR_THE_FLOATING_IP);
-          } else {
-            // The outside's bridge passes on no frame for the sender's own MAC.
-            send(NOTICE_FOR_THE_FLOATING_IP.replace("ffffffffffff", Outside.MAC.replace(":", "")));
-          }
+          // The outside's bridge passes on no frame for the sender's own MAC.
+          send(NOTICE_FOR_THE_FLOATING_IP.replace("ffffffffffff", Outside.MAC.replace(":", "")));
           boolean served = call.arrives(1);
           KnownBugs.demand(() -> assertThat(served).isFalse());
         });
