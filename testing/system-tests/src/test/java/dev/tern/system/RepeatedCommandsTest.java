@@ -17,16 +17,20 @@ class RepeatedCommandsTest {
   @Test
   void aRepeatSucceedsOnlyOnceTheFirstRunsChangeIsInstalled() throws IOException {
     try (TestCluster cluster = TestCluster.start(dir.resolve("cluster"), 2)) {
-      for (String name : List.of("a", "b", "c", "d")) {
+      for (String name : List.of("a", "b", "c", "d", "f", "g")) {
         cluster.cli("apply", "-f", tenant(name, "hv-0"), "--wait", "--timeout=60s").ok();
       }
       cluster.cli("apply", "-f", tenant("e", "hv-1"), "--wait", "--timeout=60s").ok();
       String port = file("port", "{kind: port, name: vm}");
       String nothing = file("nothing", "{tenant: b, resources: []}");
+      String beside = file("beside", "{tenant: f, resources: []}");
+      String spare = file("spare", "{kind: network, tenant: e, name: spare}");
       List<List<String>> commands =
           List.of(
               List.of("delete", "-t", "a", "-f", port),
               List.of("apply", "--prune", "by=git", "-f", nothing),
+              List.of("apply", "--prune", "by=git", "-f", beside, tenant("e", "hv-1")),
+              List.of("delete", "-t", "g", "-f", port),
               List.of("delete", "-f", tenant("c", "hv-0")),
               List.of("drain", "hv-0", "--to", "hv-1"));
 
@@ -35,6 +39,10 @@ class RepeatedCommandsTest {
         assertThat(run(cluster, command, "500ms")).as("%s", command).isEqualTo(5);
         assertThat(run(cluster, command, "500ms")).as("%s again", command).isEqualTo(5);
       }
+      cluster.cli("apply", "-f", spare).ok();
+      assertThat(run(cluster, List.of("delete", "-t", "g", "-f", port, "-f", spare), "500ms"))
+          .as("a file of which only a part is gone")
+          .isEqualTo(5);
       List<String> elsewhere = List.of("delete", "-t", "e", "-f", port);
       assertThat(run(cluster, elsewhere, "60s")).isZero();
       assertThat(run(cluster, elsewhere, "60s")).as("a tenant on a sound switch").isZero();

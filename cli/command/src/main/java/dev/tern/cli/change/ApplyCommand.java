@@ -130,7 +130,9 @@ public final class ApplyCommand implements Callable<Integer> {
     if (!diff) {
       boolean sent = answers.getFirst().has("resources");
       int code = change.report(output, sent ? ops : List.of(), answers);
-      return code == 0 ? sender.awaitPartsSavedEarlier() : code;
+      List<String> emptied = new ArrayList<>(pruned == null ? List.of() : pruned.owners());
+      emptied.removeAll(Set.copyOf(FileChange.ownersOf(ops)));
+      return code == 0 ? sender.awaitSavedEarlier(emptied) : code;
     }
     List<Diff> diffs = Diff.of(finder, ops, answers);
     output.print(
@@ -146,7 +148,7 @@ public final class ApplyCommand implements Callable<Integer> {
   private List<String> owners(OperationFiles manifest) {
     boolean typed = command.commandLine().getParseResult().hasMatchedOption("--tenant");
     return Stream.of(
-            manifest.ops().stream().map(op -> ResourceFinder.nameOf(op).owner()),
+            FileChange.ownersOf(manifest.ops()).stream(),
             manifest.tenants().stream(),
             Stream.ofNullable(typed ? tenant.name : null))
         .flatMap(names -> names)

@@ -11,6 +11,7 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.model.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -96,16 +97,13 @@ public final class DeleteCommand implements Callable<Integer> {
     List<ObjectNode> ops = manifest.deletions();
     try (TernClient client = change.connect()) {
       var sender = new FileChange(manifest, change, output, client);
-      List<String> owners = ops.stream().map(op -> ResourceFinder.nameOf(op).owner()).toList();
-      return sender.placing(
-          () -> deleteWhatIsLeft(ops, owners, sender, new ResourceFinder(client)));
+      return sender.placing(() -> deleteWhatIsLeft(ops, sender, new ResourceFinder(client)));
     }
   }
 
-  private int deleteWhatIsLeft(
-      List<ObjectNode> ops, List<String> owners, FileChange sender, ResourceFinder finder) {
+  private int deleteWhatIsLeft(List<ObjectNode> ops, FileChange sender, ResourceFinder finder) {
     if (ops.isEmpty()) {
-      return sender.reportNothing("delete", owners);
+      return sender.reportNothing("delete", List.of());
     }
     try {
       return change.report(output, ops, sender.send(ops, null));
@@ -114,18 +112,16 @@ public final class DeleteCommand implements Callable<Integer> {
         throw refused;
       }
       Set<ResourceName> saved = new HashSet<>(finder.saved(ops).keySet());
-      List<ObjectNode> left =
-          ops.stream().filter(op -> saved.remove(ResourceFinder.nameOf(op))).toList();
-      if (left.size() == ops.size()) {
+      List<ObjectNode> left = new ArrayList<>();
+      List<ObjectNode> gone = new ArrayList<>();
+      ops.forEach(op -> (saved.remove(ResourceFinder.nameOf(op)) ? left : gone).add(op));
+      if (gone.isEmpty()) {
         throw refused;
       }
       output.warn(
-          "skipped "
-              + (ops.size() - left.size())
-              + " of "
-              + ops.size()
-              + " resources, which are gone already");
-      return deleteWhatIsLeft(left, owners, sender, finder);
+          "skipped " + gone.size() + " of " + ops.size() + " resources, which are gone already");
+      int code = deleteWhatIsLeft(left, sender, finder);
+      return code == 0 ? sender.awaitSavedEarlier(FileChange.ownersOf(gone)) : code;
     }
   }
 }

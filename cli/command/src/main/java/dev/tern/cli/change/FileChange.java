@@ -187,12 +187,19 @@ final class FileChange {
     return answers;
   }
 
-  /** Gives the exit code, which also speaks for the parts that this command did not send. */
-  int awaitPartsSavedEarlier() {
-    List<String> owners =
-        savedEarlier.stream().map(op -> ResourceFinder.nameOf(op).owner()).toList();
+  /**
+   * Gives the exit code for what this command did not send, since an earlier one may have.
+   *
+   * @param others the owners of such work, apart from those of the parts that were saved earlier
+   */
+  int awaitSavedEarlier(List<String> others) {
+    List<String> owners = Stream.concat(others.stream(), ownersOf(savedEarlier).stream()).toList();
     int code = new EarlierChanges(client, change, output).awaitThoseOf(owners);
     return code == 0 ? awaitPortsSavedEarlier() : code;
+  }
+
+  static List<String> ownersOf(List<ObjectNode> ops) {
+    return ops.stream().map(op -> ResourceFinder.nameOf(op).owner()).distinct().toList();
   }
 
   int awaitPortsSavedEarlier() {
