@@ -1,13 +1,16 @@
-# Two Neutron requests at once can put a 17th port on a virtual IP, which is then in `ERROR`
+# Two Neutron requests at once could put a 17th port on a virtual IP
 
-Status: open
+Status: fixed
 
 **Found by** a developer, while adding [the locking reads](deleted-floating-ip-keeps-forwarding.md).
 
-**How it showed.** Both get a 200, and Tern refuses one port.
+**How it showed.** Both got a 200, and Tern refused one port.
 
-**Cause.** The count of such ports is read without a lock.
+**Cause.** The count of such ports was read without a lock.
 
-**Fix.** None. With a lock, that read covers every address pair of the cloud. Then 24 updates met 29 deadlocks, and took four times as long.
+**Fix.** Each virtual IP has a revision in a table of the driver's. A transaction raises it, and so learns how many others have committed since its snapshot. If those could have filled the address, Neutron repeats the request.
+A locking read was tried first. It covers every address pair of the cloud, so 24 updates met 29 deadlocks, and took four times as long.
 
-**Test.** `tests.long.test_open_bugs`, as an expected failure.
+**Cost.** A migration of Neutron's database. Changes of ports that share an address commit in turn.
+
+**Test.** `test_races`: `test_only_one_of_two_ports_gets_a_virtual_ips_last_place`.

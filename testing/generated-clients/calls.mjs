@@ -50,6 +50,7 @@ const calls = [
   {id: 'listEverywhere', query: {kind: 'port'}},
   {id: 'listSwitchPorts', path: {name: 'hv-1'}},
   {id: 'getSwitchRules', path: {name: 'hv-1'}},
+  {id: 'listDatapaths'},
   {id: 'listAddresses', path: {name: 'external_network'}, query: {status: 'used'}, has: {used: 4}},
   {id: 'trace', path: port, query: {to: '10.0.0.1'}},
   {id: 'listTokens', path: {tenant}},

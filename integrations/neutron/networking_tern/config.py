@@ -1,5 +1,4 @@
 """The section [tern] of Neutron's configuration."""
-import fnmatch
 from typing import Any
 
 from neutron_lib import constants
@@ -16,8 +15,6 @@ OPTIONS = [
     cfg.ListOpt('gateways', default=[],
                 help='The switches with uplinks. PHYSNET:SWITCH serves the external networks of one physical '
                      'network, and a plain SWITCH serves all.'),
-    cfg.ListOpt('user_space_switches', default=[],
-                help='The switches whose datapath is netdev. A name may have wildcards, as in dpdk-*.'),
     cfg.ListOpt('pools6', default=[],
                 help='The range from which IPv6 subnets are routed outside. PHYSNET=RANGE is for the external '
                      'network of one physical network, and a plain RANGE for any.'),
@@ -53,11 +50,6 @@ def connect() -> Tern:
 def gateways(physical_network: str | None) -> list[str]:
     entries = (entry.rpartition(':') for entry in cfg.CONF.tern.gateways if entry)
     return sorted({switch.strip() for physical, _, switch in entries if physical.strip() in ('', physical_network)})
-
-
-def datapath_type(switch: str) -> str:
-    listed = any(fnmatch.fnmatchcase(switch, pattern) for pattern in cfg.CONF.tern.user_space_switches)
-    return 'netdev' if listed else 'system'
 
 
 def pools6(physical_network: str | None = None) -> list[str]:

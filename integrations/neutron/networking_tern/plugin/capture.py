@@ -87,6 +87,7 @@ class _Changes:
     def __init__(self) -> None:
         self.former_holders: dict[Key, set[str]] = {}
         self.to_check: set[Key] = set()
+        self.readdressed: set[str] = set()
 
     @staticmethod
     def of(session: Any) -> '_Changes':
@@ -114,6 +115,10 @@ class _Changes:
                 admission.check(db, key)
             except Unsupported as problem:
                 raise NotSupported(what=f'{key}: {problem}') from None
+        try:
+            admission.check_pairs(db, self.readdressed)
+        except Unsupported as problem:
+            raise NotSupported(what=f'a virtual IP: {problem}') from None
 
     def mark(self, db: Snapshot) -> None:
         changed_ports = [key.name for key in self.former_holders if key.kind == model.PORT]
@@ -167,6 +172,8 @@ def _inserted(mapper: Any, connection: Any, row: Any) -> None:
         raise NotSupported(what=_UNSUPPORTED[table])
     if table in _WATCHED:
         _Changes.of(orm.object_session(row)).note(connection, table, row, check=True)
+    if table in ('allowedaddresspairs', 'ipallocations'):
+        _Changes.of(orm.object_session(row)).readdressed.add(row.port_id.lower())
 
 
 def _updating(mapper: Any, connection: Any, row: Any) -> None:
@@ -177,6 +184,9 @@ def _updating(mapper: Any, connection: Any, row: Any) -> None:
     altered = {column.key for column in mapper.column_attrs if state.attrs[column.key].history.has_changes()}
     if altered - (set() if table == 'ml2_port_bindings' else {'status', 'name'}):
         _Changes.of(state.session).note(connection, table, row, check=True)
+    if table == 'subnets' and 'gateway_ip' in altered:
+        _Changes.of(state.session).readdressed.update(
+            address.port_id for address in Snapshot(connection, locking=True).rows('ipallocations', subnet_id=row.id))
     if table == 'networks' and 'admin_state_up' in altered:
         _Changes.of(state.session).former_holders[Key(model.NETWORK_PORTS, row.id)] = set()
 

@@ -1,12 +1,13 @@
 """The ML2 mechanism driver."""
 from typing import Any
 
+from neutron_lib import constants
 from neutron_lib.api.definitions import portbindings
 from neutron_lib.plugins.ml2 import api
 from oslo_log import log
 
 from networking_tern import client, config
-from networking_tern.plugin import address_groups, capture, qos, workers
+from networking_tern.plugin import address_groups, capture, datapaths, dhcp_port, qos, workers
 from networking_tern.translate import networks
 
 LOG = log.getLogger(__name__)
@@ -35,12 +36,23 @@ class TernMechanism(api.MechanismDriver):
             context.set_binding(segment[api.ID], portbindings.VIF_TYPE_OVS, {
                 portbindings.CAP_PORT_FILTER: True,
                 portbindings.OVS_HYBRID_PLUG: False,
-                portbindings.OVS_DATAPATH_TYPE: config.datapath_type(context.host),  # Nova sets this on the bridge.
+                portbindings.OVS_DATAPATH_TYPE: datapaths.of(context.host),
                 portbindings.VIF_DETAILS_CONNECTIVITY: self.connectivity})
+            if context.current['device_owner'].startswith(constants.DEVICE_OWNER_COMPUTE_PREFIX):
+                for address in context.current['fixed_ips']:
+                    dhcp_port.provide(address['subnet_id'])
+
+    def update_subnet_postcommit(self, context: Any) -> None:
+        if context.current['gateway_ip'] or not context.current['enable_dhcp']:
+            dhcp_port.withdraw(context.current['id'])
+
+    def delete_subnet_postcommit(self, context: Any) -> None:
+        dhcp_port.withdraw(context.current['id'])
 
     def _may_have_switch(self, host: str) -> bool:
         try:
             if self._tern.find(client.path('switches', host)):
+                datapaths.learn(self._tern, switch=host)
                 return True
         except client.Unavailable:
             return True  # A failed binding would outlast the outage, and cut off a guest that is running.

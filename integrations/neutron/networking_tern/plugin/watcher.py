@@ -1,5 +1,6 @@
 """Follows Tern's events, and makes up for those that were missed."""
 import threading
+import time
 
 from neutron_lib import context
 from neutron_lib.plugins import directory
@@ -12,7 +13,7 @@ from networking_tern.client import Refused, Tern, Unavailable
 from networking_tern.db import marks, snapshot
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.model import Fields, Key
-from networking_tern.plugin import status
+from networking_tern.plugin import datapaths, status
 from networking_tern.sync import sweep
 
 LOG = log.getLogger(__name__)
@@ -20,6 +21,7 @@ LOG = log.getLogger(__name__)
 _TERN_ITSELF = 'operator:(tern)'
 # Neutron sends Nova all that is queued in one request, of which Nova takes 112 KiB.
 _NOVA_BATCH = 300
+_DATAPATHS_SECONDS = 10
 
 
 class Watcher:
@@ -65,6 +67,11 @@ class Watcher:
         for port in self._unannounced[:_NOVA_BATCH]:
             self._reporter.port_changed(port, True)
         del self._unannounced[:_NOVA_BATCH]
+
+    def learn_datapaths(self) -> None:
+        """A switch's first binding may come while Tern is away."""
+        datapaths.learn(self._tern)
+        time.sleep(_DATAPATHS_SECONDS)
 
     def sweep(self) -> None:
         self._sweep_due.wait(cfg.CONF.tern.sweep_interval)

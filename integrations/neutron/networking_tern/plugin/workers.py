@@ -26,7 +26,7 @@ def watching() -> list[Step]:
     tern = config.connect()
     reporter = Reporter(tern)
     watcher = Watcher(tern, reporter)
-    return [reporter.step, watcher.follow, watcher.review, watcher.sweep]
+    return [reporter.step, watcher.follow, watcher.review, watcher.learn_datapaths, watcher.sweep]
 
 
 class Worker(worker.BaseWorker):

@@ -1,5 +1,6 @@
 """Judges a request by the state that it is about to commit."""
 from networking_tern import model, translate
+from networking_tern.db import virtual_ips
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Fields, Key, require, require_at_most
 from networking_tern.translate import addresses, ipv6, networks, policies, ports, routers, scope
@@ -12,6 +13,16 @@ def check(db: Snapshot, key: Key) -> None:
     elif key.kind != model.NETWORK_PORTS:
         for resource in scope.meant_by(db, key):
             _check_resource(db, resource)
+
+
+def check_pairs(db: Snapshot, names: set[str]) -> None:
+    """For ports that get a pair, an address or another gateway. Any other stays free to change, whatever it has."""
+    db.rows_of('ipallocations', 'port_id', names)
+    for pair in db.rows_of('allowedaddresspairs', 'port_id', names):
+        for address in ports.fixed(db, pair.port_id, 4):
+            gateway = db.row('subnets', id=address.subnet_id).gateway_ip
+            require(pair.ip_address.removesuffix('/32') != gateway,
+                    f"only a router can have the gateway address {gateway}, and port {pair.port_id} lists it as a pair")
 
 
 def _check_resource(db: Snapshot, key: Key) -> None:
@@ -46,10 +57,7 @@ def _check_port(db: Snapshot, port: Fields) -> None:
     subnet = db.row('subnets', id=port['subnet'])
     if not subnet.gateway_ip:
         networks.subnet(db, subnet.id)
-    for ip in {pair['ip'] for pair in port['allowed_address_pairs'] if '/' not in pair['ip']}:
+    for ip in sorted({pair['ip'] for pair in port['allowed_address_pairs'] if '/' not in pair['ip']}):
         if addresses.prefix(ip).overlaps(addresses.prefix(subnet.cidr)):
-            sharers = Snapshot(db.connection).column(  # With no index for this, a lock would cover every pair.
-                'SELECT DISTINCT a.port_id FROM allowedaddresspairs p JOIN ipallocations a ON a.port_id = p.port_id '
-                'WHERE p.ip_address IN (:ip, :cidr) AND a.subnet_id = :subnet',
-                ip=ip, cidr=ip + '/32', subnet=subnet.id)
-            require_at_most(16, sharers, f'ports that share {ip}')
+            sharers = virtual_ips.sharers(db.connection, subnet.id, ip)
+            require_at_most(virtual_ips.MOST_PORTS, sharers, f'ports that share {ip}')

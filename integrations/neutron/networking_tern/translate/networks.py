@@ -2,6 +2,8 @@
 import ipaddress
 import re
 
+from neutron_lib import constants
+
 from networking_tern import config
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, Unsupported, require, require_at_most
@@ -73,7 +75,7 @@ def _addressing(db: Snapshot, row: Row) -> Fields:
     require_at_most(5, servers, 'name servers')
     routes = addresses.routes(db.rows('subnetroutes', subnet_id=row.id))
     require_at_most(20, routes, 'host routes')
-    return {'network': row.network_id, 'cidr': row.cidr, 'gateway_ip': row.gateway_ip or _spare_address(db, row),
+    return {'network': row.network_id, 'cidr': row.cidr, 'gateway_ip': row.gateway_ip or spare_address(db, row),
             'dhcp': bool(row.enable_dhcp), 'dns_servers': servers, 'host_routes': routes, **services.of_subnet(db, row)}
 
 
@@ -99,11 +101,19 @@ def _check_range(row: Row) -> None:
             f'the gateway {row.gateway_ip} must be a host of {cidr}')
 
 
-def _spare_address(db: Snapshot, row: Row) -> str:
-    """Tern keeps an address for a gateway in every subnet. Where Neutron has none, that is the highest free one."""
+def dhcp_ip(db: Snapshot, row: Row) -> str | None:
+    return min(db.column('SELECT a.ip_address FROM ports p JOIN ipallocations a ON a.port_id = p.id '
+                         'WHERE p.network_id = :network AND p.device_owner = :owner AND a.subnet_id = :subnet',
+                         network=row.network_id, owner=constants.DEVICE_OWNER_DHCP, subnet=row.id), default=None)
+
+
+def spare_address(db: Snapshot, row: Row) -> str:
+    """Tern keeps an address for a gateway in every subnet. Where Neutron has none, that is the highest one that is
+    free, or that only stands for the DHCP server."""
     cidr = addresses.prefix(row.cidr)
     for offset in range(cidr.num_addresses - 2, 0, -1):
-        if not db.query('SELECT 1 FROM ipallocations WHERE ip_address = :ip AND subnet_id = :subnet',
-                        ip=str(cidr[offset]), subnet=row.id):
+        holders = db.column('SELECT port_id FROM ipallocations WHERE ip_address = :ip AND subnet_id = :subnet',
+                            ip=str(cidr[offset]), subnet=row.id)
+        if all(port.device_owner == constants.DEVICE_OWNER_DHCP for port in db.rows_of('ports', 'id', holders)):
             return str(cidr[offset])
     raise Unsupported('a subnet with no gateway must keep one address free')

@@ -10,7 +10,7 @@ import requests
 FOLDER = pathlib.Path(os.environ['STACK'])
 DRIVER = pathlib.Path(__file__).parents[2]
 PATIENCE = 120
-# A long run has Keystone, three input controllers, and the driver's usual timeout.
+# A long run has Keystone.
 LONG_RUN = 'LONG_RUN' in os.environ
 
 

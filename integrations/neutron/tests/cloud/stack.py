@@ -15,7 +15,7 @@ from networking_tern import config
 from networking_tern.client import Unavailable
 from tests.cloud import api, database, keystone, nova
 from tests.cloud.machines import Guest, Machine
-from tests.cloud.processes import DRIVER, FOLDER, LONG_RUN, PATIENCE, Daemon, answers, run, until
+from tests.cloud.processes import DRIVER, FOLDER, LONG_RUN, Daemon, answers, run, until
 from tests.cloud.tern import Cluster
 
 OUTSIDE = '203.0.113.1'
@@ -38,7 +38,7 @@ class NeutronServer:
         self.settings.write_text((_HERE / 'neutron.conf').read_text().format(
             here=_HERE, folder=FOLDER, port=port, database=database.url(schema, user), nova=nova.URL,
             keystone=keystone.URL, auth_strategy='keystone' if LONG_RUN else 'noauth', password=keystone.PASSWORD,
-            urls=','.join(tern.urls), ca=tern.ca, timeout='' if LONG_RUN else f'timeout = {PATIENCE}'))
+            urls=','.join(tern.urls), ca=tern.ca))
 
     def start(self, sabotage=''):
         """`sabotage` is Python that runs first, for a test that needs a broken driver."""

@@ -6,7 +6,7 @@ import uuid
 import requests
 
 from tests.cloud import hypervisors
-from tests.cloud.processes import DRIVER, FOLDER, LONG_RUN, PATIENCE, run, until
+from tests.cloud.processes import DRIVER, FOLDER, PATIENCE, run, until
 
 TERN_DIR = FOLDER / 'tern'
 
@@ -14,8 +14,7 @@ TERN_DIR = FOLDER / 'tern'
 class Cluster:
     def __init__(self):
         switches = hypervisors.start(3)
-        self.command('up', '--small', '--tls', '--switches', 0, '--logical', 1, '--chassis', 1,
-                     '--inputs', 3 if LONG_RUN else 1)
+        self.command('up', '--small', '--tls', '--switches', 0, '--logical', 1, '--chassis', 1, '--inputs', 3)
         description = self._description()
         self.urls, self.ca, self._token = description['api'], description['ca'], description['token']
         self._session = requests.Session()

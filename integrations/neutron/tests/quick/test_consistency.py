@@ -158,3 +158,14 @@ class ConsistencyTest(CloudTest):
         until(lambda: self.tern.get(other, 'floating-ips', floating), 'the address has moved')
         self.assertFalse(self.tern.items(self.project, 'floating-ips'))
         self.project.await_status('floatingip', floating, 'ACTIVE')
+
+    def test_a_change_is_delivered_while_the_drivers_input_controller_hangs(self):
+        port = self.project.port(self.project.subnet())
+        for number in range(3):
+            self.tern.command('chaos', 'pause', f'input-{number}')
+            try:
+                self.project.update('port', port, dns_name=f'name-{number}')
+                await_delivery()
+            finally:
+                self.tern.command('chaos', 'mend')
+            self.assertEqual(f'name-{number}', self.tern.get(self.project, 'ports', port)['hostname'])

@@ -1,6 +1,9 @@
 """Bindings, and the events that Nova waits for."""
+from tests.cloud import database
+from tests.cloud.api import ip_of
 from tests.cloud.machines import Machine
 from tests.cloud.migration import Migration
+from tests.cloud.processes import until
 from tests.cloud.stack import CloudTest, await_delivery
 
 
@@ -26,6 +29,39 @@ class NovaTest(CloudTest):
     def test_a_binding_names_the_datapath_and_leaves_the_bridge_to_nova(self):
         details = self.project.port(self.project.subnet(), 'hv-0')['binding:vif_details']
         self.assertEqual(('netdev', None), (details.get('datapath_type'), details.get('bridge_name')))
+
+    def test_a_switchs_first_binding_names_its_datapath_while_tern_is_away(self):
+        subnet = self.project.subnet()
+        database.sql('DELETE FROM tern_datapaths')
+        until(lambda: database.sql("SELECT 1 FROM tern_datapaths WHERE switch = 'hv-2'"), 'it is learned unasked')
+        with self.stack.driver_locked_out():
+            self.assertEqual('netdev', self.project.port(subnet, 'hv-2')['binding:vif_details']['datapath_type'])
+
+    def test_a_subnet_with_no_gateway_shows_its_dhcp_server_for_as_long_as_it_has_one(self):
+        subnet = self.project.subnet(gateway_ip=None)
+        network = {'id': subnet['network_id']}
+
+        def servers():
+            return list(map(ip_of, self.project.call(
+                'GET', f"ports?network_id={network['id']}&device_owner=network:dhcp")))
+
+        def boot(ip):
+            self.project.delete('port', self.project.port(subnet, 'hv-0', fixed_ips=[{'ip_address': ip}]))
+
+        sharing = self.project.create('rbac_policy', object_type='network', object_id=network['id'],
+                                      action='access_as_shared', target_tenant='*')
+        boot('10.0.0.1')
+        boot('10.0.0.2')
+        self.assertEqual(['10.0.0.254'], servers())
+        await_delivery()
+        self.assertEqual('10.0.0.254', self.tern.get(self.project, 'subnets', subnet)['gateway_ip'])
+        self.project.delete('rbac_policy', sharing)
+        self.project.update('subnet', subnet, enable_dhcp=False)
+        self.assertEqual([], servers())
+        self.project.update('subnet', subnet, enable_dhcp=True)
+        boot('10.0.0.1')
+        self.project.delete('subnet', subnet)
+        self.assertEqual([], servers())
 
     def test_a_refusal_that_passes_ends_no_boot(self):
         subnet = self.project.subnet()

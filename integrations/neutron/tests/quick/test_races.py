@@ -1,12 +1,13 @@
 """Two requests that overlap leave Tern as Neutron has it. The long run has every pair."""
 import concurrent.futures
+import functools
 import os
 import signal
 
 from tests.cloud import database
 from tests.cloud.api import Project
 from tests.cloud.processes import until
-from tests.cloud.races import RaceCase
+from tests.cloud.races import RaceCase, statuses_of
 from tests.cloud.stack import await_delivery
 
 
@@ -14,9 +15,21 @@ class RaceTest(RaceCase):
     def test_a_request_that_began_before_another_committed(self):
         self.race('make association', 'delete floating')
         self.race('allow offices', 'delete offices')
+        self.race('allow peers', 'delete peers')
+        self.race('limit port', 'delete policy')
         self.race('detach', 'make association')
         self.race('make port', 'delete subnet')
         self.race('make port', 'make subnet6')
+
+    def test_only_one_of_two_ports_gets_a_virtual_ips_last_place(self):
+        subnet = self.project.subnet(allocation_pools=[{'start': '10.0.0.2', 'end': '10.0.0.99'}])
+        pairs = {'allowed_address_pairs': [{'ip_address': '10.0.0.200'}]}
+        for _ in range(15):
+            self.project.port(subnet, **pairs)
+        ports = [self.project.port(subnet) for _ in range(2)]
+        servers = self.project, Project(self.project.id, self.project.token, self.second.port)
+        requests = [functools.partial(api.update, 'port', port, **pairs) for api, port in zip(servers, ports)]
+        self.assertEqual([200, 400], sorted(statuses_of(requests)))
 
     def test_a_server_that_hangs_before_its_commit_loses_its_locks(self):
         port = self.project.port(self.project.subnet())

@@ -71,6 +71,7 @@ class RefusalTest(CloudTest):
             'reserved': {'mac_address': '0e:74:00:00:00:01'},
             'not unicast': {'allowed_address_pairs': [{'ip_address': '224.0.0.18'}]},
             'gateway address': {'fixed_ips': [{'ip_address': '10.0.0.1'}], 'binding:host_id': 'hv-0'},
+            'lists it as a pair': {'allowed_address_pairs': [{'ip_address': '10.0.0.1/32'}]},
         }.items():
             with self.refused(reason):
                 project.port(subnet, **fields)
@@ -78,6 +79,10 @@ class RefusalTest(CloudTest):
                 project.update('port', port, **fields)
         self.assertEqual([port['revision_number']], [
             each['revision_number'] for each in project.call('GET', 'ports?network_id=' + subnet['network_id'])])
+        bare = project.subnet(gateway_ip=None, allocation_pools=[{'start': '10.0.0.2', 'end': '10.0.0.9'}])
+        project.port(bare, allowed_address_pairs=[{'ip_address': '10.0.0.1'}])
+        with self.refused('lists it as a pair'):
+            project.update('subnet', bare, gateway_ip='10.0.0.1')
         with self.refused('on an external network'):
             project.port(self.stack.first_range)
         with self.refused('stateless'):

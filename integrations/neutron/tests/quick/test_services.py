@@ -27,6 +27,13 @@ class ServiceTest(CloudTest):
         assignment, = self.project.update('port', guest.port, dns_name='')['dns_assignment']
         until(lambda: guest.ip in output('nslookup', assignment['fqdn'], SERVICE_IP), "it has Neutron's own name")
 
+    def test_both_names_that_neutron_reports_resolve(self):
+        guest = Guest(self.project, self.project.subnet6(self.project.subnet(), cidr='fd00::/64'), 'hv-0')
+        self.assertEqual(2, len(guest.port['dns_assignment']))
+        for each in guest.port['dns_assignment']:
+            until(lambda: each['ip_address'] in guest.run('timeout', 5, 'busybox', 'nslookup', each['fqdn'], SERVICE_IP,
+                                                          check=False).stdout, f"{each['fqdn']} resolves")
+
     def test_a_subnet_has_a_name_server_though_neutron_keeps_no_names(self):
         subnets = self.project.subnet(), self.project.subnet(dns_nameservers=['0.0.0.0'])
         self.stack.driver_client()

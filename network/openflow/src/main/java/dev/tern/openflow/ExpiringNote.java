@@ -14,10 +14,10 @@ public final class ExpiringNote {
   private ExpiringNote() {}
 
   /** It matches every packet in its table. A long text is cut short. */
-  public static EncodedRule rule(int table, int idleSeconds, String text) {
+  public static EncodedRule rule(int table, int idleSeconds, long cookie, String text) {
     byte[] whole = text.getBytes(UTF_8);
     Action note = Action.Note.of(Arrays.copyOf(whole, Math.min(whole.length, MOST_BYTES)));
-    return Rule.of(table, 0, Match.ANY, note).encode().expiring(idleSeconds, 0);
+    return Rule.of(table, 0, Match.ANY, note).withCookie(cookie).encode().expiring(idleSeconds, 0);
   }
 
   /** The text, without its padding or any other control character. */

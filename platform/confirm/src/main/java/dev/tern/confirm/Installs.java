@@ -11,6 +11,7 @@ import dev.tern.confirm.log.MarkedTenants;
 import dev.tern.confirm.log.Succession;
 import dev.tern.confirm.log.UpLog;
 import dev.tern.confirm.report.Adoption;
+import dev.tern.confirm.report.SeatReport;
 import dev.tern.confirm.report.Stamp;
 import dev.tern.confirm.report.SwitchRules;
 import dev.tern.confirm.seats.Hearing;
@@ -271,9 +272,14 @@ public final class Installs {
     loop.execute(() -> answer.accept(seats.hearing()));
   }
 
-  /** See {@link SeatReports#checksOn}. */
+  /** The results of health checks. See {@link SeatReports#reportsOn}. */
   public void checksOn(IntCollection switches, Consumer<Int2ObjectMap<IntSet>> answer) {
-    loop.execute(() -> answer.accept(seats.checksOn(switches)));
+    loop.execute(() -> answer.accept(seats.reportsOn(switches, SeatReport::checks)));
+  }
+
+  /** The same for the types of datapaths. */
+  public void datapathsOf(IntCollection switches, Consumer<Int2ObjectMap<Integer>> answer) {
+    loop.execute(() -> answer.accept(seats.reportsOn(switches, SeatReport::datapath)));
   }
 
   /**

@@ -83,7 +83,8 @@ final class SeatKeeper {
     var report =
         taken == null || sighting == null
             ? null
-            : new SeatReport(cluster, control.serving(), taken, sighting.checks());
+            : new SeatReport(
+                cluster, control.serving(), taken, sighting.checks(), sighting.datapath());
     if (!Objects.equals(report, reported)) {
       reported = report;
       control.sector.seats(control.key, report);

@@ -49,6 +49,7 @@ public final class MapWatch {
   private @Nullable List<Entry> entries;
   private @Nullable String note;
   private IntSet checks = IntSet.of();
+  private int datapath;
   private int ticksWithoutAgent;
   private @Nullable Sighting reported;
   private boolean asked;
@@ -99,7 +100,7 @@ public final class MapWatch {
       case Reply.Flows flows when flows.xid() == RESULTS_XID -> {
         checks = IntOpenHashSet.toSet(flows.rules().stream().flatMapToInt(CheckResults::in));
         if (reported != null) {
-          report(new Sighting(reported.plugged(), reported.trouble(), checks));
+          report(new Sighting(reported.plugged(), reported.trouble(), checks, datapath));
         }
       }
       case Reply.Flows flows when flows.xid() == XID -> reading.addAll(flows.rules());
@@ -139,6 +140,7 @@ public final class MapWatch {
         entries.add(entry);
       } else if (rule.table() == InterfaceMap.PULSE) {
         note = ExpiringNote.text(rule);
+        datapath = (int) rule.cookie();
         ticksWithoutAgent = 0;
       } else if (InterfaceMap.uplinkIn(rule) != Seat.UNMARKED) {
         uplinks.add(InterfaceMap.uplinkIn(rule));
@@ -167,7 +169,7 @@ public final class MapWatch {
     }
     Set<Long> plugged = new HashSet<>();
     entries.forEach(entry -> plugged.add(entry.mark()));
-    report(new Sighting(plugged, trouble(entries), checks));
+    report(new Sighting(plugged, trouble(entries), checks, datapath));
   }
 
   private @Nullable String trouble(List<Entry> fitting) {

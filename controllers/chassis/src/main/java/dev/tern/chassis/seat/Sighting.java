@@ -10,5 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param plugged the marks of the interfaces that are plugged in; null while that is not known
  * @param trouble what the agent finds wrong with its hypervisor, or that there is no agent
  * @param checks its {@code CheckResults}
+ * @param datapath its {@code DatapathType}
  */
-public record Sighting(@Nullable Set<Long> plugged, @Nullable String trouble, IntSet checks) {}
+public record Sighting(
+    @Nullable Set<Long> plugged, @Nullable String trouble, IntSet checks, int datapath) {}

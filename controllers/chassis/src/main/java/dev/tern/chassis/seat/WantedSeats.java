@@ -1,6 +1,7 @@
 package dev.tern.chassis.seat;
 
 import dev.tern.chassis.table.RuleEdit;
+import dev.tern.universal.DatapathType;
 import dev.tern.universal.Seat;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -23,7 +24,7 @@ public final class WantedSeats {
   private @Nullable Set<Seat> confirmed;
 
   private boolean unconfirmed;
-  private Sighting sighting = new Sighting(null, null, IntSet.of());
+  private Sighting sighting = new Sighting(null, null, IntSet.of(), DatapathType.UNKNOWN);
   private @Nullable IntSet taken;
 
   /** Starts from the edits that fill the table as it is at the group. */

@@ -19,7 +19,7 @@ class WantedSeatsTest {
 
   @BeforeEach
   void plugAllIn() {
-    wanted.sighted(new Sighting(Set.of(1L, 2L, 3L), null, IntSet.of()));
+    wanted.sighted(new Sighting(Set.of(1L, 2L, 3L), null, IntSet.of(), 0));
   }
 
   @Test

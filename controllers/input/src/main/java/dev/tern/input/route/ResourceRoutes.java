@@ -57,6 +57,7 @@ public record ResourceRoutes(
         "GET " + Routes.item(Kind.SWITCH) + "/ports?" + filters(Kind.PORT), this::portsOn);
     routes.forOperators("GET " + Routes.item(Kind.SWITCH) + "/rules", this::rules);
     new AddressRoutes(configuration, workers).addTo(routes);
+    new DatapathRoutes(configuration, installs, workers).addTo(routes);
   }
 
   private static String filters(Kind kind) {

@@ -9,6 +9,7 @@ import dev.tern.node.Pause;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.ExpiringNote;
 import dev.tern.openflow.SwitchPort;
+import dev.tern.universal.DatapathType;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.InterfaceMap.Entry;
 import java.io.IOException;
@@ -212,7 +213,9 @@ public final class Binder implements Runnable {
     }
     rules.addAll(reading == null ? view.uplinks() : uplinksOf(reading));
     rules.addAll(entryRules.of(entries, held, view, reading));
-    rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, complaints.text()));
+    int type =
+        reading == null ? DatapathType.UNKNOWN : DatapathType.of(reading.bridge().datapathType());
+    rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, type, complaints.text()));
     if (!latch.tried() && view.hasAny(Latch.RULES)) {
       if (!rollback.witnessed() && !latch.foundOpen()) {
         LOG.warn("no agent saw {} stop, so its saved rules wait for a controller", ovs.bridge());

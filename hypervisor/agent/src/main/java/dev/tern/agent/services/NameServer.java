@@ -188,8 +188,8 @@ record NameServer(@Nullable Upstream upstream) {
     InetAddress address = addressIn(name);
     List<Host> hosts =
         address == null
-            ? names.called(plain(name), type == Type.AAAA || type == Type.ANY)
-            : names.at(address);
+            ? AddressNames.called(plain(name), type == Type.AAAA || type == Type.ANY, names)
+            : AddressNames.at(address, names);
     if (hosts.isEmpty()) {
       // The operator's resolvers may know private addresses, but not the tenant's.
       boolean own =

@@ -70,6 +70,21 @@ class NameServerTest implements NameServer.Names {
   }
 
   @Test
+  void aHostThatIsNamedAfterOneAddressIsAlsoNamedAfterTheOther() throws IOException {
+    hosts.add(new Host("host-10-0-1-5.shop.test", NETWORK, ofLiteral("fd00::a")));
+    hosts.add(new Host("db.shop.test", NETWORK, ofLiteral("fd00::b")));
+    assertThat(answers("Host-FD00--a.shop.test.", Type.AAAA))
+        .isEqualTo("NOERROR [fd00:0:0:0:0:0:0:a]");
+    assertThat(answers("host-fd00--a.shop.test.", Type.A)).isEqualTo("NOERROR []");
+    assertThat(answers("a." + "0.".repeat(29) + "d.f.ip6.arpa.", Type.PTR))
+        .isEqualTo("NOERROR [host-fd00--a.shop.test.]");
+    for (String label : List.of("host-fd00--b", "host-fd00--c", "host-fd00---a", "host--")) {
+      assertThat(answers(label + ".shop.test.", Type.AAAA)).isEqualTo("NXDOMAIN []");
+    }
+    assertThat(answers("host-fd00--a.example.com.", Type.TXT)).isEqualTo("NOERROR [upstream]");
+  }
+
+  @Test
   void whatATenantLacksIsNeverAskedUpstream() throws IOException {
     assertThat(answers("web.shop.test.", Type.AAAA)).isEqualTo("NOERROR []");
     assertThat(answers("gone.shop.test.", Type.A)).isEqualTo("NXDOMAIN []");

@@ -41,7 +41,8 @@ class UplinksTest {
   private static String reason(Uplinks uplinks, List<Interface> rows) {
     String text = requireNonNull(uplinks.tend(bridge(rows)));
     return requireNonNull(
-        AgentReport.reasonFor(ExpiringNote.text(ExpiringNote.rule(InterfaceMap.PULSE, 1, text))));
+        AgentReport.reasonFor(
+            ExpiringNote.text(ExpiringNote.rule(InterfaceMap.PULSE, 1, 0, text))));
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ public final class SeatReports {
       boolean driven,
       IntSet taken,
       long order,
-      @Nullable IntSet checks) {
+      @Nullable SeatReport said) {
     Word(Replica from, long cluster, boolean driven, IntSet taken, long order) {
       this(from, cluster, driven, taken, order, null);
     }
@@ -172,14 +173,14 @@ public final class SeatReports {
     return new Hearing(List.copyOf(started.values()), others);
   }
 
-  /** The results of health checks, for those of the switches that a replica reports on. */
-  public Int2ObjectMap<IntSet> checksOn(IntCollection switches) {
-    var found = new Int2ObjectOpenHashMap<IntSet>();
+  /** One part of the report that counts, for those of the switches that a replica reports on. */
+  public <T> Int2ObjectMap<T> reportsOn(IntCollection switches, Function<SeatReport, T> part) {
+    var found = new Int2ObjectOpenHashMap<T>();
     switches.forEach(
         (int switchKey) -> {
           Word word = wordOn(switchKey);
-          if (word != null && word.checks != null) {
-            found.put(switchKey, word.checks);
+          if (word != null && word.said != null) {
+            found.put(switchKey, part.apply(word.said));
           }
         });
     return found;
@@ -357,8 +358,7 @@ public final class SeatReports {
       if (frame.isReadable()) {
         SeatReport said = SeatReport.read(frame);
         words.put(
-            switchKey,
-            new Word(this, said.cluster(), said.driven(), said.taken(), ++order, said.checks()));
+            switchKey, new Word(this, said.cluster(), said.driven(), said.taken(), ++order, said));
       } else {
         words.remove(switchKey);
       }
