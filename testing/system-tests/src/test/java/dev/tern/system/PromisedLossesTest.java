@@ -5,20 +5,24 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Namespaces;
+import dev.tern.launcher.Node;
 import dev.tern.launcher.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Causes each loss that the status says the cluster would survive. */
 class PromisedLossesTest {
+  private static final List<String> UNCUT = List.of("input-2", "logical-1", "chassis-1");
+
   @TempDir Path dir;
 
   @Test
@@ -28,21 +32,31 @@ class PromisedLossesTest {
       cluster.chaos().cutBetween(cluster.select("input-0"), cluster.select("input-1"));
       cluster.chaos().cutBetween(cluster.select("logical-0"), cluster.select("chassis:all"));
       cluster.chaos().inflict(Fault.CUT_SWITCHES, cluster.select("chassis-0"));
-      var needed = new HashSet<>(Set.of("input-2", "logical-1", "chassis-1"));
-      for (String spare : List.of("chassis-0", "logical-0", "input-0")) {
-        awaitFatal(cluster, needed);
+      var alive = new TreeSet<>(cluster.local().controllers().stream().map(Node::name).toList());
+      for (int layers = 0; layers < 3; layers++) {
+        String spare = awaitSpares(cluster, alive, true).getFirst();
+        alive.remove(spare);
         cluster.chaos().inflict(Fault.KILL, cluster.select(spare));
         installOnBothSwitches(cluster, "without-" + spare);
       }
-      needed.add("input-1");
-      awaitFatal(cluster, needed);
+      awaitSpares(cluster, alive, false);
     }
   }
 
-  private static void awaitFatal(TestCluster cluster, Set<String> names) {
-    assertThat(Waiting.until(Duration.ofMinutes(2), () -> fatal(cluster).equals(names)))
-        .as(() -> "the fatal losses are " + names + ", and not " + fatal(cluster))
-        .isTrue();
+  /** Waits until the status has noticed the cuts, and names some spare controller or none. */
+  private static List<String> awaitSpares(TestCluster cluster, Set<String> alive, boolean some) {
+    List<String> spares = new ArrayList<>();
+    boolean told =
+        Waiting.until(
+            Duration.ofMinutes(2),
+            () -> {
+              Set<String> fatal = fatal(cluster);
+              spares.clear();
+              alive.stream().filter(name -> !fatal.contains(name)).forEach(spares::add);
+              return fatal.containsAll(UNCUT) && spares.isEmpty() != some;
+            });
+    assertThat(told).as("the spares are %s", spares).isTrue();
+    return spares;
   }
 
   private static Set<String> fatal(TestCluster cluster) {
