@@ -31,6 +31,7 @@ import dev.tern.config.state.SwitchMoves;
 import dev.tern.config.state.Tombstones;
 import dev.tern.config.store.Clearance;
 import dev.tern.config.store.Draft;
+import dev.tern.config.store.NameRoom;
 import dev.tern.config.store.Notes;
 import dev.tern.config.store.Store;
 import dev.tern.config.table.SmallMap;
@@ -200,6 +201,9 @@ public final class Transaction {
       }
       tab.write(rewrites.bySwitch());
       Notes.check(drafts.all(), store, levels.current());
+      if (levels.current() >= FeatureLevel.SOUND) {
+        NameRoom.check(drafts.all(), store);
+      }
       writing = true;
       Notes.save(drafts.all(), store);
       return taken;

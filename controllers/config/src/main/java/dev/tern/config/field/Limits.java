@@ -33,6 +33,9 @@ public final class Limits {
   /** The same at level 6. */
   public static final int OLDER_NOTES_PER_TENANT = 32_000_000;
 
+  /** In UTF-8, and each with the tenant's own. Names in ASCII always fit. From level 8 on. */
+  public static final int NAME_BYTES_PER_TENANT = 50_000_000;
+
   public static final int MORE_PER_LABEL = 64;
 
   public static final int GROUPS_PER_PORT = 16;

@@ -12,6 +12,7 @@ import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
+import io.netty.buffer.ByteBufUtil;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -55,6 +56,7 @@ public final class Holdings extends Holder {
   private TaggedIndex @Nullable [] parts;
 
   private RuleEstimate estimate;
+  private long nameBytes;
 
   /**
    * Who refers to each of its resources. Most tenants never ask, so it is made on first use, or
@@ -78,6 +80,7 @@ public final class Holdings extends Holder {
       index = other.index;
       parts = other.parts;
       estimate = other.estimate;
+      nameBytes = other.nameBytes;
       references = other.references;
       ranges = other.ranges;
     }
@@ -135,6 +138,10 @@ public final class Holdings extends Holder {
       }
     }
     return null;
+  }
+
+  long nameBytes() {
+    return nameBytes;
   }
 
   int count(Kind kind) {
@@ -276,6 +283,7 @@ public final class Holdings extends Holder {
     set(tag(kind, records.key(row)), row, present);
     counts[Store.index(kind)] += present ? 1 : -1;
     estimate.count(resource, present ? 1 : -1);
+    nameBytes += (present ? 1L : -1L) * ByteBufUtil.utf8Bytes(resource.name());
     if (resource instanceof Subnet subnet) {
       place(subnet, present);
     }
