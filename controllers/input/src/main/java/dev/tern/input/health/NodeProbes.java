@@ -35,8 +35,14 @@ import tools.jackson.databind.node.ObjectNode;
 public final class NodeProbes implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
-  /** A process's first TLS handshakes run on cold code, and one that is cut short starts over. */
+  /** A process's first TLS handshakes run on cold code. */
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
+
+  /**
+   * A request outlasts its caller's patience. One that is cut short loses its connection, and a new
+   * one to a distant node would then never be made in time.
+   */
+  private static final Duration REQUEST = Duration.ofSeconds(5);
 
   private final ClusterFile cluster;
   private final Supplier<Stream<Resource>> switches;
@@ -73,12 +79,13 @@ public final class NodeProbes implements AutoCloseable {
   }
 
   private CompletableFuture<Optional<JsonNode>> probe(Member member, Duration patience) {
-    HttpRequest request = HttpRequest.newBuilder(address(member)).timeout(patience).build();
+    HttpRequest request = HttpRequest.newBuilder(address(member)).timeout(REQUEST).build();
     return http.thenCompose(
             client ->
                 client
                     .sendAsync(request, BodyHandlers.ofByteArray())
-                    .orTimeout(patience.toMillis() * 2, TimeUnit.MILLISECONDS))
+                    .copy()
+                    .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS))
         .thenApply(
             response ->
                 Optional.of(withWarning(member, response))
