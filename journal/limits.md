@@ -59,7 +59,7 @@ So the room that is offered now halves while a backlog stands, down to 1/32 of t
 
 A test that purged the cache in a flood ended `ovs-vswitchd`. Its log was not kept. Upstream has since fixed a race there, which a bare switch with no filter logs too.
 
-**Cost.** The agent wakes ten times a second on a kernel datapath. A burst from one sender loses packets at half a queue where it did at a whole one: by the filter's count, after about 2,500 small misses with a queue of 8 MB.
+**Cost.** The agent wakes ten times a second on a kernel datapath. A burst from one sender loses packets at [a third of a queue](bugs/outside-flood-shares-one-allowance.md) where it did at a whole one: by the filter's count, after about 1,700 small misses with a queue of 8 MB.
 While the agent is stopped, the room is not given back for up to that 1 s. Rates on real hardware were not measured.
 
-**What stays.** All that comes through one uplink is one sender. Networks whose keys agree in their low 11 bits are one too. A flood still takes CPU from the switch, and room in its cache.
+**What stays.** A flood still takes CPU from the switch, and room in its cache.

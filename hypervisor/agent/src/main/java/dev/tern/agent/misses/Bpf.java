@@ -12,6 +12,7 @@ final class Bpf {
   static final int SUBTRACT = 0x17;
   static final int MULTIPLY = 0x27;
   static final int AND = 0x57;
+  static final int SHIFT_RIGHT = 0x77;
   static final int MOVE = 0xb7;
 
   static final int ALWAYS = 0x05;
@@ -37,8 +38,8 @@ final class Bpf {
     emit(operation | BY_REGISTER, to, from, 0, 0);
   }
 
-  void fromBigEndian16(int register) {
-    emit(0xdc, register, 0, 0, Short.SIZE);
+  void fromBigEndian32(int register) {
+    emit(0xdc, register, 0, 0, Integer.SIZE);
   }
 
   void load(int size, int to, int base, int offset) {

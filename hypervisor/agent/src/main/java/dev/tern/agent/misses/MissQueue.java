@@ -83,8 +83,8 @@ final class MissQueue {
    * While the switch is behind, a sender that got its share anew would take half of the rest again
    * and again. So the accounts fall only by the part of the queue that has been served.
    *
-   * <p>A burst may take half the queue, but a flood that kept so much would delay every miss behind
-   * it. So the window halves while a backlog stands, and doubles once that is gone.
+   * <p>A burst may take up to half the queue, but a flood that kept so much would delay every miss
+   * behind it. So the window halves while a backlog stands, and doubles once that is gone.
    */
   void holds(long bytes) {
     long taken = ceiling - shared.get(JAVA_LONG, FairFilter.ROOM);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.agent.answer.KnownPart.Pass;
 import dev.tern.agent.answer.KnownPart.Rights;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.PacketIn;
 import dev.tern.universal.Association;
@@ -36,6 +38,26 @@ class AssociationTrackerTest {
         .filteredOn(packet -> allowances.admits(packet, Question.ASSOCIATION, 0))
         .hasSize(10_000);
     assertThat(allowances.admits(answer(1, 9, PEER), Question.ASSOCIATION, 0)).isTrue();
+  }
+
+  @Test
+  void aFloodFromEverNewStrangersCostsOtherPortsNothing() {
+    assertThat(admitsAStrangerAfterAFloodAtPortOne(2)).isTrue();
+  }
+
+  @Test
+  @KnownBug("forged-flood-holds-up-its-targets-strangers")
+  void anHonestStrangerReachesAFloodedPort() {
+    boolean admitted = admitsAStrangerAfterAFloodAtPortOne(1);
+    KnownBugs.demand(() -> assertThat(admitted).isTrue());
+  }
+
+  private boolean admitsAStrangerAfterAFloodAtPortOne(int zone) {
+    Match stranger = Match.ANY.with(Association.INBOUND, 1).with(Association.STRANGER, 1);
+    for (int from = 3; from < 20_003; from++) {
+      var _ = allowances.admits(packet(1, from, 1, 22, stranger), Question.ASSOCIATION, 0);
+    }
+    return allowances.admits(packet(zone, 2, 1, 22, stranger), Question.ASSOCIATION, 0);
   }
 
   @Test

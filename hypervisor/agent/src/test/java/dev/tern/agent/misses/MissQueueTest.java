@@ -13,6 +13,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,9 @@ class MissQueueTest {
   private final Arena arena = Arena.ofConfined();
   private final MemorySegment ends = arena.allocate(JAVA_INT, 2);
   private MissQueue queue;
+
+  /** The end of the MAC to which misses go. An outside MAC ends in its address. */
+  private int destination = 0xcb00_7100;
 
   @BeforeEach
   void filter() throws Throwable {
@@ -49,10 +53,10 @@ class MissQueueTest {
   }
 
   @Test
-  void eachFloodGetsHalfOfWhatIsLeftAndMoreOnlyAsTheQueueIsServed() throws Throwable {
+  void eachFloodGetsAThirdOfWhatIsLeftAndMoreOnlyAsTheQueueIsServed() throws Throwable {
     int first = admitted(fromInterface(7));
     assertThat(first).isBetween(8, 1_999);
-    assertThat(admitted(fromInterface(8))).isBetween(first / 2 - 2, first / 2 + 2);
+    assertThat(admitted(fromInterface(8))).isBetween(first * 2 / 3 - 2, first * 2 / 3 + 2);
     assertThat(admitted(fromNetwork(7))).isPositive();
     assertThat(admitted(fromNetwork(7))).isZero();
     assertThat(admitted(fromNetwork(8))).isPositive();
@@ -61,6 +65,33 @@ class MissQueueTest {
     assertThat(admitted(fromInterface(7))).isZero();
     queue.holds(0);
     assertThat(admitted(fromInterface(7))).isEqualTo(first);
+  }
+
+  @Test
+  void aFloodToOneOutsideAddressLeavesRoomForTheUplinksOthers() throws Throwable {
+    int flood = admitted(fromInterface(7));
+    assertThat(admitted(fromInterface(7))).isZero();
+    destination++;
+    assertThat(admitted(fromInterface(7))).isBetween(flood / 3 - 2, flood / 3 + 2).isPositive();
+  }
+
+  @Test
+  void networksWhoseKeysEndAlikeDoNotShutEachOtherOut() throws Throwable {
+    admitted(fromNetwork(7));
+    assertThat(admitted(fromNetwork(7))).isZero();
+    assertThat(admitted(fromNetwork(7 + 2048))).isPositive();
+  }
+
+  @Test
+  void aSenderGetsNoMoreThanHalfHoweverManyMacsItFloods() throws Throwable {
+    int third = admitted(fromInterface(7));
+    int all = third;
+    for (int i = 0; i < 50; i++) {
+      destination++;
+      all += admitted(fromInterface(7));
+    }
+    assertThat(all).isLessThanOrEqualTo(third * 3 / 2 + 2);
+    assertThat(admitted(fromInterface(8))).isGreaterThanOrEqualTo(third / 2 - 2);
   }
 
   @Test
@@ -99,7 +130,7 @@ class MissQueueTest {
   }
 
   private MemorySegment fromInterface(int number) {
-    return miss(3 << 16 | 8, number, 0, 0);
+    return miss(3 << 16 | 8, number);
   }
 
   private MemorySegment fromNetwork(int key) {
@@ -108,8 +139,10 @@ class MissQueueTest {
 
   /** The headers, the start of the key, and the id of a recirculation come first. */
   private MemorySegment miss(int... key) {
-    IntStream start = IntStream.of(0, 0, 0, 0, 1, 0, 2 << 16, 20 << 16 | 8, 5);
-    return arena.allocateFrom(JAVA_INT, IntStream.concat(start, IntStream.of(key)).toArray());
+    int[] start = {0, 0, 0, 0, 1, 0, 2 << 16, 20 << 16 | 8, 5};
+    int[] markAndMacs = {15 << 16 | 8, 0, 4 << 16 | 16, 0, 0, Integer.reverseBytes(destination)};
+    return arena.allocateFrom(
+        JAVA_INT, Stream.of(start, key, markAndMacs).flatMapToInt(IntStream::of).toArray());
   }
 
   private int end(int which) {
