@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** That datapath does not finish checksums that a guest leaves to its NIC.
 
-**Fix.** None was tried.
+**Fix.** None was built. A `tc` action on the tap could finish the checksums, but the switch's packet socket gets each frame before any filter runs.
+The guest would also go on sending segments of 64 KiB, which this datapath drops.
 
-**Test.** None.
+**Test.** `SwitchCachesTest.aGuestThatOffloadsItsChecksumsIsHeard`, which is expected to fail.

@@ -107,8 +107,10 @@ class Rack:
         agents = [each for host in self._hypervisors.values() for each in host.answerers()]
         if wait_for(lambda: threads.all_asleep(watched, agents), 0.5):
             return
-        # Under a flood they rest only by luck.
-        if not self._floods and not wait_for(lambda: threads.all_asleep(watched), 120):
+        if self._floods:  # They rest only by luck then, so later packets must overtake.
+            for _ in range(witness.HOPS):
+                self._cross()
+        elif not wait_for(lambda: threads.all_asleep(watched), 120):
             raise RuntimeError("the switches never came to rest")
 
     def _waiting(self, seconds):
@@ -125,7 +127,10 @@ class Rack:
             self.settle()
             if arrived():
                 return
-            witness.cross([host for host in self._hypervisors.values() if host.daemons])
+            self._cross()
+
+    def _cross(self) -> None:
+        witness.cross([host for host in self._hypervisors.values() if host.daemons])
 
     # Taps, whose frames the test writes and reads
 

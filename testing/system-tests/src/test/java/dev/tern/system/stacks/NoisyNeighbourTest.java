@@ -186,6 +186,14 @@ class NoisyNeighbourTest {
     assertThat(passesBehind(20_000, bully, target.port().ip())).isTrue();
   }
 
+  /** So an uplink serves its other addresses. */
+  @Test
+  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  void onTheKernelAFloodToOneMacStopsNoNewFlowOfItsInterfaceToAnother() {
+    assertQuietTenantWorks();
+    assertThat(passesBehind(20_000, client, client.port().gateway())).isTrue();
+  }
+
   /** The switch is paused meanwhile, so the flood outruns it on any machine. */
   private boolean passesBehind(int misses, Vm from, String to) {
     String text = "behind-" + misses;
@@ -312,10 +320,14 @@ class NoisyNeighbourTest {
     assertQuietTenantWorks();
   }
 
-  /** Open vSwitch 3.1 can die if the kernel's cache is purged during a flood. */
+  /**
+   * Open vSwitch 3.1 can die if it purges the kernel's cache in a flood, so another program does.
+   */
   private void assertQuietTenantWorksWithNothingCached() {
     for (int i = 0; i < 5; i++) {
-      if (!Rack.KERNEL) {
+      if (Rack.KERNEL) {
+        Rack.SWITCHES.forEach(name -> site.shell(name, "ovs-dpctl del-flows " + Rack.DATAPATH));
+      } else {
         site.forgetCachedVerdicts();
       }
       assertQuietTenantCalls(81 + i);

@@ -287,6 +287,19 @@ class SwitchCachesTest {
     assertThat(again.connect("tcp", 700, far, 2050).backwards().carries(100)).isTrue();
   }
 
+  /** A veth then leaves its checksums undone, as a virtio NIC does by default. */
+  @Test
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug("virtio-gets-no-tcp-in-user-space")
+  void aGuestThatOffloadsItsChecksumsIsHeard() {
+    Vm far = site.vm("blue", "far", "10.0.1.4", "hv-1", ALL_IN);
+    Connection open = client.connect("tcp", far, 22);
+    assertThat(open.forwards().carries(100)).isTrue();
+    client.run("ethtool -K eth0 tx on");
+    var arriving = Connection.leaking(List.of(open.forwards()));
+    KnownBugs.demand(() -> assertThat(arriving).hasSize(1));
+  }
+
   /** A ping must fall into a gap of a few milliseconds, so it goes on until one has. */
   @Test
   @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
