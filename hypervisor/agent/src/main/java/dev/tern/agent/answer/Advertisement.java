@@ -18,6 +18,10 @@ record Advertisement(long mac, Lease6 lease, int mtu) {
   /** So that known neighbours outlast the agent too. The rules make up for a stale MAC. */
   private static final int REACHABLE_MILLIS = 1_200_000;
 
+  /** No host may have it (RFC 5453). */
+  private static final long RESERVED_ID = 0x0200_5eff_fe00_0000L;
+
+  private static final int ECHO_REQUEST = 128;
   private static final int USE_DHCP = 0x80;
   private static final int ON_LINK = 0x80;
   private static final int USE_SLAAC = 0x40;
@@ -54,6 +58,15 @@ record Advertisement(long mac, Lease6 lease, int mtu) {
         && prefix().equals(new Prefix(ip.high(), true))
         && ip.low() >>> Integer.SIZE != 0
         && !ip.equals(lease.ip());
+  }
+
+  /**
+   * To answer it, the guest must look for a neighbour that does not exist. That solicitation shows
+   * which of its addresses it prefers.
+   */
+  byte[] pingFromNobody() {
+    var nobody = new Packet6.End(Headers.GATEWAY_MAC, new Bits(lease.ip().high(), RESERVED_ID));
+    return Discovery.frame(nobody, Discovery.ALL_NODES, Discovery.begin(ECHO_REQUEST).writeInt(0));
   }
 
   /** It also ends those former prefixes. */

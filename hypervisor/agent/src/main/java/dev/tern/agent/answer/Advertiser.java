@@ -39,12 +39,14 @@ final class Advertiser {
   private static final int MOST_FORMER = 4;
 
   /**
-   * A guest that draws an address keeps it if the agent is away just then, and prefers it. So if it
-   * also leases its port's address, it is told to prefer none that SLAAC has made.
+   * A guest that draws an address keeps it if the agent is away just then, and prefers it. If it is
+   * seen to use one, and also leases its port's address, it is told to prefer none that SLAAC has
+   * made. That may deprecate its port's address too, so a suspicion is not enough.
    */
   enum Habit {
     DRAWS,
-    LEASES
+    LEASES,
+    USES_DRAWN
   }
 
   private record Link(long network, Lease6 lease) {}
@@ -116,7 +118,9 @@ final class Advertiser {
     if (!watch.current()) {
       told.computeIfAbsent(GuestId.of(asked), _ -> new Told(said, now)).change(said, now);
     }
-    noteHabit(asked, Habit.LEASES, false); // It may have booted another system.
+    // It may have booted another system.
+    noteHabit(asked, Habit.LEASES, false);
+    noteHabit(asked, Habit.USES_DRAWN, false);
   }
 
   /** The rules have used the mark's register for a solicitation's target. */
@@ -135,7 +139,15 @@ final class Advertiser {
     Set<String> words = new HashSet<>(habits.of(guest));
     if (has ? words.add(habit.name()) : words.remove(habit.name())) {
       habits.put(guest, words);
+      Told last = told.get(guest);
+      if (last != null && has && has(guest, Habit.USES_DRAWN)) {
+        last.dueAt -= PERIOD_MILLIS;
+      }
     }
+  }
+
+  private boolean has(GuestId guest, Habit habit) {
+    return habits.of(guest).contains(habit.name());
   }
 
   private void mtusAre(List<EncodedRule> rules, long now) {
@@ -223,10 +235,11 @@ final class Advertiser {
           .limit(MOST_FORMER - what.former.size())
           .forEach(what.former::add);
     }
-    out.send(
-        guest.way(),
-        what.latest.frame(
-            Discovery.ALL_NODES, what.former, habits.of(guest).size() < Habit.values().length));
+    boolean misled = has(guest, Habit.LEASES) && has(guest, Habit.USES_DRAWN);
+    out.send(guest.way(), what.latest.frame(Discovery.ALL_NODES, what.former, !misled));
+    if (!misled && has(guest, Habit.LEASES) && has(guest, Habit.DRAWS)) {
+      out.send(guest.way(), what.latest.pingFromNobody());
+    }
     if (what.repeats > 0) {
       what.repeats--;
       what.dueAt = now + REPEAT_MILLIS;

@@ -23,7 +23,16 @@ final class Solicitations {
           if (answer != null) {
             noteHabits(packet, advertiser);
           }
+          if (isFromADrawnAddress(packet)) {
+            advertiser.noteHabit(packet, Advertiser.Habit.USES_DRAWN, true);
+          }
         });
+  }
+
+  private static boolean isFromADrawnAddress(PacketIn asked) {
+    Packet6.End from = Packet6.in(asked.frame()).from();
+    return asked.note().length > 1
+        && new Advertisement(from.mac(), Lease6.decode(asked.note()), 0).misledTo(from.ip());
   }
 
   private static void noteHabits(PacketIn answered, Advertiser advertiser) {

@@ -76,7 +76,7 @@ class AdvertiserTest {
   }
 
   @Test
-  void aGuestThatDrawsAddressesAndHoldsALeaseIsToldToPreferThat() throws Exception {
+  void aGuestWithALeaseIsToldToPreferThatOnlyOnceItSendsFromADrawnAddress() throws Exception {
     linksAre(link(1, lease(OLD, true)));
     var guest = new Packet6.End(MAC, Discovery.UNSPECIFIED);
     ByteBuf probe =
@@ -93,9 +93,18 @@ class AdvertiserTest {
     sentWithin(1);
     register();
     linksAre(link(1, lease(OLD, true)));
+    byte[] ping = new Advertisement(MAC, lease(OLD, true), 1450).pingFromNobody();
+    assertThat(sentWithin(1))
+        .satisfiesExactly(
+            first -> assertThat(first).endsWith(frame(OLD, true, 1450)),
+            second -> assertThat(second).endsWith(ByteBufUtil.hexDump(ping)));
+    ByteBuf search =
+        Packet6.writeAddress(Discovery.begin(Discovery.SOLICITATION).writeInt(0), new Bits(OLD, 9));
+    guestSends(
+        Discovery.frame(new Packet6.End(MAC, new Bits(OLD, -6)), Discovery.ALL_NODES, search));
     byte[] without =
         new Advertisement(MAC, lease(OLD, true), 1450).frame(Discovery.ALL_NODES, List.of(), false);
-    assertThat(sentWithin(60).getLast())
+    assertThat(sentWithin(1).getLast())
         .endsWith(ByteBufUtil.hexDump(without))
         .doesNotEndWith(frame(OLD, true, 1450));
   }
