@@ -12,6 +12,7 @@ import java.util.List;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Header;
 import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Record;
 import org.xbill.DNS.Section;
 
@@ -33,7 +34,11 @@ final class Resolvers implements NameServer.Upstream {
   @Override
   public byte[] send(Message query, boolean whole) throws IOException {
     int first = lastToAnswer;
+    byte[] failure = null;
     for (int attempt = 0; ; attempt++) {
+      if (failure != null && attempt >= addresses.size()) {
+        return failure;
+      }
       int turn = (first + attempt) % addresses.size();
       try {
         byte[] answer = byDatagram(addresses.get(turn), query);
@@ -41,10 +46,14 @@ final class Resolvers implements NameServer.Upstream {
             && (new Header(answer).getFlag(Flags.TC) || answer.length > NameServer.MOST_BYTES)) {
           answer = byStream(addresses.get(turn), query);
         }
-        lastToAnswer = turn;
-        return answer;
+        int code = new Header(answer).getRcode();
+        if (code != Rcode.SERVFAIL && code != Rcode.REFUSED) {
+          lastToAnswer = turn;
+          return answer;
+        }
+        failure = answer;
       } catch (IOException e) {
-        if (attempt + 1 == TRIES * addresses.size()) {
+        if (failure == null && attempt + 1 == TRIES * addresses.size()) {
           throw e;
         }
       }
