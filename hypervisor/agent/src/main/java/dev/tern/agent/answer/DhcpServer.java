@@ -1,10 +1,11 @@
 package dev.tern.agent.answer;
 
+import dev.tern.node.Sha256;
 import dev.tern.universal.Lease;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.util.NetUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +31,14 @@ final class DhcpServer {
    * retry, which may be 22 s after this.
    */
   private static final int REBIND_SECONDS = 17;
+
+  /** For a client that no stall must bring to both timers at once. */
+  private static final int LATE_REBIND_SECONDS = LEASE_SECONDS * 7 / 8;
+
+  /** How the DUID in a client's id starts if systemd made it: by enterprise, and which. */
+  private static final long SYSTEMDS_DUID = 0x0002_0000_ab11L;
+
+  private static final int DUID_AT = 5;
 
   private static final int UDP = 17;
   private static final int UDP_BYTES = 8;
@@ -78,14 +87,14 @@ final class DhcpServer {
   private DhcpServer() {}
 
   static void register(Desk desk, GuestNotes notes) {
-    GuestNotes gateways = notes.keptBy(desk);
+    GuestNotes given = notes.keptBy(desk);
     desk.answers(
         Question.DHCP,
         (packet, _) -> {
           Lease lease = Lease.decode(packet.note());
           GuestId guest = GuestId.of(packet);
-          Set<String> gateway = Set.of(NetUtil.intToIpAddress(lease.gateway()));
-          boolean moved = !gateway.containsAll(gateways.of(guest));
+          Set<String> routes = routesIn(lease);
+          boolean moved = !routes.containsAll(given.of(guest));
           desk.out.reply(
               packet,
               answer(
@@ -93,18 +102,47 @@ final class DhcpServer {
                   lease,
                   (int) packet.get(Question.MTU),
                   moved,
-                  () -> gateways.put(guest, gateway)));
+                  () -> given.put(guest, routes)));
+          if (!moved && rebindsLate(packet.frame(), lease)) {
+            desk.out.reply(packet, gatewaysMac(packet.frame(), lease));
+          }
         });
+  }
+
+  /** The gateway counts even with no router, since renewals go there. */
+  private static Set<String> routesIn(Lease lease) {
+    ByteBuf routes = Unpooled.buffer().writeInt(lease.gateway()).writeBoolean(lease.routed());
+    lease.routes().forEach(route -> write(routes, route));
+    return Set.of(Long.toHexString(Sha256.mark(ByteBufUtil.hexDump(routes))));
+  }
+
+  /** Whether systemd-networkd has sent this, and its renewals reach the server as they are. */
+  private static boolean rebindsLate(byte[] bytes, Lease lease) {
+    ByteBuf frame = Unpooled.wrappedBuffer(bytes);
+    int start = Headers.payload(frame) + UDP_BYTES + COOKIE + 4;
+    ByteBuf id = options(frame.slice().skipBytes(start)).get(CLIENT_ID);
+    return lease.routed()
+        && Headers.mac(frame, 0) == Headers.GATEWAY_MAC
+        && frame.getInt(Headers.IP_DESTINATION) == lease.gateway()
+        && id != null
+        && id.isReadable(DUID_AT + 6)
+        && Headers.mac(id, DUID_AT) == SYSTEMDS_DUID;
+  }
+
+  /** The guest trusts it until its next renewal, which thus arrives even if the subnet moves. */
+  private static byte[] gatewaysMac(byte[] request, Lease lease) {
+    long client = Headers.mac(Unpooled.wrappedBuffer(request), Headers.SOURCE_MAC);
+    return Headers.arp(client, 2, Headers.GATEWAY_MAC, lease.gateway(), client, lease.ip());
   }
 
   /**
    * The frame to send back, if any. A request that is cut short may throw.
    *
-   * @param hasFormerGateway if so, the guest's lease is not renewed, since dhclient takes a new
-   *     gateway only with a new lease
+   * @param hasFormerRoutes if so, the guest's lease is not renewed, since dhclient takes new routes
+   *     only with a new lease
    */
   static byte @Nullable [] answer(
-      byte[] bytes, Lease lease, int mtu, boolean hasFormerGateway, Runnable granted) {
+      byte[] bytes, Lease lease, int mtu, boolean hasFormerRoutes, Runnable granted) {
     ByteBuf frame = Unpooled.wrappedBuffer(bytes);
     int start = Headers.payload(frame) + UDP_BYTES;
     ByteBuf request = frame.slice(start, bytes.length - start);
@@ -118,7 +156,7 @@ final class DhcpServer {
     int asked = options.getOrDefault(TYPE, Unpooled.EMPTY_BUFFER).getByte(0);
     int has = request.getInt(CLIENT_IP);
     boolean current =
-        address(options, REQUESTED_IP, has) == lease.ip() && (has == 0 || !hasFormerGateway);
+        address(options, REQUESTED_IP, has) == lease.ip() && (has == 0 || !hasFormerRoutes);
     int type =
         switch (asked) {
           case DISCOVER -> OFFER;
@@ -151,7 +189,8 @@ final class DhcpServer {
     if (leases) {
       option(reply, LEASE_TIME, 4).writeInt(LEASE_SECONDS);
       option(reply, RENEW_TIME, 4).writeInt(RENEW_SECONDS);
-      option(reply, REBIND_TIME, 4).writeInt(REBIND_SECONDS);
+      option(reply, REBIND_TIME, 4)
+          .writeInt(rebindsLate(bytes, lease) ? LATE_REBIND_SECONDS : REBIND_SECONDS);
     }
     if (type != NAK) {
       describe(reply, lease, mtu);

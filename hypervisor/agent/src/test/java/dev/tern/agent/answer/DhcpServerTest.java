@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.services.Mutations;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.PacketIn;
 import dev.tern.universal.Lease;
@@ -32,6 +34,9 @@ class DhcpServerTest {
   /** It broadcasts only at its first retry after the rebinding time. */
   private static final int LONGEST_RETRY_OF_DHCLIENT = 22;
 
+  /** Its default client id. */
+  private static final String NETWORKD = "3d13ff0102030400020000ab110102030405060708";
+
   private static final int RENEWAL = 58;
   private static final int REBINDING = 59;
 
@@ -46,6 +51,28 @@ class DhcpServerTest {
   @Test
   void aGuestThatStallsForFiveSecondsStillRenewsBeforeItRebinds() {
     assertThat(offered(REBINDING) - offered(RENEWAL) - FUZZ_OF_NETWORKD).isGreaterThanOrEqualTo(5);
+  }
+
+  @Test
+  void networkdOutlastsAStallOfMinutesOnceItHasRenewed() {
+    assertThat(offered(REBINDING, renewal(Headers.GATEWAY_MAC, NETWORKD), true)).isEqualTo(525);
+    assertThat(offered(REBINDING, renewal(Headers.GATEWAY_MAC, ""), true))
+        .as("another client")
+        .isEqualTo(offered(REBINDING));
+  }
+
+  /** Nobody answers for the gateway there, so it can only rebind. */
+  @Test
+  @KnownBug("networkd-stops-renewing")
+  void networkdOutlastsAStallOfAMinuteInASubnetWithNoRouter() {
+    byte[] request = renewal(Headers.BROADCAST, NETWORKD);
+    int apart = offered(REBINDING, request, false) - offered(RENEWAL, request, false);
+    KnownBugs.demand(() -> assertThat(apart).isGreaterThan(60));
+  }
+
+  private static byte[] renewal(long toMac, String id) {
+    ByteBuf frame = Unpooled.wrappedBuffer(request(2, "350103" + id + "ff"));
+    return Headers.writeMac(frame.setInt(Headers.IP_DESTINATION, 1).clear(), toMac).array();
   }
 
   @Test
@@ -98,11 +125,27 @@ class DhcpServerTest {
         .containsExactly("05", "06", "06", "05", "05");
   }
 
+  @Test
+  void soMustOneThatGetsARouterOrARoute(@TempDir Path folder) throws IOException {
+    Path notes = folder.resolve("routes");
+    var routes = List.of(new Lease.Route(7, 32, 0));
+    assertThat(typeOfAnswer(notes, 1, 2)).isEqualTo("05");
+    for (var each : List.of(List.<Lease.Route>of(), routes)) {
+      var lease = new Lease(2, 24, 1, true, List.of(), each, "", "");
+      assertThat(typeOfAnswer(notes, lease, 2)).isEqualTo("06");
+      assertThat(typeOfAnswer(notes, lease, 0)).isEqualTo("05");
+      assertThat(typeOfAnswer(notes, lease, 2)).isEqualTo("05");
+    }
+  }
+
   private static String typeOfAnswer(Path notes, int gateway, int has) throws IOException {
+    return typeOfAnswer(notes, new Lease(2, 24, gateway, false, List.of(), List.of(), "", ""), has);
+  }
+
+  private static String typeOfAnswer(Path notes, Lease lease, int has) throws IOException {
     ByteBuf out = Unpooled.buffer();
     var desk = new Desk(out);
     DhcpServer.register(desk, new GuestNotes(new Bequest(notes)));
-    var lease = new Lease(2, 24, gateway, true, List.of(), List.of(), "", "");
     Match fields = Match.ANY.with(Question.CODE, Question.DHCP.code()).with(Question.MTU, 1450);
     desk.handle(new PacketIn(0, request(has, "350103320400000002ff"), fields, lease.encode()), 0);
     desk.tick(0);
@@ -124,8 +167,12 @@ class DhcpServerTest {
   }
 
   private static int offered(int option) {
-    var lease = new Lease(2, 24, 1, true, List.of(), List.of(), "web", "shop.internal");
-    ByteBuf offer = Unpooled.wrappedBuffer(answer(discover(), lease, 1450));
+    return offered(option, discover(), true);
+  }
+
+  private static int offered(int option, byte[] request, boolean routed) {
+    var lease = new Lease(2, 24, 1, routed, List.of(), List.of(), "web", "shop.internal");
+    ByteBuf offer = Unpooled.wrappedBuffer(answer(request, lease, 1450));
 
     Map<Integer, ByteBuf> options = new HashMap<>();
     for (offer.readerIndex(OPTIONS); offer.getByte(offer.readerIndex()) != -1; ) {
