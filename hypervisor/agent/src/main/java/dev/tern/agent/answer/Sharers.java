@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * heard. The latest claim wins at every agent, in whatever order they come. Each second the owner's
  * agent sends a <em>check</em> to the port's slot, and the agent that finds the port there sends
  * the claim to all slots. So a claim follows a migration, reaches ports that join, and ends with
- * its port. A port stands by only while it hears one.
+ * its port. A port stands by only while it hears one. If it hears none, its agent sends the check
+ * to all slots, since the port may have left an agent that no longer can.
  *
  * <p>A repeated claim may be stale, and an announcement may have been missed, as in a partition, a
  * restart or a move. Then {@link Inquiries} ask the guests, and each claim says what its own has
@@ -66,6 +67,10 @@ final class Sharers {
           match.value(MatchField.ETH_DST));
     }
 
+    long allSlots() {
+      return Question.SHARED_MACS | (slot & 0xffff_ffffL);
+    }
+
     Inquiries.Subject subject() {
       return new Inquiries.Subject(network, port, zone, (int) slot);
     }
@@ -90,6 +95,10 @@ final class Sharers {
     }
   }
 
+  /** The owner of which a port has last heard. An announcement names {@link #SOME_PORT}. */
+  private record Owner(long port, Claim claim, long heardAt) {}
+
+  private static final int SOME_PORT = 0;
   private static final int CHECK = 1;
   private static final int CLAIM = 2;
   private static final int DOUBT = 3;
@@ -113,6 +122,7 @@ final class Sharers {
   private final LongSupplier wallClock;
   private final BooleanSupplier guestsMapped;
   private final Map<Sharer, Standing> standings = new HashMap<>();
+  private final Map<Sharer, Owner> owners = new HashMap<>();
   private final Inquiries inquiries = new Inquiries();
 
   /** Since when a port's tallies may have counted an announcement that has been dealt with. */
@@ -288,10 +298,20 @@ final class Sharers {
     boolean own = sender == sharer.mac;
     if (frame.getInt(Headers.ARP_TARGET_IP) != 0) {
       announced(sharer, before, own, now, out);
+      long stamp = nextClaim(sharer, before == null ? Claim.NONE : before.claim()).stamp();
+      owners.put(sharer, new Owner(SOME_PORT, new Claim(stamp, 0, sender), now));
       return;
     }
     int kind = frame.getShort(Headers.ARP_OPERATION);
-    if (own ? frame.getInt(Headers.ARP_SENDER_IP) != sharer.port : kind == CHECK) {
+    int port = frame.getInt(Headers.ARP_SENDER_IP);
+    if (own && port == SOME_PORT && before == null) {
+      // Another port may have got the announcer's MAC, so its guest must answer for the address.
+      inquiries.open(sharer.subject(), OWNERS_QUESTIONS, now);
+      if (inquiries.finding(sharer.subject(), now) != Finding.HOLDS) {
+        askGuest(sharer, packet, now, out);
+        return;
+      }
+    } else if (own ? port != sharer.port : kind == CHECK) {
       return; // The slot has passed to another port.
     }
     var claim =
@@ -308,7 +328,12 @@ final class Sharers {
     } else {
       Finding theirs = Finding.CODED.get(frame.getByte(FINDING_AT));
       othersClaim(sharer, before, claim, theirs, now, out);
+      owners.put(sharer, new Owner(port, claim, now));
     }
+    askGuest(sharer, packet, now, out);
+  }
+
+  private void askGuest(Sharer sharer, PacketIn packet, long now, Outbox out) {
     if (guestsMapped.getAsBoolean()) {
       inquiries.ask(sharer.subject(), sharer.slot, packet, now, out);
     }
@@ -434,6 +459,7 @@ final class Sharers {
       return;
     }
     checkedAt = now;
+    checkSilentOwners(now, out);
     Map.copyOf(standings)
         .forEach(
             (sharer, standing) -> {
@@ -450,8 +476,24 @@ final class Sharers {
             });
   }
 
+  private void checkSilentOwners(long now, Outbox out) {
+    for (var each : Map.copyOf(owners).entrySet()) {
+      Sharer sharer = each.getKey();
+      Owner owner = each.getValue();
+      Standing standing = standings.get(sharer);
+      if (standing == null || standing.owns() || standing.claim().beats(owner.claim)) {
+        owners.remove(sharer);
+      } else if (now - owner.heardAt > 2 * CHECK_MILLIS) {
+        doubt(sharer, standing, now); // Its own guest may take the address in silence meanwhile.
+        var anywhere =
+            new Sharer(sharer.network, owner.port, 0, owner.claim.mac(), sharer.allSlots());
+        send(CHECK, anywhere, owner.claim, now, out);
+      }
+    }
+  }
+
   private void send(int kind, Sharer from, Claim claim, long now, Outbox out) {
-    long to = kind == CHECK ? from.slot : Question.SHARED_MACS | (from.slot & 0xffff_ffffL);
+    long to = kind == CHECK ? from.slot : from.allSlots();
     byte[] frame = Headers.arp(to, kind, from.mac, (int) from.port, claim.stamp(), 0);
     Unpooled.wrappedBuffer(frame)
         .setShort(Headers.ARP_SENDER_MAC, (int) claim.absences())

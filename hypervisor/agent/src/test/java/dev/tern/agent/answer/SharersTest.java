@@ -54,6 +54,9 @@ class SharersTest {
 
     boolean mapped = true;
 
+    /** Whether its port or its agent is gone. */
+    boolean gone;
+
     Host(int number, long skew) {
       this.number = number;
       sharers = new Sharers(() -> now + skew, () -> mapped);
@@ -164,7 +167,7 @@ class SharersTest {
     while (hosts.stream().flatMap(host -> host.bySender.stream()).anyMatch(q -> !q.isEmpty())) {
       Host host = hosts.get(random.nextInt(3));
       byte[] frame = host.bySender.get(random.nextInt(3)).poll();
-      if (frame != null) {
+      if (frame != null && !host.gone) {
         host.hear(frame);
       }
     }
@@ -261,8 +264,33 @@ class SharersTest {
   void nobodyStandsByForAClaimThatHasEnded() {
     hosts.getFirst().announce();
     deliver();
+    hosts.getFirst().gone = true;
     pass(7, hosts.subList(1, 3));
     assertThat(receivers()).isEqualTo(hosts);
+  }
+
+  @Test
+  void aClaimFollowsItsPortThoughTheAgentThatItLeftSaysNothing() {
+    Host owner = hosts.getFirst();
+    owner.announce();
+    pass(2, hosts);
+    owner.move();
+    pass(7, hosts);
+    assertThat(receivers()).containsExactly(owner);
+  }
+
+  @Test
+  void anAnnouncementThatOnlyOthersHeardCountsOnceAGuestWithThatMacAnswers() {
+    Host owner = hosts.getFirst();
+    owner.gone = true;
+    owner.announce();
+    deliver();
+    owner.gone = false;
+    pass(7, hosts);
+    assertThat(receivers()).isEqualTo(hosts);
+    owner.holds = true;
+    pass(7, hosts);
+    assertThat(receivers()).containsExactly(owner);
   }
 
   @Test

@@ -244,7 +244,6 @@ class AgentMemoryTest {
   }
 
   @Test
-  @KnownBug("stranded-claim-is-not-followed")
   void anAddressFollowsItsTenantsLastPortFromASwitchWhoseAgentIsAway() {
     Vm other = sharer("other", "10.0.1.3", "hv-0");
     Vm owner = sharer("owner", "10.0.1.4", "hv-1");
@@ -256,9 +255,7 @@ class AgentMemoryTest {
           owner.migrate("hv-2");
         });
     Pause.sleep(Duration.ofSeconds(7)); // The other stands by for up to 6 s on its own.
-    boolean alone =
-        Waiting.until(Duration.ofSeconds(1), () -> receivers(owner, other).equals(List.of(owner)));
-    KnownBugs.demand(() -> assertThat(alone).isTrue());
+    awaitOnly(owner, other);
   }
 
   /** The controllers of 0.3.0 would take them for strays, and rewrite the switch over and over. */
