@@ -1,5 +1,6 @@
 package dev.tern.pipeline;
 
+import dev.tern.model.Cidr;
 import dev.tern.model.Network;
 import dev.tern.model.Port;
 import dev.tern.model.Router;
@@ -60,8 +61,9 @@ final class Dhcp {
     if (services.any()
         && routes.stream()
             .noneMatch(route -> route.base() == serviceIp && route.prefix() == Integer.SIZE)) {
+      Cidr reach = GuestServices.reach(services);
       routes.addFirst(
-          new Lease.Route(serviceIp, Integer.SIZE, 0)); // On the link, so it needs no router.
+          new Lease.Route(reach.base(), reach.prefix(), 0)); // On the link, so it needs no router.
     }
     if (services.names()) {
       dnsServers = Stream.concat(Stream.of(serviceIp), dnsServers.stream()).distinct().toList();

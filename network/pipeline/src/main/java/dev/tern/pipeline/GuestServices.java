@@ -8,6 +8,7 @@ import static dev.tern.openflow.MatchField.IP_SRC;
 import static dev.tern.pipeline.core.Packets.IP;
 import static dev.tern.pipeline.core.Packets.unsigned;
 
+import dev.tern.model.Cidr;
 import dev.tern.model.Instance;
 import dev.tern.model.Port;
 import dev.tern.model.Subnet;
@@ -67,6 +68,15 @@ final class GuestServices {
             Table.FROM_SERVICES.call()));
   }
 
+  /**
+   * What a lease routes to the services. Without metadata it takes in the neighbouring address, so
+   * a guest that is also on a subnet with metadata prefers that one's route.
+   */
+  static Cidr reach(Subnet.Services services) {
+    int ip = services.ipOrDefault();
+    return services.metadata() ? new Cidr(ip, Integer.SIZE) : new Cidr(ip & ~1, Integer.SIZE - 1);
+  }
+
   /** None unless the subnet serves something. Other packets for the address go their usual way. */
   static List<Rule> entrances(Subnet subnet) {
     Subnet.Services services = subnet.services();
@@ -79,11 +89,13 @@ final class GuestServices {
             Register.NETWORK.is(subnet.network()), Register.ADDRESS.slice().field(), subnet.cidr());
     Match to = IP.and(from).with(IP_DST, ip);
     Match tcp = to.with(IP_PROTO, Packets.TCP);
+    Cidr answered =
+        subnet.cidr().contains((int) ip) ? new Cidr((int) ip, Integer.SIZE) : reach(services);
     List<Rule> rules = new ArrayList<>();
     rules.add(
         Table.FORWARD.rule(
             PRIORITY,
-            Packets.ARP.and(from).with(MatchField.ARP_TPA, ip),
+            Packets.within(Packets.ARP.and(from), MatchField.ARP_TPA, answered),
             Register.IDENTITY.set(Packets.GATEWAY_MAC),
             Table.ARP.call()));
     if (services.metadata()) {

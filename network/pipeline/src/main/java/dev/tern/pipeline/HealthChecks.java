@@ -8,11 +8,14 @@ import static dev.tern.pipeline.core.Packets.unsigned;
 
 import dev.tern.model.LoadBalancer;
 import dev.tern.model.Port;
+import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.openflow.Slice;
 import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
 import dev.tern.universal.MemberCheck;
 import dev.tern.universal.ServedPort;
@@ -27,6 +30,15 @@ final class HealthChecks {
 
   /** Above all else in their tables. The member's place is added, to tell its balancers apart. */
   private static final int PRIORITY = 100;
+
+  /**
+   * Set in the source ports that Linux and Windows choose, and so in the checker's. A member sees
+   * those without it, which tells its answers from those to a guest with the gateway's address.
+   */
+  private static final Slice HIGH_SOURCE = MatchField.TCP_SRC.slice(15, 1);
+
+  private static final Slice HIGH_DESTINATION = MatchField.TCP_DST.slice(15, 1);
+  private static final Match TCP = IP.with(MatchField.IP_PROTO, Packets.TCP);
 
   private HealthChecks() {}
 
@@ -47,8 +59,8 @@ final class HealthChecks {
     int port = check.portAmong(balancer.listeners());
     Match own = Register.NETWORK.is(subnet.network()).and(Register.ZONE.is(here.zone()));
     Match answer =
-        IP.and(own)
-            .with(MatchField.IP_PROTO, Packets.TCP)
+        TCP.and(own)
+            .with(HIGH_DESTINATION, 0)
             .with(IP_SRC, unsigned(member.ip()))
             .with(IP_DST, gateway)
             .with(MatchField.TCP_SRC, port);
@@ -70,18 +82,22 @@ final class HealthChecks {
         Table.FROM_SERVICES
             .rule(
                 priority,
-                IP.with(IP_SRC, device).with(IP_DST, alias),
-                GuestServices.toGuest(
-                    subnet.gatewayIp(),
-                    member.ip(),
-                    member.mac(),
-                    Register.choose(member.port(), here)),
+                TCP.with(IP_SRC, device).with(IP_DST, alias),
+                Steps.of(
+                    List.of(set(HIGH_SOURCE, 0)),
+                    GuestServices.toGuest(
+                            subnet.gatewayIp(),
+                            member.ip(),
+                            member.mac(),
+                            Register.choose(member.port(), here))
+                        .toArray(Action[]::new)),
                 note.note())
             .withCookie(MemberCheck.COOKIE),
         Table.FORWARD.rule(priority, answer, Table.TO_SERVICES.call()),
         Table.TO_SERVICES.rule(
             priority,
             answer,
+            set(HIGH_DESTINATION, 1),
             set(IP_SRC, alias),
             set(IP_DST, device),
             set(MatchField.ETH_DST, ServedPort.DEVICE_MAC),

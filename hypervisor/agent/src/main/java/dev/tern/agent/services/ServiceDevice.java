@@ -16,6 +16,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -107,6 +109,8 @@ record ServiceDevice(
     run(
         "ip route add %s/4 dev guests src %s"
             .formatted(NetUtil.intToIpAddress((int) ServedPort.ALIASES), checker));
+    // The rules take 32,768 off, and a member's firewall may refuse ports below 1,024.
+    Files.writeString(Path.of("/proc/sys/net/ipv4/ip_local_port_range"), "33792 65535");
     String sender = NetUtil.intToIpAddress(MemberCheck.DEVICE_IP - 1); // The rules replace it.
     run("ip address add " + sender + " dev guests");
     InetAddress own = InetAddress.ofLiteral(IP);

@@ -133,13 +133,15 @@ class ServicesTest {
     firewall.run("ip address add 10.0.1.1/24 dev eth0");
     firewall.run("ip route add 10.0.1.2 dev eth0 src 10.0.1.1");
     Connection toTheCheckedPort = firewall.connect("tcp", member, 8080);
+    Connection fromALowPort = firewall.connect("tcp", 999, member, 8080);
     site.install(
         """
         {'op':'put','kind':'port','tenant':'blue','name':'vip','subnet':'a'},
         {'op':'put','kind':'load_balancer','tenant':'blue','name':'tcp','port':'vip',
          'members':['web'],'health_check':{'port':8080}}""");
     assertThat(firewall.connect("tcp", member, 22).backwards().carries(100)).isTrue();
-    var arriving = Connection.leaking(List.of(toTheCheckedPort.backwards()));
+    assertThat(toTheCheckedPort.ways()).allMatch(way -> way.carries(100));
+    var arriving = Connection.leaking(List.of(fromALowPort.backwards()));
     KnownBugs.demand(() -> assertThat(arriving).isNotEmpty());
   }
 
@@ -218,21 +220,34 @@ class ServicesTest {
 
   /** Each of the instance's two ports has a stack of its own, so no route hides the other. */
   @Test
+  void aGuestOnTwoSubnetsPrefersTheRouteThatLeadsToItsMetadata() {
+    patchSubnet("red", "b", "'dns_domain':'back.internal','service_ip':'" + SERVICE + "'");
+    Vm first = guest("red", "web", "10.0.1.2", "hv-0");
+    Vm second = guest("red", "back", "10.0.2.2", "hv-0");
+    second.run("ip route add " + serviceRouteOf(second) + " dev eth0");
+    assertThat(dig(second, "+short web.shop.internal")).isEqualTo("10.0.1.2");
+    first.run("ip route add " + serviceRouteOf(first) + " dev eth0");
+    // The later route wins a tie. Here it leads nowhere.
+    first.run("ip route replace unreachable " + serviceRouteOf(second));
+    assertThat(instanceOf(first)).isEqualTo("red-web");
+  }
+
+  @Test
   @KnownBug("second-network-takes-the-metadata-route")
-  void anInstanceGetsItsMetadataByEachRouteThatItIsGiven() {
+  void anInstanceGetsItsNamesByTheRouteThatItPrefers() {
+    patchSubnet("red", "a", "'dns_domain':null");
     patchSubnet("red", "b", "'dns_domain':'back.internal','service_ip':'" + SERVICE + "'");
     Vm first = guest("red", "web", "10.0.1.2", "hv-0");
     Vm second = guest("red", "back", "10.0.2.2", "hv-0");
     second.port().patch("'instance_id':'red-web'");
-    assertThat(instanceOf(first)).isEqualTo("red-web");
-    boolean routed = leaseOf(second).contains(SERVICE + "/32");
-    String answer = shell(second, "curl -q -s --noproxy '*' -m 2 http://" + SERVICE + " || true");
+    assertThat(dig(second, "+short back.back.internal")).isEqualTo("10.0.2.2");
+    String answer =
+        shell(first, "dig -r +tries=1 +time=1 back.back.internal @" + SERVICE + " || true");
+    KnownBugs.demand(() -> assertThat(answer).contains("10.0.2.2"));
+  }
 
-    patchSubnet("red", "b", "'metadata':true");
-    assertThat(instanceOf(second)).as("once both subnets have metadata").isEqualTo("red-web");
-    if (routed) {
-      KnownBugs.demand(() -> assertThat(answer).contains("red-web"));
-    }
+  private static String serviceRouteOf(Vm vm) {
+    return leaseOf(vm).replaceFirst("(?s).*staticroutes=(\\S+).*", "$1");
   }
 
   @Test
