@@ -13,6 +13,8 @@ flush and limit a datapath's connections, but not add one. A reply in fragments 
 **Fix.** None is known that lets nothing forbidden through. It was tried to believe an unproven reply, if the receiver's egress rules allow the connection. The test then passed, and
 a guest with no egress rule reached port 22 of one with no ingress rule, by sending from port 53.
 
+For TCP, the [nudge that follows a failover](failover-forgets-source-nat.md) would mend the first migration before the second comes. It was not built: the peer's agent would have to read where every port of its tenants is, at each change of one.
+
 **Test.** `SwitchCachesTest.aServerReachesItsClientAfterBothSwitchesHaveForgotten`, which is expected to fail.
 
 If the groups allow both directions, TCP goes on at once, but [needs the rules for both](revocation-goes-by-a-guess.md) from then on. `theClientOfAConnectionThatBothSwitchesHaveForgottenNeedsNoIngressRule` is expected to fail for that.

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The outside MAC follows the address, and only ARP announced it.
 
-**Fix.** `PrefixAnnouncer` announces each port's address three times when a prefix's MAC changes on its gateway. It does not if the gateway changes at the same moment, or the agent is down.
+**Fix.** `PrefixAnnouncer` announces each port's address three times when a prefix's MAC changes on its gateway.
 
 **Cost.** At most 512 frames a second on the uplink meanwhile.
 
-**Test.** `NextHopsTest.aPrefixsAddressesAreAnnouncedWhenItsMacChanges`.
+**Test.** `PrefixAnnouncerTest.aPrefixsAddressesAreAnnouncedWhenItComesAndWhenItsMacChanges`.

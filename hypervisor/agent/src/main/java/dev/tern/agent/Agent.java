@@ -1,5 +1,6 @@
 package dev.tern.agent;
 
+import dev.tern.agent.answer.FailoverNudges;
 import dev.tern.agent.answer.Responder;
 import dev.tern.agent.count.Counters;
 import dev.tern.agent.map.Binder;
@@ -59,7 +60,13 @@ public final class Agent {
     start(
         "answers",
         new Responder(
-            ovs, uplinks::needed, binder::knowsGuests, database::onKernel, database::keys));
+            ovs,
+            uplinks::needed,
+            uplinks::silent,
+            binder::knowsGuests,
+            database::onKernel,
+            database::keys));
+    start("nudges", new FailoverNudges(ovs, database));
     start("misses", new MissQueues(ovs, database::onKernel, complaints));
     start("services", new ServiceKeeper(ovs, database, complaints));
     start("counters", new Counters(ovs, database, complaints));

@@ -66,6 +66,11 @@ public enum Question {
   /** Loads the {@link #MTU} of a {@link #NETWORK}, or by a rule that names none the usual one. */
   public static final int MTUS = 4;
 
+  /**
+   * Has a rule for each subnet with a router. It matches its range, and loads the {@link #ROUTER}.
+   */
+  public static final int ROUTERS = 11;
+
   /** Sends a frame to wherever its MAC is in its {@link #NETWORK}. */
   public static final int LOCATE = 20;
 

@@ -1,13 +1,13 @@
 package dev.tern.agent.answer;
 
+import dev.tern.agent.ovs.Bequest;
+import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.openflow.Reply;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /** All that the agent does for a way out. */
 final class GatewayAnswers {
@@ -18,9 +18,11 @@ final class GatewayAnswers {
       BooleanSupplier onKernel,
       ClaimSignatures signatures,
       Consumer<Set<Long>> uplinks,
-      Supplier<Predicate<Hop>> inUse) {
+      Consumer<Set<Long>> silentUplinks,
+      LocalSwitch ovs) {
     var addresses = new OutsideAddresses(desk.out, uplinks);
-    var neighbours = new NextHops(desk.out, addresses, inUse);
+    var silent = new SilentRouters(desk.out, silentUplinks);
+    var neighbours = new NextHops(desk.out, addresses, silent, () -> NextHops.inUse(ovs));
     var rivals =
         new Rivals(
             desk.out,
@@ -56,7 +58,8 @@ final class GatewayAnswers {
             rivals.versionIs(version, outside.current(), prefixes.current(), now);
           }
         });
-    var _ = new PrefixAnnouncer(desk, addresses::holdsMac);
+    var _ =
+        new PrefixAnnouncer(desk, new Bequest(ovs.ownFile("public-prefixes")), addresses::holdsMac);
     desk.answers(Question.NEIGHBOUR_WANTED, neighbours::wanted);
     desk.answers(Question.NEIGHBOUR_FOUND, neighbours::found);
     desk.answers(Question.RIVAL, rivals::heard);
@@ -64,6 +67,7 @@ final class GatewayAnswers {
 
     desk.answers(Question.ORPHAN, new Orphans(desk.out, onKernel)::end);
     desk.ticks(addresses::busy, addresses::tick);
+    desk.ticks(silent::busy, silent::tick);
     desk.ticks(rivals::busy, rivals::tick);
     desk.ticks(neighbours::busy, neighbours::tick);
   }

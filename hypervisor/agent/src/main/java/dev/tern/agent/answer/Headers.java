@@ -11,6 +11,9 @@ public final class Headers {
   /** That of every gateway. */
   public static final long GATEWAY_MAC = 0x0274_7200_0000L;
 
+  /** Stands for a router's way out. */
+  static final long EXIT_MAC = GATEWAY_MAC | 0x02_0000;
+
   static final int SOURCE_MAC = 6;
   static final int IP = 14;
   static final int IP_BYTES = 20;

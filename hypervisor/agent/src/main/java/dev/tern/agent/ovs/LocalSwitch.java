@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -65,6 +66,16 @@ public record LocalSwitch(Path folder, String bridge) {
     return Program.run(
         List.of(
             "ovs-ofctl", "-OOpenFlow15", "--timeout=10", "dump-flows", target, "table=" + table));
+  }
+
+  /** Hands on each tracked connection. The kernel's are read without holding the switch up. */
+  public void connections(Bridge read, Consumer<String> lines) throws IOException {
+    if (read.onKernel()) {
+      Program.run(List.of("ovs-dpctl", "dump-conntrack", read.datapath()), lines);
+    } else {
+      String target = "--target=" + controlSocket();
+      Program.run(List.of("ovs-appctl", target, "dpctl/dump-conntrack", read.datapath()), lines);
+    }
   }
 
   Path database() {
@@ -133,21 +144,28 @@ public record LocalSwitch(Path folder, String bridge) {
     }
   }
 
-  /**
-   * Does what {@code ovs-appctl} does. It goes by the socket and not by a process id, which means
-   * nothing if the switch runs in a container. A switch that was killed leaves its socket behind.
-   */
+  /** Does what {@code ovs-appctl} does. */
   public String control(String command, List<String> arguments) throws IOException {
+    try (var link = new JsonRpc(controlSocket())) {
+      link.call(0, command, arguments);
+      JsonNode answer = link.receive();
+      if (answer.hasNonNull("error")) {
+        throw new IOException(command + ": " + answer.get("error").asString("").strip());
+      }
+      return answer.path("result").asString("");
+    }
+  }
+
+  /**
+   * It goes by the socket and not by a process id, which means nothing if the switch runs in a
+   * container. A switch that was killed leaves its socket behind.
+   */
+  private Path controlSocket() throws IOException {
     try (DirectoryStream<Path> sockets =
         Files.newDirectoryStream(folder, LocalSwitch::isControlSocket)) {
       for (Path socket : sockets) {
-        try (var link = new JsonRpc(socket)) {
-          link.call(0, command, arguments);
-          JsonNode answer = link.receive();
-          if (answer.hasNonNull("error")) {
-            throw new IOException(command + ": " + answer.get("error").asString("").strip());
-          }
-          return answer.path("result").asString("");
+        try (var _ = new JsonRpc(socket)) {
+          return socket;
         } catch (SocketException _) {
           // Try the next.
         }

@@ -97,7 +97,7 @@ public final class Feeders implements Runnable {
       boolean stays =
           devices.contains(row.name())
               && !seated.contains(row.ofport())
-              && (wanted.contains(row.name()) || (!off && lingers(row)));
+              && (wanted.contains(row.name()) || (!off && bridge.onKernel() && lingers(row)));
       (stays ? present : spare).add(row.name());
     }
     remove(spare, devices);

@@ -2,20 +2,19 @@ package dev.tern.agent.answer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Bits;
-import dev.tern.openflow.FlowEvent;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.PacketIn;
-import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
-import dev.tern.universal.NameNotes;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -33,7 +32,9 @@ class NextHopsTest {
   private final Outbox out = new Outbox(Unpooled.buffer());
   private final OutsideAddresses addresses = new OutsideAddresses(out, _ -> {});
   private boolean inUse = true;
-  private final NextHops hops = new NextHops(out, addresses, () -> _ -> inUse);
+  private Set<Long> reported = Set.of();
+  private final SilentRouters silent = new SilentRouters(out, marks -> reported = marks);
+  private final NextHops hops = new NextHops(out, addresses, silent, () -> _ -> inUse);
 
   private static Rule giving(int table, int ip, long mac) {
     Match match = Match.ANY.with(InterfaceMap.MARK, 1).with(Question.ADDRESS, ip);
@@ -167,32 +168,39 @@ class NextHopsTest {
   }
 
   @Test
-  void aPrefixsAddressesAreAnnouncedWhenItsMacChanges() throws IOException {
-    var desk = new Desk(out.bytes());
-    var _ = new PrefixAnnouncer(desk, _ -> true);
-    Match prefix = Match.ANY.with(InterfaceMap.MARK, 1).with(Question.HOP6_HIGH, 7);
-    for (long mac : List.of(OWN_MAC, OWN_MAC + 1)) {
-      desk.handle(
-          new Reply.Edits(
-              0, List.of(new FlowEvent(FlowEvent.Kind.MODIFIED, Question.PREFIXES)), false),
-          NOW);
-      desk.tick(NOW);
-      out.bytes().clear();
-      Rule rule =
-          Rule.of(
-              Question.PREFIXES,
-              0,
-              prefix,
-              Action.set(Question.MAC, mac),
-              Action.Note.of(new byte[16]));
-      desk.handle(new Reply.Flows(Question.PREFIXES, List.of(rule.encode()), false), NOW);
-      assertThat(out.bytes().isReadable()).as("it reads the addresses").isEqualTo(mac != OWN_MAC);
+  void anUplinkIsReportedWhileARouterThatHadAnsweredIsSilent() {
+    var own = giving(Question.OUTSIDE, OWN_IP, OWN_MAC).withCookie(HOP).encode();
+    addresses.tableHas(List.of(own), NOW);
+    routerAnswers(100);
+    assertThat(reportedAfter(200, 203)).as("after a pause of the agent").isEmpty();
+    routerAnswers(203);
+    assertThat(reportedAfter(204, 245)).containsExactly(1L);
+    addresses.tableHas(List.of(), NOW);
+    assertThat(reportedAfter(246, 999)).as("once its addresses have left").containsExactly(1L);
+    routerAnswers(999);
+    assertThat(reported).isEmpty();
+  }
+
+  @Test
+  @KnownBug("fault-beyond-an-uplink-causes-no-failover")
+  void anUplinkIsReportedIfItsRouterNeverAnswers() {
+    var own = giving(Question.OUTSIDE, OWN_IP, OWN_MAC).withCookie(HOP).encode();
+    addresses.tableHas(List.of(own), NOW);
+    Set<Long> marks = reportedAfter(0, 100);
+    KnownBugs.demand(() -> assertThat(marks).containsExactly(1L));
+  }
+
+  private void routerAnswers(int second) {
+    byte[] answer = Headers.arp(OWN_MAC, 2, 0x52, HOP, OWN_MAC, OWN_IP);
+    Match fields = Match.ANY.with(InterfaceMap.MARK, 1);
+    hops.found(new PacketIn(0, answer, fields, new byte[1]), NOW + 1000L * second);
+  }
+
+  private Set<Long> reportedAfter(int firstSecond, int lastSecond) {
+    for (long second = firstSecond; second <= lastSecond; second++) {
+      hops.tick(NOW + 1000 * second);
+      silent.tick(NOW + 1000 * second);
     }
-    Rule port =
-        Rule.of(NameNotes.ALIASES, 0, Match.ANY.with(NameNotes.HIGH, 7).with(NameNotes.LOW, 9));
-    desk.handle(new Reply.Flows(PrefixAnnouncer.XID, List.of(port.encode()), false), NOW);
-    desk.tick(NOW);
-    assertThat(ByteBufUtil.getBytes(out.bytes()))
-        .endsWith(Discovery.announce(new Bits(7, 9), OWN_MAC + 1));
+    return reported;
   }
 }

@@ -307,6 +307,15 @@ class GatewayMemoryTest extends AtAGateway {
   }
 
   @Test
+  void aServerReachesItsIdleTcpClientThroughARoutersAddressAfterAFailover() {
+    Vm vm = reachingOut("hv-0", ALL_OUT);
+    Connection idle = outside.from(vm, "tcp", ROUTER);
+    assertThat(idle.ways()).allMatch(way -> way.carries(100));
+    outside.open("['hv-2']");
+    assertThat(idle.backwards().carries(100)).isTrue();
+  }
+
+  @Test
   @KnownBug("failover-forgets-source-nat")
   void aServerReachesItsClientThroughARoutersAddressAfterAFailover() {
     Vm vm = reachingOut("hv-0", ALL_OUT);

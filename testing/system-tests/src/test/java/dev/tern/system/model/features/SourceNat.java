@@ -6,6 +6,7 @@ import static dev.tern.system.model.World.any;
 import static dev.tern.system.model.World.op;
 import static dev.tern.system.model.World.pick;
 
+import dev.tern.system.Fabric.Frame;
 import dev.tern.system.model.Family;
 import dev.tern.system.model.Feature;
 import dev.tern.system.model.Intent.Machine;
@@ -13,6 +14,7 @@ import dev.tern.system.model.Opening;
 import dev.tern.system.model.Station;
 import dev.tern.system.model.Way;
 import dev.tern.system.model.World;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -158,5 +160,15 @@ final class SourceNat implements Feature.Path {
             .map(Machine::identity)
             .toList();
     return new Station(outer, outer + " for " + holders, way.at, Station.Kind.MASQUERADE, false);
+  }
+
+  /** After a failover, the agents nudge guests with empty segments whose numbers are 0. */
+  @Override
+  public Optional<List<Frame>> overhear(World world, Frame frame) {
+    String nudge = ".{12}027472000000" + "080045000028000000004006.{28}0{16}5010ffff.{4}0+";
+    return HexFormat.of().formatHex(frame.bytes()).matches(nudge)
+            && !world.plugging().uplinks().contains(frame.plug())
+        ? Optional.of(List.of())
+        : Optional.empty();
   }
 }
