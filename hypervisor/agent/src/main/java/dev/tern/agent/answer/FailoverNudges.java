@@ -33,6 +33,7 @@ public final class FailoverNudges implements Runnable {
   private static final int ROUNDS = 3;
 
   private static final Duration APART = Duration.ofSeconds(2);
+  private static final Duration REST = Duration.ofMillis(50);
   private static final long IDLE_MILLIS = 60_000;
   private static final int AT_ONCE = 50;
   private static final Duration PACE = Duration.ofMillis(10);
@@ -45,6 +46,7 @@ public final class FailoverNudges implements Runnable {
 
   private final Map<Long, Integer> roundsLeft = new HashMap<>();
   private boolean edited;
+  private long nudgedAt = System.nanoTime();
   private int sent;
 
   public FailoverNudges(LocalSwitch ovs, Database database) {
@@ -69,10 +71,14 @@ public final class FailoverNudges implements Runnable {
     while (true) {
       edited = false;
       exitsAre(decoded(read(link, Question.LOCATE, exits)));
-      if (roundsLeft.isEmpty() && !edited) {
-        link.receive(IDLE_MILLIS);
-      } else {
-        Pause.sleep(APART);
+      if (!edited) {
+        link.receive(roundsLeft.isEmpty() ? IDLE_MILLIS : APART.toMillis());
+      }
+      Pause.sleep(REST);
+      if (roundsLeft.isEmpty()) {
+        nudgedAt = System.nanoTime();
+      } else if (System.nanoTime() - nudgedAt >= APART.toNanos()) {
+        nudgedAt = System.nanoTime();
         Set<Long> routers = Set.copyOf(roundsLeft.keySet());
         roundsLeft.replaceAll((_, left) -> left - 1);
         roundsLeft.values().removeIf(left -> left == 0);
@@ -97,7 +103,7 @@ public final class FailoverNudges implements Runnable {
 
   private void nudge(SwitchLink link, Set<Long> routers) throws IOException {
     Database.Reading reading = database.reading();
-    if (routers.isEmpty() || reading == null) {
+    if (reading == null) {
       return;
     }
     List<Match> subnets =

@@ -311,6 +311,7 @@ class GatewayMemoryTest extends AtAGateway {
     Vm vm = reachingOut("hv-0", ALL_OUT);
     Connection idle = outside.from(vm, "tcp", ROUTER);
     assertThat(idle.ways()).allMatch(way -> way.carries(100));
+    site.shell("hv-0", "sleep 1"); // No delayed acknowledgement may follow the failover.
     outside.open("['hv-2']");
     assertThat(idle.backwards().carries(100)).isTrue();
   }
