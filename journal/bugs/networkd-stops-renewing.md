@@ -19,6 +19,7 @@ So the gap is as wide as the 40 s for a subnet's move allow: dhclient may first 
 
 **A late rebinding time** is given to systemd-networkd alone, which the agent knows by its default client id, and only once a renewal has come straight to a router's address.
 Such a guest must find a moved subnet by renewing, when nobody answers ARP for the former gateway. So each answer comes with an ARP reply, which keeps that MAC trusted until the next renewal.
+In the first build none of six guests followed a move, since networkd hears no broadcast while it renews. Its refusal now goes to its old address.
 
 It is still tripped in its first 10 s, on a subnet with no router, or with `ClientIdentifier=mac`. With no router a renewal reaches nobody, so only the rebinding time finds a move.
 

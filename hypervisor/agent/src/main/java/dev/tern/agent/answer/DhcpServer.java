@@ -116,14 +116,18 @@ final class DhcpServer {
     return Set.of(Long.toHexString(Sha256.mark(ByteBufUtil.hexDump(routes))));
   }
 
-  /** Whether systemd-networkd has sent this, and its renewals reach the server as they are. */
+  /** It does if its renewals reach the server as they are. */
   private static boolean rebindsLate(byte[] bytes, Lease lease) {
     ByteBuf frame = Unpooled.wrappedBuffer(bytes);
+    return lease.routed()
+        && isNetworkdsRenewal(frame)
+        && frame.getInt(Headers.IP_DESTINATION) == lease.gateway();
+  }
+
+  private static boolean isNetworkdsRenewal(ByteBuf frame) {
     int start = Headers.payload(frame) + UDP_BYTES + COOKIE + 4;
     ByteBuf id = options(frame.slice().skipBytes(start)).get(CLIENT_ID);
-    return lease.routed()
-        && Headers.mac(frame, 0) == Headers.GATEWAY_MAC
-        && frame.getInt(Headers.IP_DESTINATION) == lease.gateway()
+    return Headers.mac(frame, 0) == Headers.GATEWAY_MAC
         && id != null
         && id.isReadable(DUID_AT + 6)
         && Headers.mac(id, DUID_AT) == SYSTEMDS_DUID;
@@ -206,7 +210,9 @@ final class DhcpServer {
             .writeShort(68)
             .writeShort(UDP_BYTES + reply.readableBytes());
     udp.writeShort(0).writeBytes(reply);
-    boolean broadcast = type == NAK || (has == 0 && request.getShort(FLAGS) < 0);
+    // While systemd-networkd renews, it hears only its own address.
+    boolean broadcast =
+        type == NAK ? !isNetworkdsRenewal(frame) : has == 0 && request.getShort(FLAGS) < 0;
     return Headers.ip(
         broadcast ? Headers.BROADCAST : client,
         Headers.GATEWAY_MAC,
