@@ -9,6 +9,7 @@ Status: fixed
 **Cause.** [An earlier fix](agent-restart-leaves-random-address.md) deprecated the prefix for any guest that draws addresses and holds a lease. But SLAAC and DHCPv6 can give the very same address.
 
 **Fix.** The prefix is deprecated only once the guest has solicited from a drawn address, when it is dark anyway. A guest that knows its neighbours would not solicit, so each advertisement comes with a ping from an address that nobody has.
+At first that address resembled the port's, so dhcpcd's guest answered from the right one and stayed dark.
 To stop offering SLAAC instead would let the shared address expire.
 
 **Cost.** Such a guest gets a ping each minute.

@@ -18,8 +18,9 @@ record Advertisement(long mac, Lease6 lease, int mtu) {
   /** So that known neighbours outlast the agent too. The rules make up for a stale MAC. */
   private static final int REACHABLE_MILLIS = 1_200_000;
 
-  /** No host may have it (RFC 5453). */
-  private static final long RESERVED_ID = 0x0200_5eff_fe00_0000L;
+  // Interface ids that no host may have (RFC 5453).
+  private static final long LOW_RESERVED_ID = 0x0200_5eff_fe00_0000L;
+  private static final long HIGH_RESERVED_ID = 0xfdff_ffff_ffff_ff80L;
 
   private static final int ECHO_REQUEST = 128;
   private static final int USE_DHCP = 0x80;
@@ -65,7 +66,9 @@ record Advertisement(long mac, Lease6 lease, int mtu) {
    * which of its addresses it prefers.
    */
   byte[] pingFromNobody() {
-    var nobody = new Packet6.End(Headers.GATEWAY_MAC, new Bits(lease.ip().high(), RESERVED_ID));
+    // A guest would prefer its port's address for having more leading bits in common.
+    long id = lease.ip().low() < 0 ? LOW_RESERVED_ID : HIGH_RESERVED_ID;
+    var nobody = new Packet6.End(Headers.GATEWAY_MAC, new Bits(lease.ip().high(), id));
     return Discovery.frame(nobody, Discovery.ALL_NODES, Discovery.begin(ECHO_REQUEST).writeInt(0));
   }
 
