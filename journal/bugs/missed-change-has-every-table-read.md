@@ -1,14 +1,19 @@
-# After all chassis controllers restart beside a large tenant, other tenants' changes can pass 10 s
+# After all chassis controllers restarted beside a large tenant, other tenants' changes passed 10 s
 
-Status: open
+Status: fixed
 
 **Found by** the tester of stress.
 
-**How it showed.** A tenant of 15,000 ports on 500 switches gained a port during the outage. On four cores, 6 of 22 small tenants' changes then took over 10 s from the restart, and the slowest 12.9 s, in one run. With no such change, one of the 22 took 10.9 s in one run of four.
+**How it showed.** A tenant had 15,000 ports on 500 switches. On four cores, small tenants' changes took up to 13.6 s from the restart. It was likelier if the large tenant had changed during the outage.
 
-**Cause.** A snapshot says what a switch should hold, and not what it lacks. So all 15 million rules are read, and every one of those switches has a change waiting.
+**Cause.** A new replica confirms nothing on a table until it has read it, so 15 million rules are read. If the large tenant had changed, every table had a change waiting, and the small tenants' stood anywhere in that line.
+A read also gave up its place after half a second, in case its switch was slow. On a cold controller every read takes that long, so ever more ran at once, and shared its time.
 
-**Attempts.** [A better order of reads](unread-tables-crowd-out-awaited-ones.md) helps only in the case in which the large tenant did not change: the figures above are with it.
-Serving the small tenants first would still leave the large one late. The cure is to [load the group that the log has recorded as installed](../write-first.md), which needs logical replicas that can make snapshots of the past. That was not built.
+**Fix.** Tables that wait for just the same changes as many others go after the rest, since those changes are installed only with the last of them. Switches that missed the same changes have digests that are off by as much.
+While a table that a narrow change waits for is being read, few others start. The half second is counted in the driver's ticks, which it skips while it is busy.
+Four restarts then took 5.5 to 9.4 s, of which about 4 are the start, on a machine that other work filled. The large tenant changed in three. Before the places filled one by one, one run of four took 11 s.
+[The large tenant's own change](giant-tables-take-long-to-read.md) still waits for all of its tables.
 
-**Test.** `SlowSwitchesTest.aChangeThatALargeTenantMadeInAnOutageHoldsUpNoSmallOne`, which is expected to fail. In its simulation, late answers and little memory stand in for giant tables. A small change takes 15 s, against under 5 s if the large tenant did not change.
+**Cost.** A wide change that waits for tables to be read yields to narrow ones. After a start the places for reading fill in about half a second.
+
+**Test.** `SlowSwitchesTest.aLargeTenantsChangeAroundAnOutageHoldsUpNoSmallOne`, of which three cases fail without the new order.

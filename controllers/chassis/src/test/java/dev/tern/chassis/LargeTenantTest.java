@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
@@ -175,11 +173,9 @@ class LargeTenantTest {
 
   /** Drivers divide a node's rate of checks, so many of them stand in for many giant tables. */
   @Test
-  @KnownBug("giant-tables-stay-unchecked")
   void anEditThatNobodyHeardIsRepairedInTimeWithASmallShareOfTheChecks() {
     assertThat(repairAfterATakeover(2)).isLessThan(ofSeconds(2));
-    Duration took = repairAfterATakeover(200);
-    KnownBugs.demand(() -> assertThat(took).isLessThan(ofSeconds(10)));
+    assertThat(repairAfterATakeover(200)).isLessThan(ofSeconds(10));
   }
 
   private Duration repairAfterATakeover(long drivers) {

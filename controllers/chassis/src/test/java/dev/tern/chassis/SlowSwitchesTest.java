@@ -3,16 +3,17 @@ package dev.tern.chassis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
+import dev.tern.confirm.log.Departures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A switch that is slow for both twins must not be traded between them, and so starve. */
@@ -164,16 +165,22 @@ class SlowSwitchesTest {
     assertThat(left).filteredOn(unread).hasSizeGreaterThan(left.size() / 2);
   }
 
-  @Test
-  @KnownBug("missed-change-has-every-table-read")
-  void aChangeThatALargeTenantMadeInAnOutageHoldsUpNoSmallOne() {
-    assertThat(smallChangeAfterAnOutage(false)).isLessThan(Duration.ofSeconds(5));
-    Duration took = smallChangeAfterAnOutage(true);
-    KnownBugs.demand(() -> assertThat(took).isLessThan(Duration.ofSeconds(10)));
+  /** When a tenant changes, about a restart of both replicas. */
+  enum When {
+    NEVER,
+    IN_THE_OUTAGE,
+    AFTER_IT
   }
 
   /** Late answers and little memory stand in for giant tables. */
-  private static Duration smallChangeAfterAnOutage(boolean largeTenantChanges) {
+  @ParameterizedTest
+  @CsvSource({
+    "NEVER, AFTER_IT",
+    "IN_THE_OUTAGE, AFTER_IT",
+    "IN_THE_OUTAGE, IN_THE_OUTAGE",
+    "AFTER_IT, AFTER_IT"
+  })
+  void aLargeTenantsChangeAroundAnOutageHoldsUpNoSmallOne(When large, When small) {
     var bed = new Bed(1, 150, LITTLE_MEMORY);
     for (int key = 1; key <= 150; key++) {
       bed.cloud.ports.put(new Cloud.Slot(key, 1), 1);
@@ -183,19 +190,29 @@ class SlowSwitchesTest {
     bed.converge();
     List<String> nodes = List.of("chassis-0", "chassis-1");
     nodes.forEach(name -> bed.hosts.get(name).kill());
-    bed.cloud.policies.put(1, largeTenantChanges ? 1001 : 1000);
-    bed.commit();
+    bed.cloud.policies.put(1, large == When.IN_THE_OUTAGE ? 1001 : 1000);
+    long group = small == When.IN_THE_OUTAGE ? addSmallTenant(bed) : bed.commit();
     bed.world.run(GAP);
     bed.machines.forEach(each -> each.host().delay(Duration.ofMillis(100)));
     nodes.forEach(bed::start);
     bed.until(() -> nodes.stream().allMatch(bed::ready));
+    if (large == When.AFTER_IT) {
+      bed.cloud.policies.put(1, 1001);
+      bed.commit();
+    }
     bed.world.run(Duration.ofSeconds(1));
+    group = small == When.AFTER_IT ? addSmallTenant(bed) : group;
+    var nobodyLeft = new HashMap<Integer, Set<Integer>>();
+    bed.cloud.liveSwitches().forEach(key -> nobodyLeft.put(key, Set.of()));
+    bed.installs.departed(new Departures(bed.group(), nobodyLeft));
+    assertThat(bed.waitFor(group, 2, Duration.ofSeconds(5)).installed()).isTrue();
+  }
+
+  private static long addSmallTenant(Bed bed) {
     for (int key = 25; key <= 150; key += 25) {
       bed.cloud.ports.put(new Cloud.Slot(key, 2), 2);
     }
-    long began = bed.world.nanoTime();
-    assertThat(bed.waitFor(bed.commit(), 2, Duration.ofSeconds(29)).installed()).isTrue();
-    return Duration.ofNanos(bed.world.nanoTime() - began);
+    return bed.commit();
   }
 
   @Test

@@ -24,6 +24,17 @@ final class Allowance {
   /** What a node reads of the tables that it has inherited, as when its twin has failed. */
   private static final int CHECKED_RULES_PER_TICK = 2000;
 
+  /**
+   * An edit that nobody heard must be found in time, however many rules there are. So once tables
+   * have been read for twice this long without a break, that rate doubles with each such time.
+   */
+  private static final int PATIENCE_TICKS = 100;
+
+  private static final int MOST_DOUBLINGS = 12;
+
+  /** After a start the places fill one by one, while it turns out which tables are pressing. */
+  private static final int TICKS_PER_PLACE = 10;
+
   /** Reading a table costs at least as much as this many of its rules. */
   private static final int RULES_PER_TABLE = 200;
 
@@ -39,6 +50,8 @@ final class Allowance {
     RESYNC,
     /** It has never been read, and updates that were written to it count only once it has. */
     PROOF,
+    /** One of those, but for changes that wait for a whole {@linkplain Crowds crowd} of tables. */
+    CROWD,
     /** It has never been read, so no change to a tenant that it carries is installed. */
     FIRST_READ,
     /** Nobody watched it for a moment. */
@@ -46,15 +59,26 @@ final class Allowance {
     /** An older release holds the switch, and goes on serving it meanwhile. */
     TAKEOVER,
     /** Any of those, of a switch that was found slow. It needs memory, but no place. */
-    SLOW
+    SLOW;
+
+    boolean pressing() {
+      return this == RESYNC || this == PROOF;
+    }
+
+    /** Whether changes to the switch are installed without it. */
+    boolean holdsNothingUp() {
+      return this == CHECK || this == TAKEOVER;
+    }
   }
 
   final TableMemory memory;
+  final Crowds crowds = new Crowds();
   private final Pace pace;
   private final Map<Need, SequencedSet<SwitchControl>> lines = new EnumMap<>(Need.class);
 
   private int reading;
-  private int resyncs;
+  private int pressing;
+  private int ticksBusy;
   private int inLine;
   private long newestClaim;
   private int chores;
@@ -85,7 +109,9 @@ final class Allowance {
     double earned =
         (double) pace.auditRulesPerSecond() * Pace.TICK_NANOS / SECONDS.toNanos(pace.drivers());
     auditRules = Math.min(auditRules + earned, earned);
-    int checks = Math.ceilDiv(CHECKED_RULES_PER_TICK, pace.drivers() * share());
+    ticksBusy = reading + inLine == 0 ? 0 : ticksBusy + 1;
+    int doublings = Math.clamp(ticksBusy / PATIENCE_TICKS - 1, 0, MOST_DOUBLINGS);
+    int checks = Math.ceilDiv(CHECKED_RULES_PER_TICK << doublings, pace.drivers() * share());
     checkRules = Math.min(checkRules + checks, checks);
   }
 
@@ -140,7 +166,7 @@ final class Allowance {
     }
     inLine -= line(need).remove(control) ? 1 : 0;
     checkRules -= need == Need.CHECK ? Math.max(control.jobs.rulesToCheck(), RULES_PER_TABLE) : 0;
-    resyncs += need == Need.RESYNC ? 1 : 0;
+    pressing += need.pressing() ? 1 : 0;
     reading += need == Need.SLOW ? 0 : 1;
     return true;
   }
@@ -150,8 +176,8 @@ final class Allowance {
     reading++;
   }
 
-  void giveBack(boolean forResync) {
-    resyncs -= forResync ? 1 : 0;
+  void giveBack(Need need) {
+    pressing -= need.pressing() ? 1 : 0;
     reading--;
   }
 
@@ -203,17 +229,24 @@ final class Allowance {
     return Objects.requireNonNull(lines.get(need));
   }
 
-  /** A quarter is kept for the resyncs that changes wait for, and always one. */
+  /**
+   * A quarter is kept for the reads that narrow changes wait for, and always one. While any of
+   * those runs, few others start, since all share the driver's time. What holds changes up yields
+   * to live updates only at first.
+   */
   private boolean hasRoom(Need need) {
-    int room = Math.ceilDiv(pace.resyncs(), pace.drivers() * share());
+    boolean patient = ticksBusy < PATIENCE_TICKS || need.holdsNothingUp();
+    int room = Math.ceilDiv(pace.resyncs(), pace.drivers() * (patient ? share() : 1));
     if (need == Need.SLOW) {
       return true;
-    } else if (need == Need.RESYNC) {
-      return reading < room || resyncs == 0;
+    } else if (need.pressing()) {
+      return reading < room || pressing == 0;
     }
     return line(Need.RESYNC).isEmpty()
-        && (need == Need.PROOF || line(Need.PROOF).isEmpty())
+        && line(Need.PROOF).isEmpty()
         && reading < Math.max(1, room * 3 / 4)
+        && (need.holdsNothingUp() || reading <= ticksBusy / TICKS_PER_PLACE)
+        && (pressing == 0 || reading - pressing < room / 4)
         && (need != Need.CHECK || checkRules > 0);
   }
 }

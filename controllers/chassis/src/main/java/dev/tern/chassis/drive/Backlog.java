@@ -85,6 +85,11 @@ final class Backlog {
     return moved;
   }
 
+  /** The same for switches that have had the same updates since they began to lag. */
+  long fingerprint() {
+    return lacks == null ? 0 : lacks.fingerprint();
+  }
+
   /** The oldest group that waits here, or {@link Long#MAX_VALUE}. */
   long oldestGroup() {
     return unlistedThrough != 0 ? unlistedFrom : firstGroup;

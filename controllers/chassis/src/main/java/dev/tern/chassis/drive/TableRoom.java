@@ -1,10 +1,9 @@
 package dev.tern.chassis.drive;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.tern.chassis.drive.Allowance.Need;
 import dev.tern.chassis.session.Job;
 import dev.tern.chassis.session.Session;
+import dev.tern.chassis.session.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * waits among the slow.
  */
 final class TableRoom {
-  private static final long PLACE_NANOS = MILLISECONDS.toNanos(500);
+  /** A driver that is busy skips ticks. It thus takes on no more because of its own slowness. */
+  private static final int PLACE_TICKS = 50;
 
   /** Only rules that differ are kept. Of a table that this release wrote, few do. */
   private static final int MOST_GUESSED_STRAYS = 16_384;
 
   private final SwitchControl control;
   private final Allowance allowance;
+  private final Crowds.Member crowd;
 
   private @Nullable Need place;
   private TableMemory.@Nullable Lease lease;
@@ -32,6 +33,7 @@ final class TableRoom {
   TableRoom(SwitchControl control) {
     this.control = control;
     this.allowance = control.driver.allowance;
+    this.crowd = allowance.crowds.new Member();
   }
 
   /** A guess at what the job will hold. A switch with no version has few rules to list, if any. */
@@ -48,12 +50,22 @@ final class TableRoom {
 
   /** Takes room, or puts the switch in line for it. */
   boolean take(Need need) {
-    Need asked = slow ? Need.SLOW : need;
+    Need asked = slow ? Need.SLOW : need.pressing() && inCrowd() ? Need.CROWD : need;
     boolean taken = allowance.take(asked, control);
     if (taken) {
       hold(asked);
     }
     return taken;
+  }
+
+  /** What a switch missed before this replica began shows only in how far its digest is off. */
+  private boolean inCrowd() {
+    Version held = control.ours();
+    if (held == null || control.trust.wrong()) {
+      return false;
+    }
+    long missed = control.table.digest - control.backlog.moved() - held.digest();
+    return crowd.join(missed + control.backlog.fingerprint(), control.table.rules);
   }
 
   /** Takes room for a routine audit, if there is any. */
@@ -73,13 +85,14 @@ final class TableRoom {
   }
 
   private void hold(Need need) {
+    crowd.leave();
     place = need == Need.SLOW ? null : need;
     lease = allowance.memory.take(bytes(), need == Need.SLOW);
   }
 
-  /** Call on every tick of a job, with the time for which the switch has been at it. */
-  void review(Session session, long runningNanos) {
-    if (runningNanos > PLACE_NANOS || control.silence.silent()) {
+  /** Call on every tick of a job. */
+  void review(Session session) {
+    if (session.ticksAtJob() > PLACE_TICKS || control.silence.silent()) {
       givePlaceBack();
     }
     if (lease == null) {
@@ -103,6 +116,7 @@ final class TableRoom {
   }
 
   void giveBack() {
+    crowd.leave();
     givePlaceBack();
     if (lease != null) {
       lease.giveBack();
@@ -112,7 +126,7 @@ final class TableRoom {
 
   private void givePlaceBack() {
     if (place != null) {
-      allowance.giveBack(place == Need.RESYNC);
+      allowance.giveBack(place);
       place = null;
     }
   }

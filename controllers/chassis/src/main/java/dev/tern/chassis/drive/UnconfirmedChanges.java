@@ -2,6 +2,7 @@ package dev.tern.chassis.drive;
 
 import dev.tern.confirm.report.Lack;
 import dev.tern.universal.UniversalRule;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
@@ -31,18 +32,28 @@ final class UnconfirmedChanges {
   /** In order of their last group. */
   private final ArrayDeque<Lack> ended = new ArrayDeque<>();
 
+  private long fingerprint;
+
   /** Notes that the switch may lack anything through the group, as after loading a snapshot. */
   void anythingThrough(long group, Iterable<Integer> carriedTenants) {
+    long ofUpdates = fingerprint;
     ended.add(new Lack(Lack.ANY_TENANT, 0, group));
     for (int tenant : carriedTenants) {
       if (tenant != UniversalRule.SYSTEM_TENANT) {
         add(tenant, group, false);
       }
     }
+    fingerprint = ofUpdates;
+  }
+
+  /** A hash of the updates that were added. */
+  long fingerprint() {
+    return fingerprint;
   }
 
   /** Notes an unconfirmed update. Returns whether {@link #list} has changed. */
   boolean add(int tenant, long group, boolean leaves) {
+    fingerprint += HashCommon.murmurHash3(HashCommon.mix(group) + tenant);
     // Every switch carries the system tenant, so its changes wait only where they change something.
     if (leaves || tenant == UniversalRule.SYSTEM_TENANT) {
       Run run = carried.remove(tenant);
