@@ -1,13 +1,16 @@
-# After a region loses power, almost nothing is saved for 28 s
+# After a region lost power, almost nothing was saved for 28 s
 
-Status: open
+Status: fixed
 
 **Found by** the runs of [the region](../region.md).
 
-**How it showed.** All controllers were ready again, and the `installs` thread of the input controllers was full. Earlier code did better.
+**How it showed.** All controllers were ready again, and the `installs` thread of the input controllers was full. Earlier runs had done better.
 
-**Cause.** Not known. The limit on snapshots (`47d7ef88`) is a suspect.
+**Cause.** While a shard is away, each open wait is asked several times a second whether only that shard holds it up. The answer began by listing every switch that does, and after a restart all of them lag.
+The reports that would have ended this came in by the same thread.
+One input controller's part was simulated with 15,000 switches, 15,000 waits, and 21 of 144 shards away. Each second then took 3.2 to 4.3 s of that thread.
+This needs some shards to be loaded while others are not. Chassis controllers came up within 1.3 s of each other in the earlier run and 3.5 s in this one, after the limit on snapshots (`47d7ef88`). The real thread was not profiled.
 
-**Fix.** Not tried. It has not been reproduced on one machine.
+**Fix.** The look stops at the first switch that holds the wait up. The same second takes 0.06 s. The region has not been run again.
 
-**Test.** None. It has shown only on 87 machines.
+**Test.** `InstallsTest.whileAShardIsAwayAWaitLooksNoFurtherThanTheFirstSwitchThatHoldsItUp`, which fails without the fix.

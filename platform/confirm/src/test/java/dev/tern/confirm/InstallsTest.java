@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.tern.confirm.log.AppliedLog;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.CommitPoint;
@@ -33,6 +34,7 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -270,6 +272,30 @@ class InstallsTest {
     assertThat(told).isEmpty();
     world.run(ofSeconds(2));
     assertThat(told).singleElement().matches(left -> left.undecided(1) && !left.undecided(2));
+  }
+
+  /** As after a region's loss of power. Every open wait is looked at several times a second. */
+  @Test
+  void whileAShardIsAwayAWaitLooksNoFurtherThanTheFirstSwitchThatHoldsItUp() {
+    var present = new Replica(0, 2);
+    for (int key = 2; key <= 2000; key += 2) {
+      present.lags(key, new Lack(Lack.ANY_TENANT, 0, 9), new Lack(7, 9, Lack.OPEN));
+    }
+    present.at(9, Map.of());
+    world.run(ofSeconds(4));
+    long withNoWait = bytesAllocatedInASecond();
+    for (int i = 0; i < 100; i++) {
+      installs.await(
+          new AwaitedChange(9, 7), ofSeconds(60).toNanos(), () -> false, _ -> {}, _ -> {});
+    }
+    assertThat((bytesAllocatedInASecond() - withNoWait) / 100).isLessThan(50_000);
+  }
+
+  private long bytesAllocatedInASecond() {
+    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = thread.getCurrentThreadAllocatedBytes();
+    world.run(ofSeconds(1));
+    return thread.getCurrentThreadAllocatedBytes() - before;
   }
 
   @Test

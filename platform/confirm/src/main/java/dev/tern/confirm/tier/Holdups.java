@@ -63,9 +63,7 @@ public record Holdups(Tiers tiers, LostHistory lost, Absences absences) {
   private @Nullable Obstacle obstacle(Replicas replicas, AwaitedChange change) {
     ReplicaView decided = firstDecided(replicas, change);
     if (decided != null) {
-      int key =
-          decided.firstHoldingUp(
-              change, tiers.departures(), each -> awaits(change, each) && !vouched(each, change));
+      int key = firstAwaited(decided, change);
       if (key == ReplicaView.NO_SWITCH) {
         return null;
       }
@@ -74,6 +72,11 @@ public record Holdups(Tiers tiers, LostHistory lost, Absences absences) {
       }
     }
     return new Obstacle(SHARD, replicas.shard.count(), replicas.shard.index());
+  }
+
+  private int firstAwaited(ReplicaView decided, AwaitedChange change) {
+    return decided.firstHoldingUp(
+        change, tiers.departures(), key -> awaits(change, key) && !vouched(key, change));
   }
 
   private boolean awaits(AwaitedChange change, int switchKey) {
@@ -163,12 +166,31 @@ public record Holdups(Tiers tiers, LostHistory lost, Absences absences) {
 
   private @Nullable Pending leftToAbsent(Tier tier, AwaitedChange change) {
     Shards away = tier.away();
-    Pending left = away.isEmpty() ? null : pending(tier, change);
-    return left != null
-            && (change.onlyReachable() ? left.allAway() : left.switches().isEmpty())
+    if (away.isEmpty() || heldUpBeside(away, tier, change)) {
+      return null;
+    }
+    Pending left = pending(tier, change);
+    return (change.onlyReachable() ? left.allAway() : left.switches().isEmpty())
             && left.undecided().indexes().stream().allMatch(away.indexes()::get)
         ? left
         : null;
+  }
+
+  /**
+   * Every open wait is asked this again and again, and after a restart all its switches lag. So it
+   * stops at the first, where {@link #pending} names them all.
+   */
+  private boolean heldUpBeside(Shards away, Tier tier, AwaitedChange change) {
+    BitSet concerned = tier.concerned(change);
+    for (int i = -1; (i = concerned.nextSetBit(i + 1)) >= 0; ) {
+      ReplicaView decided = firstDecided(tier.shards.get(i), change);
+      if (decided == null
+          ? !away.indexes().get(i)
+          : firstAwaited(decided, change) != ReplicaView.NO_SWITCH) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether the change was installed, by the word of present and earlier replicas together. */
