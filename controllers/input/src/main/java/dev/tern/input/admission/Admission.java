@@ -1,6 +1,7 @@
 package dev.tern.input.admission;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.config.command.Budget;
@@ -21,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -45,7 +47,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A change goes at once while the {@link Unwritten} has room. Otherwise it waits in its
  *       {@link Payer}'s line, and the payers that have lately caused the least work are served
  *       first. What could not be served within the {@link Deadlines} is refused, which leaves the
- *       heaviest payers'. A revocation goes first in its line.
+ *       heaviest payers'. Those that return for long get half of the room. A revocation goes first
+ *       in its line.
  *   <li>A tenant whose large parts are late waits for the {@link BulkLane}.
  *   <li>The state machine may find a change large, and defer it. It then waits for {@link Turns}.
  * </ul>
@@ -100,12 +103,13 @@ public final class Admission {
     private boolean kept;
 
     private long number;
-    private long place;
+    private Places.Place place;
     private @Nullable Runnable uncount;
 
     private Waiter(Ask ask, LongFunction<CompletableFuture<Result>> save) {
       this.ask = ask;
       this.save = save;
+      place = new Places.Place(0, ask.sinceNanos);
     }
   }
 
@@ -165,6 +169,7 @@ public final class Admission {
   private long arrivals;
   private long sweptNanos;
   private boolean deaf;
+  private boolean roundsUp;
   private boolean hearsNobody = true;
 
   /**
@@ -328,8 +333,8 @@ public final class Admission {
   }
 
   static int byPlace(Waiter one, Waiter other) {
-    return one.place != other.place
-        ? Long.compare(one.place, other.place)
+    return one.place.order() != other.place.order()
+        ? Long.compare(one.place.order(), other.place.order())
         : Long.compare(one.number, other.number);
   }
 
@@ -510,7 +515,61 @@ public final class Admission {
   private long release(List<Payer> order, long plain, long stretched) {
     boolean keptFirst = shedding.overloaded(now) && !kept.isEmpty();
     long sent = keptFirst ? release(order, true, plain, stretched) : 0;
+    roundsUp = !roundsUp;
+    sent += releaseOverdue(order, (plain - sent + (roundsUp ? 1 : 0)) / 2);
     return plain - sent - release(order, false, plain - sent, stretched - sent);
+  }
+
+  /**
+   * Serves the oldest first, and returns how many went. A backlog of a few seconds would otherwise
+   * be left to the heaviest payer, for which it is one of many seconds.
+   */
+  private long releaseOverdue(List<Payer> order, long most) {
+    var oldestFirst = new PriorityQueue<Payer>(comparingLong(payer -> -refusedNanos(payer)));
+    order.stream().filter(this::overdue).forEach(oldestFirst::add);
+    long sent = 0;
+    while (sent < most && !oldestFirst.isEmpty()) {
+      Payer payer = oldestFirst.remove();
+      if (unrestrained(payer, false)) {
+        sent += sendNext(payer);
+        if (overdue(payer)) {
+          oldestFirst.add(payer);
+        }
+      }
+    }
+    return sent;
+  }
+
+  /** A payer that is behind by more than the promised time floods, and waits its turn. */
+  private boolean overdue(Payer payer) {
+    return !payer.line.isEmpty()
+        && !payer.overShare
+        && refusedNanos(payer) > Deadlines.OVERDUE
+        && refusedNanos(payer) < Deadlines.PROMISE;
+  }
+
+  /** From the first sending of its next change to the present one. */
+  private static long refusedNanos(Payer payer) {
+    Waiter next = payer.line.getFirst();
+    return next.ask.sinceNanos - next.place.sinceNanos();
+  }
+
+  private boolean unrestrained(Payer payer, boolean rushes) {
+    String tenant = payer.line.getFirst().ask.tenant;
+    return payer.hasSeat(written)
+        && (rushes || !wide.restrains(tenant))
+        && bulk.admits(tenant, payer);
+  }
+
+  /** Returns 1 if it went, and 0 if it was too late. */
+  private int sendNext(Payer payer) {
+    Waiter next = payer.line.getFirst();
+    unqueue(next, payer);
+    if (expire(next)) {
+      return 0;
+    }
+    send(next, payer, 0);
+    return 1;
   }
 
   /** Returns how many went. */
@@ -529,15 +588,9 @@ public final class Admission {
         boolean modest = rushes || (!payer.operator && (payer.work < light || resting));
         if ((!keptFirst || next.kept || next.ask.revokes || modest || resting)
             && sent < (modest ? stretched : plain)
-            && payer.hasSeat(written)
-            && (rushes || !wide.restrains(next.ask.tenant))
-            && bulk.admits(next.ask.tenant, payer)) {
+            && unrestrained(payer, rushes)) {
           payer.mayRushNanos = rushes ? now + Deadlines.LASTING : payer.mayRushNanos;
-          unqueue(next, payer);
-          if (!expire(next)) {
-            send(next, payer, 0);
-            sent++;
-          }
+          sent += sendNext(payer);
           again.add(payer);
         }
       }
@@ -604,7 +657,6 @@ public final class Admission {
       if (crowded) {
         shedding.shed(now);
       }
-      places.refused(waiter.ask, waiter.place);
       unqueue(waiter, payer);
       refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
     } else if (expire(waiter)) {
@@ -636,7 +688,8 @@ public final class Admission {
     return over;
   }
 
-  private static void refuse(Waiter waiter, Response refusal, CounterDataPoint cause) {
+  private void refuse(Waiter waiter, Response refusal, CounterDataPoint cause) {
+    places.refused(waiter.ask, waiter.place);
     cause.inc(waiter.ask.over.isDone() ? 0 : 1);
     waiter.completeExceptionally(new Refused(refusal));
   }

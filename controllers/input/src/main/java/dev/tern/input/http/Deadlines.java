@@ -64,6 +64,9 @@ public final class Deadlines {
    */
   public static final long VERDICT = millis(700);
 
+  /** A change that has been refused for this long no longer waits for all lighter payers. */
+  public static final long OVERDUE = millis(2000);
+
   /** In an overload, a change that others have passed for this long is refused. */
   public static final long FLOOD_VERDICT = millis(400);
 

@@ -596,6 +596,28 @@ class AdmissionTest {
         .isLessThan(10_000);
   }
 
+  /**
+   * As on a cold cluster. The backlog is of three seconds, and of twenty for the heaviest payer.
+   */
+  @Test
+  void aBacklogThatCanBeWorkedOffInTimeIsNotLeftToTheHeaviestPayerAlone() {
+    List<CompletableFuture<Long>> load = new ArrayList<>();
+    List<Sent> modest = cluster.keepSending(2, Job.small("/modest", 0));
+    var random = new Random(1);
+    for (int ms = 0; ms < 30_000; ms++) {
+      cluster.changesSavedASecond = ms < 6000 ? 1000 : 2250;
+      for (int i = 0; i < 2; i++) {
+        Job job = Job.small("/t" + (int) Math.pow(300, random.nextDouble()), ms % 50);
+        load.add(cluster.insist(random.nextInt(3), job, "key-" + load.size()));
+      }
+      cluster.run(1);
+    }
+    cluster.run(10_000);
+    assertThat(load.stream().mapToLong(took -> took.getNow(Long.MAX_VALUE)).max().orElseThrow())
+        .isLessThan(10_000);
+    assertThat(modest).noneMatch(Sent::refused);
+  }
+
   @Test
   void aLargeClusterTakesABurstFromRestThoughItsLayersAnswerLate() {
     IntStream.range(0, 3).forEach(node -> cluster.node(node).switches(4000));
