@@ -87,7 +87,7 @@ class OrdinaryLoadTest {
   }
 
   private static long progress(Reporter... reporters) {
-    return new ChassisProgress(List.of(reporters)).atWork().drained();
+    return new ChassisProgress(List.of(reporters)).atWork().drained(0);
   }
 
   /** One tenant sends a twentieth of the changes. */

@@ -33,15 +33,22 @@ public record ChassisProgress(List<Reporter> reporters) {
 
   /**
    * What admission goes by: {@link #written}, but no more than a newer release has computed. What
-   * that has written would not do, since it stands still while the switches are taken over.
+   * that has written stands still while the switches are taken over, and trails while it is cold.
+   * So it counts only after that, and only once it is late.
+   *
+   * @param due the last group that should have been written by now
    */
-  public long drained() {
-    return Math.min(written(), newerRelease().slowest(Reporter::head));
+  public long drained(long due) {
+    return Math.min(
+        written(),
+        newerRelease()
+            .slowest(
+                each -> each.starting() || each.written() >= due ? each.head() : each.written()));
   }
 
   /** Whether {@link #drained} is held back only by replicas that have fallen silent. */
-  public boolean outOfDate() {
-    return heard().drained() > drained();
+  public boolean outOfDate(long due) {
+    return heard().drained(due) > drained(due);
   }
 
   private ChassisProgress heard() {

@@ -267,8 +267,10 @@ public final class Monitor {
             atWork.heldNanos(state.history(), now),
             atWork.newerRelease().heldNanos(state.history(), now)),
         atWork.whole());
+    long due = state.history().appliedBy(now - Deadlines.FLOOD_BACKLOG);
     InputMetrics.BACKLOG.set(
-        (double) admission.lowerLayers(atWork.drained(), installedThrough, atWork.outOfDate()));
+        (double)
+            admission.lowerLayers(atWork.drained(due), installedThrough, atWork.outOfDate(due)));
     long age = progress.ageNanos(state.history(), now);
     InputMetrics.BACKLOG_AGE.set(
         Math.max(age, progress.newerRelease().ageNanos(state.history(), now)) / 1e9);

@@ -8,17 +8,32 @@ import org.junit.jupiter.api.Test;
 
 /** Which replicas admission goes by. */
 class ChassisProgressTest {
+  private static final long LOADED = 3;
+  private static final long DUE = 6;
+
   private static Reporter replica(int shard, long written, boolean cutOff) {
-    return new Reporter("chassis", shard, 2, true, false, written, 0, written, written, 5, cutOff);
+    return new Reporter(
+        "chassis", shard, 2, true, false, written, 0, written, written, 5, cutOff, false);
   }
 
   private static Reporter release(int rulesVersion, boolean loaded, long head, long written) {
     return new Reporter(
-        "chassis", 0, 1, loaded, false, written, 0, head, head, rulesVersion, false);
+        "chassis",
+        0,
+        1,
+        loaded,
+        false,
+        written,
+        0,
+        head,
+        head,
+        rulesVersion,
+        false,
+        written < LOADED);
   }
 
   private static long drained(Reporter... reporters) {
-    return new ChassisProgress(List.of(reporters)).atWork().drained();
+    return new ChassisProgress(List.of(reporters)).atWork().drained(DUE);
   }
 
   @Test
@@ -48,5 +63,11 @@ class ChassisProgressTest {
   void aNewerThatLoadsOrTakesSwitchesOverHoldsNothingUp() {
     assertThat(drained(release(4, true, 9, 9), release(5, false, 0, 0))).isEqualTo(9);
     assertThat(drained(release(4, true, 9, 9), release(5, true, 9, 2))).isEqualTo(9);
+  }
+
+  @Test
+  void switchesThatANewerHasTakenOverCountOnceTheyAreLate() {
+    assertThat(drained(release(4, true, 9, 9), release(5, true, 9, DUE))).isEqualTo(9);
+    assertThat(drained(release(4, true, 9, 9), release(5, true, 9, 4))).isEqualTo(4);
   }
 }

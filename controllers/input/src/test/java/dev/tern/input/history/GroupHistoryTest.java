@@ -25,8 +25,8 @@ class GroupHistoryTest {
     var groups = new Groups(1 << 20, () -> 0);
     groups.add("a");
     groups.add("b");
-    var older = new Reporter("old", 0, 1, true, false, 2, 2, 2, 2, 4, false);
-    var newer = new Reporter("new", 0, 1, true, false, 1, 1, 1, 1, 5, false);
+    var older = new Reporter("old", 0, 1, true, false, 2, 2, 2, 2, 4, false, false);
+    var newer = new Reporter("new", 0, 1, true, false, 1, 1, 1, 1, 5, false, false);
     var both = new ChassisProgress(List.of(older, newer));
     assertThat(both.ageNanos(groups.history, 99)).isZero();
     assertThat(both.newerRelease().ageNanos(groups.history, 99)).isEqualTo(99);

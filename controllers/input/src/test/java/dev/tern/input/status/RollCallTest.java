@@ -29,7 +29,7 @@ class RollCallTest {
   }
 
   private static Reporter of(String node, int rules) {
-    return new Reporter(node, 0, 2, true, false, 0, 0, 0, 0, rules, false);
+    return new Reporter(node, 0, 2, true, false, 0, 0, 0, 0, rules, false, false);
   }
 
   @Test

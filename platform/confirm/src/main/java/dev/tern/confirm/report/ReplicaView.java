@@ -58,6 +58,9 @@ public final class ReplicaView {
   private long anyThrough;
   private int silentTicks;
 
+  /** The replica loaded this group, or an earlier one. */
+  private long loadedBy;
+
   public ReplicaView() {
     this(_ -> {}, _ -> {}, _ -> {});
   }
@@ -94,6 +97,7 @@ public final class ReplicaView {
   }
 
   private void take(Progress news, List<Integer> done, long frontier) {
+    loadedBy = news.cluster() == progress.cluster() ? loadedBy : news.forgotAt();
     progress = news;
     promptFrontier = frontier;
     for (Int2LongMap.Entry entry : Int2LongMaps.fastIterable(news.inFlight())) {
@@ -220,6 +224,11 @@ public final class ReplicaView {
 
   public long written() {
     return progress.written();
+  }
+
+  /** Whether {@link #written} waits for switches that it has not taken over since it loaded. */
+  public boolean starting() {
+    return progress.written() < loadedBy;
   }
 
   public @Nullable LaggingSwitch lagging(int switchKey) {

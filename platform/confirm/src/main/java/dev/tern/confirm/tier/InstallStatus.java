@@ -82,6 +82,7 @@ public record InstallStatus(
    * @param written see {@code Progress.written}
    * @param whole see {@code Progress.whole}
    * @param cutOff see {@code Progress.cutOff}
+   * @param starting its {@code written} is from before it loaded, and tells nothing of the load
    */
   public record Reporter(
       String node,
@@ -94,7 +95,8 @@ public record InstallStatus(
       long head,
       long whole,
       int rulesVersion,
-      boolean cutOff) {
+      boolean cutOff,
+      boolean starting) {
     /** One that holds no large part. */
     public Reporter(
         String node,
@@ -104,7 +106,9 @@ public record InstallStatus(
         boolean silent,
         long written,
         long installed) {
-      this(node, shard, shards, loaded, silent, written, installed, written, written, 0, false);
+      this(
+          node, shard, shards, loaded, silent, written, installed, written, written, 0, false,
+          false);
     }
   }
 }

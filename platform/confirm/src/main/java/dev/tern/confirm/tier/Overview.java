@@ -129,7 +129,8 @@ public record Overview(Tiers tiers) {
         view.head(),
         view.progress().whole(),
         Tiers.rulesVersion(voice),
-        view.progress().cutOff());
+        view.progress().cutOff(),
+        view.starting());
   }
 
   private boolean ours(ReplicaView view) {
