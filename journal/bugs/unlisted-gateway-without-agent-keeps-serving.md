@@ -10,7 +10,7 @@ Before agents yielded to a restored cluster, the former tenant got 16 of 20 conn
 **Cause** The restored log has never heard that this switch is a gateway, and holds no address for it. Only the switch's agent can shut the address, when it [hears the new gateway's claim](cut-off-gateway-serves-moved-addresses.md).
 
 **What is fixed** Rules cannot read the list in a claim. So a restored cluster's gateways also send a notice for each address, as ARP with operation 25: once when they get it, and then four every 2 s in turn.
-Each agent leaves a `learn` rule behind, by which the switch itself shuts the router of an address that another cluster gives notice of. At first only a gateway's agent did, so a switch that became one while its agent was down kept serving. An agent that has run for 10 s lifts that, and goes by the claims.
+Each agent with an uplink leaves a `learn` rule behind, by which the switch itself shuts the router of an address that another cluster gives notice of. At first only a gateway's agent did, so a switch that became one while its agent was down kept serving. Having every idle agent do so changed their tables at unforeseeable times, which `DoubtTest` noticed. An agent that has run for 10 s lifts that, and goes by the claims.
 A notice for an IPv6 prefix has its 64 bits in ARP's two addresses, and no sender's MAC. One base rule joins the halves and looks the prefix up, and the same `learn` rule does the rest.
 
 From level 8, no address or prefix is allocated until every switch has confirmed the new history, or is deleted and forgotten. That covers the switches of the backup, those that are registered before all of them have confirmed, and those that are registered with `adopt_from`. None need be listed as a gateway (`HeldRangesTest`).

@@ -41,6 +41,7 @@ final class GatewayAnswers {
               addresses.rulesGive(rules, now);
               rivals.addressesAre(rules, now);
             });
+    desk.reads(InterfaceMap.TO, (rules, _) -> rivals.mapHas(rules));
     desk.reads(Question.NEIGHBOURS, neighbours::tableHas);
     var prefixes =
         desk.reads(

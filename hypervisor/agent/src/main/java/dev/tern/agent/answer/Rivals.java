@@ -13,6 +13,7 @@ import dev.tern.universal.Association;
 import dev.tern.universal.CheckResults;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
+import dev.tern.universal.Seat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -110,6 +111,7 @@ final class Rivals {
   /** The same for the prefixes, whose table is read at other times. */
   private @Nullable Version unclaimedForPrefixes;
 
+  private boolean hasUplink;
   private boolean asking;
   private long askedAt;
   private long rounds;
@@ -122,16 +124,21 @@ final class Rivals {
     this.notices = new RestoreNotices(out);
   }
 
+  /** An uplink is enough, since its first address may come while the agent is down. */
   boolean busy() {
-    return !held.isEmpty();
+    return hasUplink || !held.isEmpty();
   }
 
-  /** With no address it only prepares for notices, since the first may come while it is down. */
+  /** Takes the rules of {@link InterfaceMap#TO}. */
+  void mapHas(List<EncodedRule> rules) {
+    hasUplink = rules.stream().anyMatch(rule -> InterfaceMap.uplinkIn(rule) != Seat.UNMARKED);
+  }
+
   void tick(long now) {
-    if (Math.abs(now - askedAt) >= ROUND_MILLIS) {
+    if (busy() && Math.abs(now - askedAt) >= ROUND_MILLIS) {
       askedAt = now;
       askForVersion();
-      if (busy() && ++rounds > SILENT_ROUNDS) {
+      if (++rounds > SILENT_ROUNDS) {
         notices.takeOver();
       }
     }
@@ -331,7 +338,7 @@ final class Rivals {
     if (version != null) {
       List<Held> kept = kept(held);
       notices.listen(version.cluster);
-      if (busy() && signatures.demanded()) {
+      if (signatures.demanded()) {
         notices.ignoreForNow();
       }
       if (version.group >= LEAST_RESTORED_GROUP) {
