@@ -243,8 +243,10 @@ public final class Authority {
 
   /** The second step: the new authority signs for these controllers and every switch. */
   public List<String> handOver(Collection<String> controllers) {
-    if (trusted().size() == 1 || !Files.exists(nextKey)) {
+    if (trusted().size() == 1) {
       throw new IllegalArgumentException("no new authority is waiting; that takes the step 'add'");
+    } else if (!Files.exists(nextKey)) {
+      throw new IllegalArgumentException("the new authority has signed; the next step is 'retire'");
     }
     List<String> signed = signAgain(signer(nextKey), controllers);
     try {

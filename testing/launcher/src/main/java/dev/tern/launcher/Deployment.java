@@ -1,11 +1,15 @@
 package dev.tern.launcher;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.tern.client.ApiAccess;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -44,9 +48,14 @@ public final class Deployment {
     }
   }
 
-  /** Replaces a cluster file's text at one stroke, unless the new one describes no cluster. */
-  public static void edit(Path file, UnaryOperator<String> change) {
-    try {
+  /**
+   * Replaces a cluster file's text at one stroke, unless the new one describes no cluster. Edits
+   * take turns, also across processes.
+   */
+  public static synchronized void edit(Path file, UnaryOperator<String> change) {
+    try (var turns =
+            FileChannel.open(file.toRealPath().resolveSibling(".edit.lock"), CREATE, WRITE);
+        var _ = turns.lock()) {
       Path real = file.toRealPath();
       String text = change.apply(Files.readString(real).replaceFirst("\\A\uFEFF", ""));
       ClusterFile.reader().readValue(text);

@@ -184,6 +184,8 @@ class AuthorityTest {
             () -> {
               assertThatThrownBy(authority::retirePredecessor).hasMessageContaining("'sign'");
               authority.handOver(present);
+              assertThatThrownBy(() -> authority.handOver(present))
+                  .hasMessageContaining("'retire'");
             },
             authority::retirePredecessor)) {
       assertThat(link(files("former"), files("by-name"))).isTrue();
