@@ -84,6 +84,7 @@ record EarlierChanges(TernClient client, ChangeOptions change, OutputOptions out
                 .path("lagging_switches")
                 .valueStream()
                 .filter(each -> each.path("lag").asLong(1) > 0)
+                .filter(each -> !each.path("away").asBoolean(false))
                 .allMatch(each -> except.contains(each.path("name").asString())));
   }
 

@@ -195,8 +195,19 @@ public final class StatusCommand implements Callable<Integer> {
       return "%s. %s has not caught up, and may not know of every switch."
           .formatted(committed, cell(status, "node"));
     } else if (lagging > 0) {
-      return "%s. Of %s switches, %d %s not known to be up to date."
-          .formatted(committed, cell(status, "switches"), lagging, lagging == 1 ? "is" : "are");
+      long deleted =
+          status
+              .path("lagging_switches")
+              .valueStream()
+              .filter(each -> each.path("deleted").asBoolean(false))
+              .count();
+      return "%s. Of %s switches%s, %d %s not known to be up to date."
+          .formatted(
+              committed,
+              cell(status, "switches"),
+              deleted == 0 ? "" : " and " + deleted + " deleted",
+              lagging,
+              lagging == 1 ? "is" : "are");
     }
     return "%s, and installed through %s on all %s switches."
         .formatted(committed, cell(status, "installed"), cell(status, "switches"));

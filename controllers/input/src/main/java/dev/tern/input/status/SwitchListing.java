@@ -2,6 +2,7 @@ package dev.tern.input.status;
 
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.confirm.tier.Presence;
 import dev.tern.confirm.tier.Shortfalls;
 import dev.tern.input.health.LagDates;
 import dev.tern.input.health.SwitchHealth;
@@ -26,6 +27,7 @@ final class SwitchListing {
    * A switch that is not known to be right. If it is {@code unknown}, its lag is a bound.
    *
    * @param since when the oldest change that it lacks was saved, if that is still known
+   * @param away whether it is known that no replica reaches it
    */
   record Lagging(
       String name,
@@ -33,7 +35,9 @@ final class SwitchListing {
       String reason,
       boolean unknown,
       @Nullable String foreignCluster,
-      @Nullable String since) {}
+      @Nullable String since,
+      boolean away,
+      boolean deleted) {}
 
   /** A datapath that was never emptied, of a switch that now has another at the same address. */
   record FormerDatapath(String name, @Nullable String datapathId) {}
@@ -78,12 +82,12 @@ final class SwitchListing {
       int key = node.key();
       if (overdue.containsKey(key)) {
         Long lag = lag(configuration, committed, Math.max(installed, overdue.get(key) - 1));
-        byKey.put(key, new Lagging(node.name(), lag, WAITING, true, null, null));
+        byKey.put(key, new Lagging(node.name(), lag, WAITING, true, null, null, false, false));
       } else if (!heard.knows(key)) {
         Long lag =
             lag(configuration, committed, Math.max(installed, shortfalls.confirmedThrough(key)));
         String since = savedAt(key, shortfalls.lacksFrom(key));
-        byKey.put(key, new Lagging(node.name(), lag, UNKNOWN, true, null, since));
+        byKey.put(key, new Lagging(node.name(), lag, UNKNOWN, true, null, since, false, false));
       }
     }
     long written =
@@ -118,7 +122,9 @@ final class SwitchListing {
         entry.deleted() && names.contains(entry.name()) ? ofFormerDatapath(entry, reason) : reason,
         unknown,
         hex(entry.foreignCluster()),
-        savedAt(entry.key(), unknown ? shortfalls.lacksFrom(entry.key()) : entry.firstLacking()));
+        savedAt(entry.key(), unknown ? shortfalls.lacksFrom(entry.key()) : entry.firstLacking()),
+        heard.presence(entry.key()) == Presence.AWAY,
+        entry.deleted());
   }
 
   private static String ofFormerDatapath(LaggingSwitch entry, String reason) {
