@@ -1,13 +1,16 @@
-# On the kernel datapath, a few allowed packets were lost for no known cause
+# On the kernel datapath, UDP-Lite passes no gateway
 
 Status: open
 
-**Found by** the review of 0.6.0's known bugs.
+**Found by** the packet model.
 
-**How it showed.** The packet model lost seven of UDP-Lite, and now sends none there. A new floating IP's first ping was lost once.
+**How it showed.** It lost seven allowed packets of UDP-Lite between guests. A test with a right checksum loses every one.
 
-**Cause.** Not known.
+**Cause.** Linux's `udplite_error`, in `net/netfilter/nf_conntrack_proto_udp.c`, checks the sum with `IPPROTO_UDP` in the pseudo-header. So the tracker calls a right packet invalid.
 
-**Fix.** None was tried.
+**Fix.** Between guests, such packets now go to the agent, as they do in user space, and the model sends them again. A gateway needs its tracker to translate.
+By that source, `net.netfilter.nf_conntrack_checksum=0` avoids it. The agent does not set that, since it changes the host's own firewall too.
 
-**Test.** None.
+A new floating IP's first ping was also lost once. That has not been reproduced.
+
+**Test.** On the kernel, `OddPacketTest.udpLiteWithItsRightChecksumIsAnswered` fails without the fix, and `GatewayTest.udpLiteLeavesByAFloatingIp` is expected to fail.

@@ -14,7 +14,4 @@ no entry. Open vSwitch reads SCTP's ports from 3.2 on (commit `501f665a5`), whic
 So if the second guest's packets left, the first would get its replies, which no group of either allows. The [cure for pings](same-ping-id-shut-out-by-source-nat.md) needs a field that the far end echoes.
 A floating IP avoids it, and so does ESP in UDP, which IPsec chooses behind NAT.
 
-**Test.** `GatewayTest.twoGuestsSendEspToOneHostThroughARouter`, which is expected to fail. It also checks that the second guest gets none of the first's replies.
-
-Nor can the first guest be spared what is meant for the second. The host may send that before the second has sent any GRE or ESP, and the gateway has then seen just what it would have if the packet were the first's.
-So only to drop these protocols altogether would do, which would cut every tunnel that works today. To shut the flow once a second guest tries would let any guest of the router cut it. Neither was built.
+**Test.** `GatewayTest.twoGuestsSendEspToOneHostThroughARouter`, which is expected to fail. What the host sends for the second guest is [another bug](portless-answers-reach-another-guest.md).

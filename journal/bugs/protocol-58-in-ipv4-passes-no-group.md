@@ -1,13 +1,13 @@
-# On the user-space datapath, IPv4 packets of protocol 58 may pass no group
+# IPv4 packets of protocol 58 pass no gateway, and their fragments no group
 
 Status: open
 
 **Found by** the review of 0.6.0's known bugs.
 
-**How it showed.** In one trial, a group that allows all let none through.
+**How it showed.** A group that allows all let none through, on either datapath.
 
-**Cause.** Most likely the tracker takes them for ICMPv6. See [open faults](../open-faults.md).
+**Cause.** Both trackers choose their code by the protocol's number alone, and call these invalid ICMPv6. In Open vSwitch that is `l4_protos` in `lib/conntrack.c`.
 
-**Fix.** None was tried.
+**Fix.** Between guests, whole packets now go to the agent, which remembers their flows as it does for SCTP. A gateway needs its tracker to translate, and fragments need it to be joined, so those are still lost.
 
-**Test.** `OddPacketTest.aGroupThatAllowsAllPassesIpv4WithTheNumberOfIcmpv6`, which is expected to fail.
+**Test.** `OddPacketTest.ipv4WithTheNumberOfIcmpv6PassesJustIfBothGroupsAllowIt` fails without the fix. `GatewayTest.ipv4WithTheNumberOfIcmpv6LeavesByAFloatingIp` is expected to fail.

@@ -37,7 +37,7 @@ class RulesVersionTest {
     METADATA_AND_NAMES("cbea2e645637fcff", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "73ce90da4bc6fe39",
+        "4083cede93492bd0",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -61,7 +61,7 @@ class RulesVersionTest {
     QUESTIONS("8ee80452511163a2", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "f3823b196dfe39d3",
+        "ce9819a66ce6ff4f",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -77,10 +77,10 @@ class RulesVersionTest {
 
     IPV6("a266640d5ce2f50a", EnumSet.range(Table.ADMIT6, Table.TARGET)),
 
-    BALANCERS("6d07b9e0037fdd70", EnumSet.range(Table.PINNED, Table.STAY)),
+    BALANCERS("621c89b2399bad68", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("f369a79190ca638c"),
+    CONNECTIONS("251c504e71e2aab2"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

@@ -9,9 +9,19 @@ import io.netty.buffer.ByteBuf;
  * @param hostname one label of DNS, in small letters
  * @param id how the compute service knows the machine
  * @param project how the compute service knows its owner
+ * @param forerunners how many instances have left the port
  */
-public record Instance(String hostname, String id, String project) {
+public record Instance(String hostname, String id, String project, int forerunners) {
   public static final Instance NONE = new Instance("", "", "");
+
+  public Instance(String hostname, String id, String project) {
+    this(hostname, id, project, 0);
+  }
+
+  /** Whether this one has left a port whose instance has that id now. A first id is no change. */
+  public boolean givesWayTo(String nextId) {
+    return !id.isEmpty() && !id.equals(nextId);
+  }
 
   public boolean named() {
     return !hostname.isEmpty();

@@ -45,6 +45,7 @@ public record Port(
   private static final int INSTANCE_TAG = 12;
   private static final int LIMITS_TAG = 13;
   private static final int IP6_TAG = 14;
+  private static final int FORERUNNERS_TAG = 15;
 
   /**
    * What many ports lack, and then need no memory for.
@@ -201,6 +202,15 @@ public record Port(
         set);
   }
 
+  public Port withForerunners(int count) {
+    Instance its = instance();
+    return count == its.forerunners()
+        ? this
+        : with(
+            new Options(
+                new Instance(its.hostname(), its.id(), its.project(), count), limits(), ip6()));
+  }
+
   public Instance instance() {
     return options.instance;
   }
@@ -299,6 +309,9 @@ public record Port(
     if (options.ip6 != null) {
       options.ip6.writeTo(out.writeByte(IP6_TAG));
     }
+    if (instance().forerunners() != 0) {
+      out.writeByte(FORERUNNERS_TAG).writeInt(instance().forerunners());
+    }
   }
 
   static Port read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -340,6 +353,7 @@ public record Port(
       case LIMITS_TAG -> with(new Options(instance(), RateLimits.read(in), ip6()));
       case IP6_TAG ->
           with(new Options(instance(), limits(), IpAddress.read(IpAddress.Family.IPV6, in)));
+      case FORERUNNERS_TAG -> withForerunners(in.readInt());
       default -> null;
     };
   }

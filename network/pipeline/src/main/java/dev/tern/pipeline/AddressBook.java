@@ -25,6 +25,9 @@ final class AddressBook {
   /** An address's own port comes before all that share it. */
   static final int OWN_PRIORITY = AddressPair.SLOTS;
 
+  /** Odd, so that all 16 bits go round, and far from the keys of the ports that are made next. */
+  private static final int INSTANCE_STRIDE = 0x9e37;
+
   private AddressBook() {}
 
   static List<Rule> base() {
@@ -75,8 +78,9 @@ final class AddressBook {
     return actions;
   }
 
+  /** To those that remember its connections, a port's next instance is another port. */
   static Action identify(Port port, long mac) {
-    return identify(port.key(), mac);
+    return identify(port.key() + INSTANCE_STRIDE * port.instance().forerunners(), mac);
   }
 
   static Action identify(int port, long mac) {

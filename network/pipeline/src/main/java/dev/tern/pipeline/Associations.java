@@ -89,22 +89,45 @@ final class Associations {
         resume(1, back.and(VouchedRole.UNPROVEN_REPLY.made()), pass(Register.STORE.set(0))));
   }
 
+  /**
+   * Both trackers call protocol 58 invalid in IPv4, and the kernel's checks the sum of UDP-Lite as
+   * if it were UDP. A port's agent can do without them. These rules have their twins.
+   */
+  static List<Rule> calledInvalid() {
+    return Stream.concat(
+            untracked(Association.PORTLESS).stream(),
+            Twins.AT_A_PORT.both(untracked(Association.UDP_LITE)).stream())
+        .toList();
+  }
+
+  private static List<Rule> untracked(int protocol) {
+    Match invalid =
+        Tracking.NOT_VALID.and(IP).with(MatchField.IP_PROTO, protocol).with(Fragment.NO);
+    List<Action> load = List.of(UNREAD.set(1), Register.PROTOCOL.set(protocol));
+    return List.of(
+        Table.CONNECTION.rule(3, invalid.and(INBOUND.is(0)), load, askAbout(MatchField.IP_DST)),
+        Table.CONNECTION.rule(3, invalid.and(INBOUND.is(1)), load, askAbout(MatchField.IP_SRC)));
+  }
+
   private static Rule asking(int inbound, MatchField remote) {
     return Table.ROLE.rule(
         PRIORITY,
         ASSOCIATED.and(Tracking.VALID).and(INBOUND.is(inbound)),
-        ask(
-            JUDGE,
-            Table.NOTE.call(),
-            ADDRESS.copyFrom(remote),
-            INGRESS.set(1),
-            JUDGE,
-            ALLOWED_AS_REPLY.copyFrom(ALLOWED),
-            INGRESS.set(0),
-            JUDGE,
-            Register.GROUP.set(0),
-            IDENTITY.set(0),
-            Table.ADDRESSES.call()));
+        List.of(JUDGE, Table.NOTE.call()),
+        askAbout(remote));
+  }
+
+  private static Action[] askAbout(MatchField remote) {
+    return ask(
+        ADDRESS.copyFrom(remote),
+        INGRESS.set(1),
+        JUDGE,
+        ALLOWED_AS_REPLY.copyFrom(ALLOWED),
+        INGRESS.set(0),
+        JUDGE,
+        Register.GROUP.set(0),
+        IDENTITY.set(0),
+        Table.ADDRESSES.call());
   }
 
   /** It is judged again, in the part that the agent has found. The tracker's entry is a guess. */

@@ -47,6 +47,7 @@ public final class Pipeline {
                   SharedAddresses.base(),
                   Sizes.fragmentsKeptTogether(),
                   List.of(Connections.countingWhatLeaves()),
+                  Associations.calledInvalid(),
                   WayOut.base(),
                   Translations.base(),
                   PublicPrefixes.base(),

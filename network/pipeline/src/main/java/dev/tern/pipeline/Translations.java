@@ -55,6 +55,9 @@ final class Translations {
   /** The entry began in the middle of a TCP connection that the guest's switch did not know. */
   private static final Slice PICKED_UP = MatchField.CT_MARK.slice(5, 1);
 
+  /** Set by {@link PortlessFlows}. */
+  static final Slice SHARED = MatchField.CT_MARK.slice(6, 1);
+
   private static final Match IN = IP.and(LEAVING.is(0));
   private static final Match OUT = IP.and(LEAVING.is(1));
   static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
@@ -96,6 +99,11 @@ final class Translations {
                     unproven.withCtState(0, CtState.REPLY).with(OPENED_OUTSIDE, 0)),
                 Table.TRANSLATED.rule(
                     REFUSAL_PRIORITY, unproven.with(OPENED_INSIDE, 1).with(OPENED_OUTSIDE, 0)),
+                // A handshake would have left the mark, so the direction shows only who spoke
+                // first.
+                Table.TRANSLATED.rule(
+                    REFUSAL_PRIORITY,
+                    unproven.with(MatchField.IP_PROTO, Packets.TCP).with(OPENED_OUTSIDE, 0)),
                 Table.TRANSLATED.rule(
                     3, IN.with(OPENED_OUTSIDE, 1), VouchedRole.OPENER.make(), inward),
                 Table.TRANSLATED.rule(2, IN.with(OPENED_INSIDE, 1), reply, inward),
@@ -110,7 +118,12 @@ final class Translations {
     rules.addAll(turnedRound(opener.with(OPENED_OUTSIDE, 1)));
     rules.addAll(betweenGuests());
     rules.addAll(reopening());
-    return Stream.of(Twins.AT_A_GATEWAY.both(rules), sourceNat(), renumbering(), lateSyns())
+    return Stream.of(
+            Twins.AT_A_GATEWAY.both(rules),
+            sourceNat(),
+            renumbering(),
+            lateSyns(),
+            PortlessFlows.base())
         .flatMap(List::stream)
         .toList();
   }
@@ -123,6 +136,7 @@ final class Translations {
                 Table.TRANSLATE.rule(
                     2, OUT.and(VouchedRole.REPLY.made()).with(VouchedRole.BOTH_PARTS, 0)),
                 Table.TRANSLATE.rule(IP, KNOWN),
+                Table.SENDER.rule(2, Register.DIFFERENT.is(0).with(SHARED, 1)),
                 Table.SENDER.rule(1, Match.ANY.with(Tracking.LABEL, 0), Table.ROUTE.call()),
                 Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call()),
                 // A dump leaves out a match on a connection's ports that names no protocol.
@@ -186,16 +200,20 @@ final class Translations {
   }
 
   /**
-   * The kernel translates no SYN that it calls invalid, as when the entry has the server for its
-   * opener. A floating IP needs no tracker for that.
+   * The kernel translates no SYN or reset that it calls invalid, as when the entry has the server
+   * for its opener. A floating IP needs no tracker for that.
    */
   private static List<Rule> lateSyns() {
     Match late = Tracking.NOT_VALID.and(Packets.TCP_SYN).and(Register.TRANSLATING.is(1));
+    Match reset = Tracking.NOT_VALID.and(Packets.TCP_RESET).and(Register.TRANSLATING.is(1)).and(IN);
+    Action toTheGuest = Register.TALLIES.copyTo(MatchField.IP_DST);
     Action goOn = Table.TRANSLATED.call();
     return List.of(
         Table.CONNECTION.rule(10, late.and(Register.TALLIES.is(0)), goOn),
         Table.CONNECTION.rule(9, late.and(OUT), Register.TALLIES.copyTo(MatchField.IP_SRC), goOn),
-        Table.CONNECTION.rule(9, late.and(IN), Register.TALLIES.copyTo(MatchField.IP_DST), goOn));
+        Table.CONNECTION.rule(9, late.and(IN), toTheGuest, goOn),
+        Table.CONNECTION.rule(10, reset.and(Register.TALLIES.is(0))),
+        Table.CONNECTION.rule(9, reset, toTheGuest, goOn));
   }
 
   private static Rule noting(Match match, Action note) {
@@ -256,7 +274,7 @@ final class Translations {
    * The user-space tracker then calls the client's reset invalid, which leaves all the same, and
    * the server's next answer too. Nobody vouches for that, so it is not let in. It only ends the
    * entry. If it is the old ACK again, it also takes up the outside port, so that the next SYN
-   * leaves from another.
+   * leaves from another. A client outside fares the same.
    */
   private static List<Rule> reopening() {
     return List.of(
@@ -273,7 +291,16 @@ final class Translations {
                 .with(OPENING, 1),
             Table.FORGET.call()),
         Table.CONNECTION.rule(
-            8, Tracking.NOT_VALID.and(Packets.TCP_RESET).and(OUT), Table.TRANSLATED.call()),
+            8,
+            Tracking.NOT_VALID.and(Packets.TCP_RESET).and(Register.TRANSLATING.is(1)),
+            Table.TRANSLATED.call()),
+        Table.CONNECTION.rule(
+            8,
+            Tracking.NOT_VALID
+                .and(Packets.segment(Packets.SYN | Packets.ACK))
+                .and(OUT)
+                .and(VouchedRole.REPLY.made()),
+            Table.FORGET.call()),
         Table.FORGET.rule(
             1, IP.and(Register.INBOUND.is(0)), Connections.forget(Action.Ct.NO_TABLE)));
   }
@@ -307,10 +334,11 @@ final class Translations {
   }
 
   /** Gives what leaves through a zone its outside address. */
-  static Rule outward(Match zone, int outside) {
+  static Rule outward(Match zone, int outside, List<Action> first) {
     return Table.TRANSLATE.rule(
         1,
         OUT.and(zone),
+        first,
         commit(
             new Action.Nat(/* source= */ true, outside),
             NOTE_OPENING,

@@ -219,7 +219,10 @@ final class WayOut {
                         Table.FLAGS.call(),
                         Table.ENTRANCE.call())
                     .withCookie(unsigned(outlet.gatewayIp())),
-                Translations.outward(zone(at), outlet.ip()),
+                Translations.outward(
+                    zone(at),
+                    outlet.ip(),
+                    owner instanceof Router ? PortlessFlows.watch(outlet.ip()) : List.of()),
                 new Rule(
                     Table.TRANSLATED.id(),
                     0,

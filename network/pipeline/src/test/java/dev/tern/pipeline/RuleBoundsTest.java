@@ -80,7 +80,7 @@ class RuleBoundsTest {
           .forEach(rule -> rule.appendTo(text));
     }
     assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
-        .isEqualTo("274826cff795c46f");
+        .isEqualTo("e4ef7d521ffccd29");
   }
 
   /** Stored logs were accepted and refused by these figures. */

@@ -14,6 +14,9 @@ public final class Association {
   public static final int SCTP = 132;
   public static final int UDP_LITE = 136;
 
+  /** The number of ICMPv6, which no tracker takes in IPv4. Only addresses tell its flows apart. */
+  public static final int PORTLESS = 58;
+
   /** The tracker may not have read the packet's ports. {@link Question#FLAGS} can clear it. */
   public static final Slice UNREAD = MatchField.REG4.slice(23, 1);
 

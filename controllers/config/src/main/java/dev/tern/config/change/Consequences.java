@@ -14,6 +14,7 @@ import dev.tern.config.store.Store;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.node.FeatureLevel;
@@ -52,6 +53,9 @@ final class Consequences {
     for (int i = 0; level >= FeatureLevel.MENDED && i < Operation.KINDS.size(); i++) {
       forEach(Operation.KINDS.get(i), Dependants.FOLLOWERS, this::reachFollowers);
     }
+    for (int i = 0; level >= FeatureLevel.SOUND && i < drafts.of(Kind.PORT).size(); i++) {
+      reachIfInstanceLeft(drafts.of(Kind.PORT).get(i));
+    }
     for (int i = 0; i < drafts.of(Kind.ROUTER).size(); i++) {
       reachIpv6Subnets(drafts.of(Kind.ROUTER).get(i));
     }
@@ -61,6 +65,14 @@ final class Consequences {
       }
     }
     Balancers.reach(drafts, store);
+  }
+
+  /** The port's floating IP must forget that instance's connections. */
+  private void reachIfInstanceLeft(Draft port) {
+    if (port.continued() instanceof Port old
+        && old.instance().givesWayTo(port.fields().getOr(PortSchema.INSTANCE_ID, ""))) {
+      store.referrers(old).forEach(follower -> drafts.reach(follower, port));
+    }
   }
 
   /** Unlike other subnets, they repeat their router's outlet and depend on their network's MTU. */

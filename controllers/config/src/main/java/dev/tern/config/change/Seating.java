@@ -99,7 +99,12 @@ public final class Seating {
   }
 
   /** Takes the port as release 0.2.0 would save it. Every earlier one must be in the store. */
-  Port seat(Draft draft, Port port, long revision) {
+  Port seat(Draft draft, Port written, long revision) {
+    Port old = withSameGuest(draft, written);
+    Port port =
+        draft.continued() instanceof Port was
+            ? written.withForerunners(was.instance().forerunners() + (old == null ? 1 : 0))
+            : written;
     String given = draft.fields().get(PortSchema.IFACE_ID);
     String ifaceId = given != null ? given : identities.ifaceId(port.key(), revision);
     Binding wanted = port.binding();
@@ -108,7 +113,7 @@ public final class Seating {
     }
     Switch node = switchOf(wanted);
     Binding binding;
-    Port old = withSameGuest(draft, port);
+
     Binding had =
         old == null
             ? null
@@ -137,8 +142,7 @@ public final class Seating {
     if (!(draft.continued() instanceof Port old)) {
       return null;
     }
-    String instance = old.instance().id();
-    boolean left = !instance.isEmpty() && !instance.equals(port.instance().id());
+    boolean left = old.instance().givesWayTo(port.instance().id());
     return left && level >= FeatureLevel.SOUND ? null : old;
   }
 

@@ -12,6 +12,7 @@ import dev.tern.config.store.Draft;
 import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Outlet;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.node.FeatureLevel;
@@ -109,6 +110,11 @@ record Writing(Resolver resolver, Draft draft, int tenant, long revision) implem
     Draft led = level() < FeatureLevel.MENDED ? null : draftOf(reference);
     Resource old = led == null ? null : led.before;
     Resource now = led == null ? null : led.after;
+    if (old instanceof Port was
+        && now instanceof Port port
+        && was.instance().forerunners() != port.instance().forerunners()) {
+      return true;
+    }
     Schema<?> schema = Schema.of(kind);
     return old != null
         && now != null

@@ -173,7 +173,7 @@ public final class PortSchema extends Schema<Port> {
           .noColumn()
           .about(
               "Given out by DHCP, and the port's name in its subnet's dns_domain. Ports may share one.");
-  static final Field<String> INSTANCE_ID =
+  public static final Field<String> INSTANCE_ID =
       FIELDS
           .value(21, "instance_id", ValueType.FOREIGN_ID, port -> ifSet(port.instance().id()))
           .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())

@@ -97,7 +97,7 @@ final class AssociationTracker {
     Piece piece = Piece.in(packet.frame());
     Piece.Datagram datagram = piece.of();
     boolean inbound = packet.get(Association.INBOUND) == 1;
-    int ports = piece.payload().getInt(0);
+    int ports = piece.protocol() == Association.PORTLESS ? 0 : piece.payload().getInt(0);
     Bits remote = inbound ? datagram.source() : datagram.destination();
     var key =
         new Key(

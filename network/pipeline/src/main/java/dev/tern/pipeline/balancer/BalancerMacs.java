@@ -47,6 +47,9 @@ final class BalancerMacs {
   static final Slice HAIRPIN = ETH_SRC.slice(31, 1);
   private static final Slice BOTH_PARTS = ETH_SRC.slice(32, 1);
 
+  /** Tells a port's switch that an answer is unproven, whatever its claim. Rules 6 ignore it. */
+  static final Slice UNPROVEN = BOTH_PARTS;
+
   static final Match TAGGED = Match.ANY.with(ETH_SRC, TAGS, PREFIX.mask());
   static final Match REQUEST = TAGGED.with(flagOf(ANSWERED_BY), 0);
   static final Match ANSWER = TAGGED.with(flagOf(ANSWERED_BY), 1);

@@ -1,6 +1,5 @@
 package dev.tern.pipeline.balancer;
 
-import static dev.tern.openflow.Action.move;
 import static dev.tern.openflow.CtState.RELATED;
 import static dev.tern.pipeline.core.Register.DIFFERENT;
 import static dev.tern.pipeline.core.Register.INBOUND;
@@ -17,6 +16,7 @@ import dev.tern.model.Port;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import dev.tern.pipeline.core.Packets;
@@ -48,15 +48,17 @@ final class ListenerMarks {
   static List<Rule> base() {
     Action accept = OWNER.copyFrom(Tracking.MARKED_OWNER);
     Match answer = INBOUND.is(0).and(DIFFERENT.is(1));
-    Slice unproven = Register.CLAIM.lowBits(1);
+    Action unproven = VouchedRole.UNPROVEN_REPLY.make();
+    Match stale = DIFFERENT.is(1);
+    Action inTheTag = Action.set(BalancerMacs.UNPROVEN, 1);
     Action[] send = {
       Action.set(LOADED_FOR_ALL, 0),
       LEFT.set(0),
       LEFT.copyFrom(OWNER),
-      DIFFERENT.copyFrom(unproven),
+      DIFFERENT.set(0),
       Table.COMPARE.call(),
-      move(DIFFERENT.slice(), unproven),
       Table.TAG.call(),
+      Table.DISOWN.call(),
       Table.WRITE_FLOW.call()
     };
     // Other fragments may not be unproven, but an answer's all have the claim of one flow.
@@ -68,6 +70,17 @@ final class ListenerMarks {
             .and(Register.UNTRACKED.is(0))
             .and(VouchedRole.UNPROVEN_REPLY.made());
     return List.of(
+        Table.DISOWN.rule(stale, unproven),
+        Table.DISOWN.rule(2, stale.with(MatchField.ETH_DST, Packets.EXIT_MAC), unproven),
+        // A port's switch with rules 6 would drop fragments with that claim.
+        Table.DISOWN.rule(1, stale.and(Register.FRAGMENTED.is(1)), inTheTag),
+        Table.DISOWN.rule(1, stale.and(Register.BY_AGENT.is(1)), inTheTag),
+        Table.ARRIVE.rule(
+            5,
+            BalancerMacs.ANSWER.with(BalancerMacs.UNPROVEN, 1),
+            Action.set(BalancerMacs.UNPROVEN, 0),
+            unproven,
+            Table.ARRIVE.call()),
         Table.FILTER.rule(5, fragment, Tracking.TRACK_FRAGMENT),
         Table.FILTER.rule(5, Twins.twin(fragment), Tracking.TRACK_FRAGMENT),
         Table.SERVED.rule(

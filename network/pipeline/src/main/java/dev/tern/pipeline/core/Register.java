@@ -107,7 +107,7 @@ public enum Register {
   ERROR_FOR(MatchField.REG9.slice(16, 16), "The zone of the port whose packet an error quotes"),
   TALLIES(
       MatchField.XREG5.all(),
-      "All four digits in unary; the high half of an IPv6 next hop or server; or what a floating IP translates to"),
+      "All four digits in unary; the high half of an IPv6 next hop or server; or what a gateway translates to"),
   LABEL_MARK(
       InterfaceMap.MARK.all(), "The hash of an interface's label, as a packet enters or leaves"),
   LEFT(Quote.REMOTE_HIGH, "One side of a comparison, or the high half of an IPv6 address"),

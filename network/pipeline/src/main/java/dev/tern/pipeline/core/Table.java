@@ -109,6 +109,10 @@ public enum Table {
   TARGET(84, "Looks up the address that a neighbour solicitation asks for"),
   TURN(85, "Contests the entry that fragments from the middle of a TCP connection have made"),
   BEHIND(86, "Finds the appliance that a solicited outside address is routed to"),
+  PORTLESS(
+      87, "Sends a copy of what leaves a router with no ports, to find who last sent the like"),
+  LAST_SENDER(88, "If another address did, has the copy pose as a reply"),
+  RIVALS(89, "Marks the flow that this finds as shared, if it is another address's"),
   PINNED(90, "Adds the flow's pin to a load balancer's identity, and to a request's frame"),
   REPIN(91, "Pins a gateway's connection to the member that answers, unless nobody vouches for it"),
   READ_FLOW(92, "Loads a balanced packet's protocol and server's port, or asks the agent to"),
@@ -131,6 +135,7 @@ public enum Table {
   CALLED(109, "Gives a request with no ports its balancer's mark"),
   MARKED(110, "Lets a member's answer or an error have any balancer's mark"),
   STAY(111, "Keeps a pin that requests still follow, though another member answers"),
+  DISOWN(112, "Makes an answer unproven, if its client called another listener"),
   FROM_INTERFACE(InterfaceMap.FROM, "The agent's. Loads the mark of an interface's label"),
   TO_INTERFACE(InterfaceMap.TO, "The agent's. Sends the packet to the interface with the mark"),
   NEIGHBOURS(Question.NEIGHBOURS, "The agent's. Loads the MAC of an address behind an uplink"),

@@ -72,7 +72,7 @@ final class Conversation {
   /** The last packet that the client, and the server, got. */
   private final Map<Boolean, Packet> heard = new HashMap<>();
 
-  /** The labels of deleted ports that a switch may still believe in. */
+  /** The labels and instances of deleted ports that a switch may still believe in. */
   private final Set<String> formerClients = new HashSet<>();
 
   /** The switches on which its client has run, in order. */
@@ -120,11 +120,11 @@ final class Conversation {
           case Party.At at -> world.plugging().owner(at.plug(), world.view(at.plug().switchName()));
           case Party.Outside _ -> Optional.empty();
         };
-    return formerClients.contains(port.label())
+    return formerClients.contains(port.label() + port.instance())
         || own.filter(each -> each.tenant().equals(port.tenant()) && each.era() == port.era())
             .filter(
                 each ->
-                    each.label().equals(port.label())
+                    (each.label().equals(port.label()) && each.instance().equals(port.instance()))
                         || port.pairs(opening.family()).stream()
                             .anyMatch(pair -> Range.within(opening.from().address(), pair)))
             .isPresent();
@@ -207,7 +207,7 @@ final class Conversation {
     speaker = established && !speakers.isEmpty() ? SPEAKERS.get(script.getFirst() ? 1 : 0) : "";
     if (established && random.nextBoolean()) {
       if (client instanceof Party.Guest guest) {
-        formerClients.add(guest.was().label());
+        formerClients.add(guest.was().label() + guest.was().instance());
       }
       client = heirOf(client);
       server = heirOf(server);
@@ -246,6 +246,11 @@ final class Conversation {
       return Optional.empty();
     }
     boolean reply = owed.orElseGet(script::removeFirst);
+    if (!reply
+        && client instanceof Party.Guest guest
+        && !guest.now(world).instance().equals(guest.was().instance())) {
+      client = new Party.Guest(guest.now(world));
+    }
     Party sender = reply ? server : client;
     if ((reply && asked.isEmpty()) || sender.plugs(world).isEmpty()) {
       over |= owed.isPresent() || !established;

@@ -42,6 +42,9 @@ public interface Feature {
     return Optional.empty();
   }
 
+  /** Takes in a change that has just been saved. */
+  default void saved(World world) {}
+
   /** Mends what it needs after an upheaval, and waits until the agents have done their part. */
   default void settle(World world) {}
 

@@ -73,9 +73,15 @@ public final class Intent {
       return text(port, "iface_id");
     }
 
-    /** To the other end of a connection, a port with a new MAC or network is another port. */
+    public String instance() {
+      return text(port, "instance_id");
+    }
+
+    /**
+     * To the other end of a connection, a port with a new MAC, network or instance is another port.
+     */
     public String identity() {
-      return label() + " " + mac() + " " + network();
+      return label() + " " + mac() + " " + network() + " " + instance();
     }
 
     public String switchName() {

@@ -22,8 +22,6 @@ final class KnownFaults {
       Map.of(
           "openers-fragments-teach-no-gateway",
           KnownFaults::fragmentsCorrectAGateway,
-          "revocation-goes-by-a-guess",
-          KnownFaults::onlyARivalGatewayKnows,
           "filtering-stalls-tcp-that-had-fragments",
           packet -> Rack.KERNEL && packet.memory.filtersAstray());
 
@@ -37,17 +35,6 @@ final class KnownFaults {
                 ways.stream()
                     .anyMatch(way -> FAULTS.get(name).test(new Case(way, reply, dialogue, memory))))
         .findAny();
-  }
-
-  /** That gateway may have heard the server first, while the former one still served. */
-  private static boolean onlyARivalGatewayKnows(Case packet) {
-    List<Station> stations = packet.way.stations;
-    return !packet.reply
-        && stations.size() > 1
-        && !packet.memory.mayKnow(stations.getFirst())
-        && packet.memory.heardOnlyAsARival(stations.get(1))
-        && !Groups.letOut(packet.way, false, packet.dialogue.service(false))
-        && Groups.letOut(packet.way, true, packet.dialogue.service(true));
   }
 
   private static boolean fragmentsCorrectAGateway(Case packet) {

@@ -58,9 +58,13 @@ final class Memory {
   /** Those that have missed a part of a sequence. The kernel's tracker never catches up. */
   private final Set<Key> astray = new HashSet<>();
 
+  /** Gateways that have met a sequence from outside in its middle, and no vouched answer since. */
+  private final Set<Key> latecomers = new HashSet<>();
+
   private final Set<Station> touched = new HashSet<>();
   private boolean touchedUnknown;
-  private final Set<String> rivals = new HashSet<>();
+  private boolean greetedInPieces;
+
   private int upsets;
   private Instant refreshed = Instant.now();
   private List<Station> stations = List.of();
@@ -126,32 +130,26 @@ final class Memory {
     entries.keySet().removeIf(which);
     spoken.removeIf(which);
     answered.removeIf(which);
+    latecomers.removeIf(which);
     witnesses.removeIf(which);
     passed.values().forEach(each -> each.removeIf(which));
   }
 
   /** Notes where a packet may have left a trace. One with no way may have done so anywhere. */
-  void touch(List<Way> ways, boolean reply) {
-    if (reply && ways.stream().anyMatch(this::mirrors)) {
-      ways.stream()
-          .filter(way -> !mirrors(way))
-          .flatMap(way -> way.stations.stream())
-          .filter(each -> each.kind() == Kind.ENTRANCE && !mayKnow(each))
-          .forEach(each -> rivals.add(each.place()));
-    }
+  void touch(List<Way> ways) {
     ways.forEach(way -> touched.addAll(way.stations));
     touchedUnknown |= ways.isEmpty();
   }
 
-  /** Whether the first that a gateway saw was a reply which another gateway carried. */
-  boolean heardOnlyAsARival(Station gateway) {
-    return rivals.contains(gateway.place());
+  void greetInPieces() {
+    greetedInPieces = true;
   }
 
-  /** Whether a port that is filtered now has missed a part of the sequence while it was not. */
+  /** Whether a port that is filtered now has missed a part of the handshake while it was not. */
   boolean filtersAstray() {
-    return IntStream.range(0, keys.size())
-        .anyMatch(i -> is(i, Kind.FILTERED) && astray.contains(keys.get(i)));
+    return greetedInPieces
+        && IntStream.range(0, keys.size())
+            .anyMatch(i -> is(i, Kind.FILTERED) && astray.contains(keys.get(i)));
   }
 
   boolean mayKnow(Station station) {
@@ -204,9 +202,16 @@ final class Memory {
 
   /**
    * Whether one of each pair can vouch for a reply, and each router's address knows whose it is.
+   *
+   * @param mayOpen whether the server could also send it as a first packet
    */
-  boolean vouchedFor() {
-    return every(i -> holds(i) || (holds(i ^ 1) && !is(i, Kind.MASQUERADE)));
+  boolean vouchedFor(boolean mayOpen) {
+    return every(
+        i ->
+            holds(i)
+                || (holds(i ^ 1)
+                    && !is(i, Kind.MASQUERADE)
+                    && (mayOpen || !latecomers.contains(keys.get(i ^ 1)))));
   }
 
   /** Whether every station that cares has the connection. */
@@ -260,6 +265,17 @@ final class Memory {
           || (receives && sequenced && stations.get(i).arriving() && !spoken.contains(key))) {
         witnesses.remove(key);
         continue;
+      }
+      if (sequenced
+          && !reply
+          && !receives
+          && !body.starts()
+          && !holds(i)
+          && !stations.get(i).isPort()) {
+        latecomers.add(key);
+      }
+      if (reply && sure(i ^ 1)) {
+        latecomers.remove(key);
       }
       boolean learns =
           reply

@@ -3,11 +3,16 @@ package dev.tern.system.model;
 import dev.tern.node.sim.Seeds;
 import dev.tern.system.Rack;
 import dev.tern.system.model.features.Features;
+import dev.tern.system.model.features.PastLeaks;
 import dev.tern.system.stacks.RealStacks;
 import dev.tern.system.stacks.Site;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -18,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * every first packet.
  */
 @RealStacks
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PacketModelTest {
   @RegisterExtension static final Site site = new Site();
 
@@ -35,8 +41,14 @@ class PacketModelTest {
     return Seeds.of(1);
   }
 
+  @Test
+  void theUpheavalsBehindPastLeaksLetNothingThrough() {
+    System.out.println(new Play(site, 0, Features.all(), Features::guests).run(new PastLeaks()));
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
+  @Order(1) // So that a seed meets the same cluster when it is replayed alone.
   void whatIsRequiredArrivesAndNothingForbiddenDoes(long seed) {
     System.out.println(new Play(site, seed, Features.all(), Features::guests).run());
   }

@@ -97,6 +97,23 @@ final class Play implements World.Listener {
     if (ONLY.isEmpty() && !missing().isEmpty()) {
       throw world.failure("these were never drawn: " + missing());
     }
+    return summary();
+  }
+
+  /** Plays this upheaval alone, whatever pairs that leaves out. */
+  String run(Upheaval only) {
+    try {
+      world.features().forEach(feature -> feature.furnish(world));
+      focus = guests.apply(world).getFirst();
+      deck.add(only);
+      strike();
+    } finally {
+      world.plugging().unplugAll();
+    }
+    return summary();
+  }
+
+  private String summary() {
     int judged = world.ledger().verdicts.values().stream().mapToInt(Integer::intValue).sum();
     if (ONLY.isEmpty() && judged < FEWEST_VERDICTS) {
       throw world.failure("only " + judged + " packets were judged");

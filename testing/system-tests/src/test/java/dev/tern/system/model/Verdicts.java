@@ -130,9 +130,7 @@ final class Verdicts {
     }
     boolean unread = body.isError() && missesErrors(way, way.stations.getLast(), reply);
     boolean needsMore =
-        pickedUp
-            && !way.balanced()
-            && (body.isError() || !leaves(way, reply, true) || !enters(way, reply, true));
+        pickedUp && !way.balanced() && (!leaves(way, reply, true) || !enters(way, reply, true));
     return verdict == Verdict.REQUIRED
             && (unread || needsMore || !due(way) || (reply && mayBeBalanced(way)))
         ? Verdict.PERMITTED
@@ -250,7 +248,10 @@ final class Verdicts {
     if (!body.opens()) {
       return memory.heldByAll(dialogue.owed().isPresent());
     }
-    return !reply || (way.inPieces() ? memory.heldByAll(false) : memory.vouchedFor());
+    return !reply
+        || (way.inPieces()
+            ? memory.heldByAll(false)
+            : memory.vouchedFor(leaves(way, true, true) && !way.fromATarget));
   }
 
   private boolean rolesHold(Way back) {
@@ -305,9 +306,12 @@ final class Verdicts {
   void after(List<Way> ways, boolean reply, Body body, List<Way> due, boolean mayHaveArrived) {
     boolean unknown =
         ways.stream().flatMap(way -> way.stations.stream()).noneMatch(memory::mayKnow);
-    memory.touch(ways, reply);
+    memory.touch(ways);
     if (body.isError()) {
       return;
+    }
+    if (dialogue.owed().isPresent() && ways.stream().anyMatch(Way::inPieces)) {
+      memory.greetInPieces();
     }
     if (due.isEmpty() && mayHaveArrived) {
       memory.mayHaveMissed();

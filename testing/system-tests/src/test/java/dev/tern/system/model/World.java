@@ -225,6 +225,7 @@ public final class World {
     story.add(new Event(round, brief(ops), tenants.contains("") ? List.of() : tenants));
     intent = intent.after(site.client(), name -> tenants.contains(name) || tenants.contains(""));
     intent.machines().forEach(port -> lastSeen.put(port.label(), port));
+    features.forEach(feature -> feature.saved(this));
     moved.entrySet().removeIf(each -> !lastSeen(each.getKey()).places().contains(each.getValue()));
     listener.changed();
   }
@@ -275,6 +276,11 @@ public final class World {
     site.withoutAgent(switchName, work);
     agentless.remove(switchName);
     tell("the agent of " + switchName + " starts");
+  }
+
+  /** These ports and outside addresses have new zones, on whatever switch. */
+  public void renewed(List<String> stationNames) {
+    switches().forEach(each -> listener.forgot(each, stationNames::contains, true));
   }
 
   /** The switch has lost its tracked connections. */

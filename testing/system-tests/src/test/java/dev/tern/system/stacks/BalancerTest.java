@@ -1,5 +1,8 @@
 package dev.tern.system.stacks;
 
+import static dev.tern.system.stacks.Frames.ACK;
+import static dev.tern.system.stacks.Frames.RST;
+import static dev.tern.system.stacks.Frames.SYN;
 import static dev.tern.system.stacks.Outside.FLOATING;
 import static dev.tern.system.stacks.Outside.MACHINE;
 import static dev.tern.system.stacks.Rules.ALL_IN;
@@ -10,17 +13,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
+import dev.tern.pipeline.core.Table;
+import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.stacks.Connection.Way;
 import dev.tern.system.stacks.RawFlow.Wire;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import tools.jackson.databind.JsonNode;
 
 /** A balancer on subnet b leads TCP and UDP from port 80 to port 8080 of two members. */
@@ -29,6 +36,7 @@ class BalancerTest extends AtAGateway {
   private static final String ADDRESS = "10.0.2.100";
   private static final String ADDRESS6 = "2001:db8:100:b::100";
   private static final String UPSTREAM6 = "2001:db8:ff::1";
+  private static final int TCP = 6;
   private static final int UDP = 17;
   private static final List<String> PROTOCOLS = List.of("tcp", "udp");
   private static final String[] SERVING = dual(in("tcp", 8080), in("udp", 8080));
@@ -226,12 +234,41 @@ class BalancerTest extends AtAGateway {
     assertThat(talks).as("another listener has gone").allMatch(talk -> talk.answers().arrives(3));
 
     patch("'listeners':[{'protocol':'udp','port':81,'target_port':8080}]");
+    client.port().allow(ALL_IN, ALL_OUT);
+    assertThat(talks).allMatch(talk -> talk.answers().fragmentsPassing() == 0);
+    client.port().allow(ALL_OUT);
     assertThat(talks).allMatch(talk -> talk.answers().fragmentsPassing() == 0);
     assertThat(talks).noneMatch(talk -> talk.answers().passes());
 
     site.port("red", "other", "10.0.2.101");
     patch("'port':'other','listeners':[{'protocol':'udp','port':80,'target_port':8080}]");
     assertThat(talks).noneMatch(talk -> talk.answers().passes());
+  }
+
+  @Test
+  void aClientsSwitchThatTakesNoUnprovenFragmentsStillGetsItsAnswers() {
+    patch("'members':['m0']");
+    Talk talk = udp(silenced(client), 5000, 80, silenced(members.getFirst()));
+    assertThat(List.of(talk.asks(), talk.answers())).allMatch(way -> way.arrives(3));
+    // The flow's mark is now out of date, like one that rules 6 made.
+    patch("'listeners':[{'protocol':'udp','port':80,'target_port':8080}]");
+
+    site.killControllers();
+    String ofctl = "ovs-ofctl -O OpenFlow15 ";
+    String added = "\"$OVS_RUNDIR/since-rules-6\"";
+    site.shell(
+        "hv-0",
+        ofctl
+            + "--no-stats dump-flows br-int | grep -oE 'table=(%d|%d), priority=5,.*dl_src=.*' > %s"
+                .formatted(Table.ARRIVE.id(), Table.FILTER.id(), added));
+    try {
+      site.shell(
+          "hv-0", "sed 's/ actions=.*//' " + added + " | " + ofctl + "--strict del-flows br-int -");
+      site.forgetCachedVerdicts();
+      assertThat(talk.answers().arrives(3)).isTrue();
+    } finally {
+      site.shell("hv-0", ofctl + "add-flows br-int " + added);
+    }
   }
 
   @Test
@@ -361,6 +398,53 @@ class BalancerTest extends AtAGateway {
         call.connection.close();
       }
     }
+  }
+
+  /** A member that holds the ports in TIME_WAIT answers a SYN with the old connection's ACK. */
+  @Test
+  void aClientOutsideResetsWhatItsMemberHasLeftOfAnEarlierConnection() {
+    patch("'members':['m0']");
+    assertThat(call("tcp", new Route(MACHINE, FLOATING, "")).connection.backwards().carries(1))
+        .isTrue();
+    Vm member = silenced(members.getFirst());
+    RawFlow asks = RawFlow.inward(TCP, outside, 5000, member, Outside.floating(80));
+    RawFlow answers = RawFlow.outward(TCP, member, 8080, outside, 5000);
+    int old = 1 << 30;
+    assertThat(asks.segmentPasses(SYN, 100, 0)).isTrue();
+    assertThat(answers.segmentPasses(ACK, old, old)).as("the old ACK").isTrue();
+    assertThat(asks.segmentPasses(RST, old, 0)).as("the reset").isTrue();
+    // Each switch on the way may spend one SYN-ACK on dropping its entry.
+    assertThat(List.of(1, 2, 3))
+        .anyMatch(
+            _ -> {
+              outside.inject(Frames.segment(asks.datagram(), SYN, 100, 0, 20, 1)[0]);
+              // A gateway that has dropped its entry may give the next one another port.
+              return member.overheard().stream()
+                  .filter(frame -> Frames.hasProtocol(frame, TCP))
+                  .map(frame -> Datagram.parse(HexFormat.of().parseHex(frame)).from().port())
+                  .anyMatch(
+                      port ->
+                          RawFlow.outward(TCP, member, 8080, outside, port)
+                              .segmentPasses(SYN | ACK, 7, 101));
+            });
+
+    member.port().allow(ALL_OUT);
+    assertThat(asks.segmentPasses(RST, old, 0)).as("a reset that no rule allows").isFalse();
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug("unfiltered-member-loses-largest-udp")
+  void anUnfilteredMemberSendsFortyFragmentsFromAPortThatNoListenerHas() {
+    Vm member = silenced(members.getFirst());
+    List.of(silenced(client), member)
+        .forEach(each -> each.port().patch("'filtered':false,'security_groups':[]"));
+    RawFlow direct = RawFlow.routed(UDP, member, 9, client, client.port().ip(), 53);
+    assertThat(direct.arrives(3)).isTrue();
+    client.overheard();
+    member.inject(Frames.as(UDP, direct.datagram(), 400, 40));
+    List<String> heard = client.overheard();
+    KnownBugs.demand(() -> assertThat(heard).filteredOn(Frames::isIp).hasSize(40));
   }
 
   /** Its stack answers nothing from now on. */

@@ -9,10 +9,15 @@ import java.util.zip.CRC32C;
 
 /** Fragments to send, and questions about frames that were overheard. */
 final class Frames {
+  static final int SYN = 0x02;
+  static final int RST = 0x04;
+  static final int ACK = 0x10;
+
   private static final int IP_AT = 14;
   private static final int UDP_AT = IP_AT + 20;
   private static final int TCP = 6;
   private static final int SCTP = 132;
+  private static final int UDP_LITE = 136;
   private static final int SCTP_TAG = 7;
   private static final AtomicInteger IDS = new AtomicInteger();
 
@@ -65,8 +70,24 @@ final class Frames {
       sealSctp(frames);
     }
     if (protocol == TCP) {
-      makeSegment(frames);
+      makeSegment(ACK, 1, 1, frames);
     }
+    if (protocol == UDP_LITE) {
+      ByteBuffer.wrap(frames[0]).putInt(UDP_AT + 4, 0);
+      sealBody(UDP_LITE, 6, frames);
+    }
+    return numbered(protocol, frames);
+  }
+
+  /** A TCP segment between a UDP datagram's ends. Its header counts among the bytes. */
+  static byte[][] segment(
+      Datagram udp, int flags, int sequence, int acknowledged, int bytes, int fragments) {
+    byte[][] frames = fragments(udp, fragments, bytes / fragments);
+    makeSegment(flags, sequence, acknowledged, frames);
+    return numbered(TCP, frames);
+  }
+
+  private static byte[][] numbered(int protocol, byte[][] frames) {
     // The later fragments of a refused datagram wait in the tracker for any first with their id.
     short id = (short) IDS.incrementAndGet();
     for (byte[] frame : frames) {
@@ -80,15 +101,22 @@ final class Frames {
     return frames;
   }
 
-  /** Writes the header of a segment from the middle of a connection. */
-  private static void makeSegment(byte[]... fragments) {
-    var first = ByteBuffer.wrap(fragments[0]);
-    first.position(UDP_AT + 4).putInt(1).putInt(1).putInt(0x5010_ffff).putInt(0);
-    int sum = TCP + words(fragments[0], IP_AT + 12, UDP_AT);
+  private static void makeSegment(int flags, int sequence, int acknowledged, byte[]... fragments) {
+    ByteBuffer.wrap(fragments[0])
+        .position(UDP_AT + 4)
+        .putInt(sequence)
+        .putInt(acknowledged)
+        .putInt(0x5000_ffff | flags << 16)
+        .putInt(0);
+    sealBody(TCP, 16, fragments);
+  }
+
+  private static void sealBody(int protocol, int checksumAt, byte[]... fragments) {
+    int sum = protocol + words(fragments[0], IP_AT + 12, UDP_AT);
     for (byte[] each : fragments) {
       sum += each.length - UDP_AT + words(each, UDP_AT, each.length);
     }
-    first.putShort(UDP_AT + 16, (short) ~(sum % 0xffff));
+    ByteBuffer.wrap(fragments[0]).putShort(UDP_AT + checksumAt, (short) ~(sum % 0xffff));
   }
 
   private static int words(byte[] bytes, int from, int to) {

@@ -27,10 +27,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What crosses a gateway, and what must not, as ports come and go and lose rules. */
 @RealStacks
@@ -115,12 +119,61 @@ class GatewayTest extends AtAGateway {
     assertThat(sendsEsp(first, peer)).isTrue();
     assertThat(sendsEsp(second, new End(GATEWAY_MAC, "198.51.100.9", 1))).isTrue();
     boolean left = sendsEsp(second, peer);
-
-    List.of(first, second).forEach(Vm::overheard);
-    outside.inject(Frames.esp(packet(Kind.UDP, Outside.as(peer.ip(), 1), Outside.router(1))));
-    assertThat(first.overheard()).anyMatch(Frames::isIp);
-    assertThat(second.overheard()).noneMatch(Frames::isIp);
     KnownBugs.demand(() -> assertThat(left).isTrue());
+  }
+
+  @ParameterizedTest(name = "protocol {0}")
+  @ValueSource(ints = {47, 50})
+  void nobodyGetsWhatAHostSendsWithNoPortsOnceTwoGuestsHaveSentItTheLike(int protocol) {
+    Vm first = reachingOut("hv-0", ALL_OUT);
+    first.run("ip address flush dev eth0"); // So that it answers nothing.
+    Vm second = silent("second", "10.0.1.3", "hv-1", ALL_OUT);
+    Function<Vm, Talk> tunnel =
+        vm ->
+            new Talk(
+                RawFlow.outward(protocol, vm, 0, outside, 0),
+                RawFlow.inward(protocol, outside, 0, vm, Outside.router(0)));
+    tunnel.apply(first).isOpen();
+
+    var _ = tunnel.apply(second).asks().passes();
+    assertThat(List.of(first, second)).noneMatch(vm -> tunnel.apply(vm).answers().passes());
+
+    // The first one's flow expires.
+    site.rack().appctl("hv-1", "dpctl/flush-conntrack");
+    tunnel.apply(second).isOpen();
+    var _ = tunnel.apply(first).asks().passes();
+    assertThat(List.of(first, second)).noneMatch(vm -> tunnel.apply(vm).answers().passes());
+  }
+
+  @Test
+  @KnownBug("portless-answers-reach-another-guest")
+  void aGuestGetsNoEspThatIsMeantForOneThatHasSentNone() {
+    Vm first = reachingOut("hv-0", ALL_OUT);
+    Vm second = silent("second", "10.0.1.3", "hv-2", ALL_OUT);
+    assertThat(RawFlow.outward(50, first, 1, outside, 1).arrives(1)).isTrue();
+    assertThat(RawFlow.outward(17, second, 500, outside, 500).arrives(1)).isTrue();
+    boolean strayed = RawFlow.inward(50, outside, 2, first, Outside.router(2)).passes();
+    KnownBugs.demand(() -> assertThat(strayed).isFalse());
+  }
+
+  @Test
+  @KnownBug("protocol-58-in-ipv4-passes-no-group")
+  void ipv4WithTheNumberOfIcmpv6LeavesByAFloatingIp() {
+    demandThatItLeaves(58);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug("kernel-loses-udp-lite")
+  void udpLiteLeavesByAFloatingIp() {
+    demandThatItLeaves(136);
+  }
+
+  private static void demandThatItLeaves(int protocol) {
+    Vm vm = floating(ALL_OUT);
+    assertThat(RawFlow.outward(57, vm, 9, outside, 53).arrives(1)).isTrue();
+    KnownBugs.demand(
+        () -> assertThat(RawFlow.outward(protocol, vm, 9, outside, 53).passes()).isTrue());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tern.system.stacks;
 
+import static dev.tern.system.stacks.Frames.ACK;
+import static dev.tern.system.stacks.Frames.SYN;
 import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static dev.tern.system.stacks.Rules.PINGS_IN;
@@ -13,14 +15,13 @@ import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.packets.Oddity;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -132,22 +133,67 @@ class OddPacketTest {
   }
 
   @Test
-  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  @KnownBug("protocol-58-in-ipv4-passes-no-group")
-  void aGroupThatAllowsAllPassesIpv4WithTheNumberOfIcmpv6() {
-    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_OUT);
-    Vm server = site.vm("red", "server", "10.0.1.3", "hv-0", ALL_IN);
-    server.run("ip address flush dev eth0"); // So that it answers nothing.
-    for (int protocol : List.of(58, 57)) {
-      client.inject(Frames.as(protocol, packet(Kind.UDP, client, server, 53), 32, 1));
+  void ipv4WithTheNumberOfIcmpv6PassesJustIfBothGroupsAllowIt() {
+    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm server = silent("server", "10.0.1.3", "hv-1", ALL_IN);
+    // It has no ports, so an answer need not begin as its question does.
+    var talk =
+        new Talk(
+            RawFlow.between(58, client, 1, server, 2), RawFlow.between(58, server, 3, client, 4));
+    assertThat(talk.answers().passes()).isFalse();
+    talk.isOpen();
+    server.port().allow(Rules.PINGS_IN, ALL_OUT);
+    talk.isShut();
+    server.port().allow(ALL_IN);
+    client.port().allow(ALL_IN);
+    talk.isShut();
+  }
+
+  @Test
+  void udpLiteWithItsRightChecksumIsAnswered() {
+    Talk.between(
+            136,
+            silent("client", "10.0.1.2", "hv-0", ALL_OUT),
+            9,
+            silent("server", "10.0.1.3", "hv-1", ALL_IN))
+        .isOpen();
+  }
+
+  @Test
+  void tcpThatHadUntrackedFragmentsGoesOnOnceItsPortIsFiltered() {
+    assertThat(goesOnAfterFragments(/* established= */ true)).isTrue();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug("filtering-stalls-tcp-that-had-fragments")
+  void tcpWhoseHandshakeEndedInUntrackedFragmentsGoesOnOnceItsPortIsFiltered() {
+    boolean goesOn = goesOnAfterFragments(/* established= */ false);
+    KnownBugs.demand(() -> assertThat(goesOn).isTrue());
+  }
+
+  private static boolean goesOnAfterFragments(boolean established) {
+    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm server = silent("server", "10.0.1.3", "hv-1", ALL_IN);
+    List.of(client, server).forEach(vm -> vm.port().patch("'filtered':false"));
+    Talk talk = Talk.between(6, client, 9, server);
+    assertThat(talk.asks().segmentPasses(SYN, 100, 0)).isTrue();
+    assertThat(talk.answers().segmentPasses(SYN | ACK, 7, 101)).isTrue();
+    if (established) {
+      assertThat(talk.asks().segmentPasses(ACK, 101, 8)).isTrue();
     }
-    List<String> heard = new ArrayList<>();
-    Site.await(
-        "another protocol passes",
-        () ->
-            heard.addAll(server.overheard())
-                && heard.stream().anyMatch(frame -> Frames.hasProtocol(frame, 57)));
-    KnownBugs.demand(() -> assertThat(heard).anyMatch(frame -> Frames.hasProtocol(frame, 58)));
+    assertThat(talk.asks().arrive(Frames.segment(talk.asks().datagram(), ACK, 101, 8, 2400, 3)))
+        .isTrue();
+
+    client.port().patch("'filtered':true");
+    return talk.answers().segmentPasses(ACK, 8, 2481) && talk.asks().segmentPasses(ACK, 2481, 8);
+  }
+
+  /** A guest whose stack answers nothing. */
+  private static Vm silent(String name, String ip, String switchName, String... rules) {
+    Vm vm = site.vm("red", name, ip, switchName, rules);
+    vm.run("ip address flush dev eth0");
+    return vm;
   }
 
   /** Answers questions that the victim never asked, twice, since a first may open the way. */

@@ -301,6 +301,16 @@ class OpenersTest extends AtAGateway {
   }
 
   @Test
+  void aRevokedClientSendsNoRepliesThroughAGatewayThatHeardItsServerFirst() {
+    Vm vm = floating(ALL_IN, ALL_OUT);
+    vm.port().allow(ALL_IN);
+    Talk talk = Talk.fromOutside(TCP, outside, vm).reversed();
+    var _ = talk.answers().passes();
+    forget("hv-0");
+    assertThat(talk.asks().passes()).isFalse();
+  }
+
+  @Test
   void aServerNeedsItsOwnRuleToReachTheHeirOfItsClientsAddress() {
     Vm client = silent("client", "10.0.1.2", "hv-0", ALL_OUT);
     Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN);
@@ -311,6 +321,36 @@ class OpenersTest extends AtAGateway {
     talk.isShut();
     server.port().allow(ALL_OUT);
     talk.isOpen();
+  }
+
+  @ParameterizedTest(name = "with a floating IP: {0}")
+  @ValueSource(booleans = {false, true})
+  void aPortsNextInstanceInheritsNoFlow(boolean floats) {
+
+    Vm client = floats ? floating(ALL_OUT) : reachingOut("hv-0", ALL_OUT);
+    client.run("ip address flush dev eth0");
+    Vm server = silent("server", "10.0.1.3", "hv-0", ALL_IN);
+    Vm peer = silent("peer", "10.0.1.4", "hv-2", ALL_IN, ALL_OUT);
+    List<Talk> talks =
+        List.of(
+            Talk.between(UDP, client, 9, peer),
+            Talk.between(UDP, peer, 9, server),
+            new Talk(
+                RawFlow.outward(UDP, client, 45000, outside, 53),
+                RawFlow.inward(
+                    UDP,
+                    outside,
+                    53,
+                    client,
+                    floats ? Outside.floating(45000) : Outside.router(45000))));
+    talks.forEach(Talk::isOpen);
+    List.of(client, server).forEach(vm -> vm.port().patch("'instance_id':'first'"));
+    assertThat(talks).as("a first id").allMatch(talk -> talk.answers().arrives(1));
+
+    List.of(client, server).forEach(vm -> vm.port().patch("'instance_id':'next'").awaitUp());
+    Talk.between(UDP, client, 10, server).isOpen();
+    assertThat(talks).noneMatch(talk -> talk.answers().passes());
+    talks.forEach(Talk::isOpen);
   }
 
   @ParameterizedTest(name = "it first speaks in {0} pieces")

@@ -66,7 +66,17 @@ record RawFlow(int protocol, Datagram datagram, Wire from, Wire to) {
 
   /** Sends one packet, in so many fragments, and waits for them. */
   boolean arrives(int fragments) {
-    byte[][] parts = Frames.as(protocol, datagram, FRAGMENT_BYTES, fragments);
+    return arrive(Frames.as(protocol, datagram, FRAGMENT_BYTES, fragments));
+  }
+
+  /** Sends a TCP segment with no data, and tells whether it arrived. */
+  boolean segmentPasses(int flags, int sequence, int acknowledged) {
+    return arrivals(Frames.segment(datagram, flags, sequence, acknowledged, 20, 1)) == 1;
+  }
+
+  /** Sends these fragments of a packet, and waits for them. */
+  boolean arrive(byte[][] parts) {
+    int fragments = parts.length;
     var heard = new AtomicLong(arrivals(List.of(parts).reversed().toArray(byte[][]::new)));
     Duration patience = Duration.ofSeconds((long) Site.PATIENCE_SECONDS);
     return heard.get() == fragments

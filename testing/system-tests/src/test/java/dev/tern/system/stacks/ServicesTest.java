@@ -203,21 +203,6 @@ class ServicesTest {
             "staticroutes=" + SERVICE + "/32 0.0.0.0 0.0.0.0/0 10.0.1.1");
   }
 
-  @Test
-  @KnownBug("next-instance-inherits-flows")
-  void aPortsNextInstanceInheritsNoFlow() {
-    Vm vm = site.vm("red", "web", "10.0.1.2", "hv-0", Rules.ALL_OUT);
-    Vm peer = site.vm("red", "peer", "10.0.1.3", "hv-1", Rules.ALL_IN);
-    vm.port().patch("'instance_id':'first'");
-    Connection flow = vm.connect("udp", peer, 9);
-    assertThat(flow.ways()).allMatch(way -> way.carries(100));
-
-    vm.port().patch("'instance_id':'next'");
-    vm.port().awaitUp();
-    boolean inherited = Waiting.until(Duration.ofSeconds(20), () -> flow.backwards().carries(100));
-    KnownBugs.demand(() -> assertThat(inherited).isFalse());
-  }
-
   /** Each of the instance's two ports has a stack of its own, so no route hides the other. */
   @Test
   void aGuestOnTwoSubnetsPrefersTheRouteThatLeadsToItsMetadata() {

@@ -29,13 +29,11 @@ final class Associations implements Feature {
   private static final int DCCP = 33;
   private static final int UDP_LITE = 136;
 
-  private static final List<Integer> PROTOCOLS = List.of(SCTP, DCCP, UDP_LITE);
+  /** The kernel follows the handshakes of SCTP and DCCP, which these packets do not make. */
+  private static final List<Integer> PROTOCOLS =
+      Rack.KERNEL ? List.of(UDP_LITE) : List.of(SCTP, DCCP, UDP_LITE);
 
-  /**
-   * The kernel follows the handshakes of SCTP and DCCP, which these packets do not make. It also
-   * loses the UDP-Lite: see {@code journal/packet-model.md}.
-   */
-  private static final int EACH_ROUND = Rack.KERNEL ? 0 : 3;
+  private static final int EACH_ROUND = 3;
 
   private static final int SERVICE = 3_000;
 
@@ -58,9 +56,7 @@ final class Associations implements Feature {
 
   @Override
   public List<String> cases() {
-    return Rack.KERNEL
-        ? List.of()
-        : List.of("association answered", "association refused in reverse");
+    return List.of("association answered", "association refused in reverse");
   }
 
   @Override

@@ -45,14 +45,14 @@ final class Bursts implements Feature {
         .feature(Switched.class)
         .open(world, pick(random, world.features(Family.class).toList()), guest, random)
         .filter(_ -> random.nextInt(3) == 0)
-        .ifPresent(opening -> send(world, opening));
+        .ifPresent(opening -> send(world, opening, DATAGRAMS, 2_500));
   }
 
-  private void send(World world, Opening opening) {
+  void send(World world, Opening opening, int datagrams, int bytes) {
     int each = opening.family().headerLength() + 1_000;
     Packet packet =
         opening
-            .carrying(new Udp.Message(sourcePort++, SERVICE, 2_500))
+            .carrying(new Udp.Message(sourcePort++, SERVICE, bytes))
             .with(new Cutting(true, each, false));
     List<Way> ways = Way.of(world, opening.client(), packet, Optional.empty());
     if (!ways.isEmpty()
@@ -62,7 +62,7 @@ final class Bursts implements Feature {
           .ledger()
           .sendAtOnce(
               Stream.generate(() -> world.ledger().number(packet))
-                  .limit(DATAGRAMS)
+                  .limit(datagrams)
                   .map(
                       numbered ->
                           world

@@ -24,11 +24,13 @@ final class Forgetting implements Feature.Upheaval {
     if (world.random.nextInt(3) == 0) {
       switches.add(world.pick(world.switches()));
     }
-    for (String name : switches) {
-      world.site().rack().appctl(name, "dpctl/flush-conntrack");
-      world.forgot(name, "forgets its connections");
-    }
+    switches.forEach(name -> forget(world, name));
     stage.play(switches.toArray(String[]::new));
+  }
+
+  static void forget(World world, String switchName) {
+    world.site().rack().appctl(switchName, "dpctl/flush-conntrack");
+    world.forgot(switchName, "forgets its connections");
   }
 
   /** The guest's switch, its gateway, or any. */

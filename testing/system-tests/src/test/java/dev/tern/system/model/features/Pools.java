@@ -67,7 +67,7 @@ final class Pools implements Feature.Upheaval {
   }
 
   /** Gives the pool all its members, and each listener any target port. */
-  private static void put(World world, String tenant, String network) {
+  static void put(World world, String tenant, String network) {
     var targets = new ArrayList<>(RandomTenants.SERVICE_PORTS);
     Collections.shuffle(targets, world.random);
     List<String> all = candidates(network);

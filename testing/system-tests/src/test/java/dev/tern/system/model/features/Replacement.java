@@ -24,6 +24,12 @@ final class Replacement implements Feature.Upheaval {
 
   @Override
   public void strike(World world, Machine guest, Stage stage) {
+    replace(world, guest);
+    stage.play(
+        guest.label(), world.intent().named(guest.tenant(), guest.name()).orElseThrow().label());
+  }
+
+  static void replace(World world, Machine guest) {
     var ops = new ArrayList<String>();
     Optional<JsonNode> floating = FloatingIp.of(world.intent(), guest).findAny();
     if (world.random.nextBoolean()) {
@@ -44,7 +50,5 @@ final class Replacement implements Feature.Upheaval {
           op("patch", "port", guest.tenant(), guest.name(), "'mac':'%s'".formatted(guest.mac())));
     }
     world.change(ops.toArray(String[]::new));
-    stage.play(
-        guest.label(), world.intent().named(guest.tenant(), guest.name()).orElseThrow().label());
   }
 }

@@ -68,7 +68,7 @@ final class Revocation implements Feature.Upheaval {
     return put(tenant, name, DIRECTIONS.stream().flatMap(direction -> rules(world, direction)));
   }
 
-  private static String put(String tenant, String name, Stream<String> rules) {
+  static String put(String tenant, String name, Stream<String> rules) {
     return op("put", "security_group", tenant, name, "'rules':" + rules.distinct().toList());
   }
 

@@ -19,9 +19,13 @@ import dev.tern.system.model.World;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A guest's own agent answers neighbour solicitations, for the ports of its network and for
@@ -36,6 +40,9 @@ final class Solicitations implements Feature {
   private static final int OVERRIDE = 0x20;
   private static final int HOP_LIMIT = 255;
   private static final String ROUTER = "fe80::1";
+
+  /** Each address that a port has had, with the outside MAC of its router at that time. */
+  private final Set<End> announceable = new HashSet<>();
 
   /** A message of neighbour discovery, with the option that gives its sender's MAC. */
   record Message(int type, int flags, String target, String mac) implements Body {
@@ -65,6 +72,24 @@ final class Solicitations implements Feature {
   public List<String> cases() {
     return List.of(
         "solicited a port", "solicited a gateway", "solicited nobody", "solicited from outside");
+  }
+
+  @Override
+  public void saved(World world) {
+    Intent intent = world.intent();
+    for (JsonNode router :
+        intent.all("router").filter(each -> each.hasNonNull("external_ip")).toList()) {
+      intent
+          .portsOf(text(router, "tenant"))
+          .filter(port -> text(port.subnet(), "router").equals(text(router, "name")))
+          .flatMap(
+              port -> Stream.concat(Stream.of(text(port.port(), "ip6")), port.pairs().stream()))
+          .forEach(address -> announceable.add(new End(outsideMac(world, router), address)));
+    }
+  }
+
+  private static String outsideMac(World world, JsonNode router) {
+    return world.feature(Ipv4.class).mac(ExternalNetwork.OUTSIDE_MACS, text(router, "external_ip"));
   }
 
   @Override
@@ -126,11 +151,7 @@ final class Solicitations implements Feature {
                         && text(port.port(), "ip6").equals(target))
             .map(port -> view.get(port.tenant(), "router", text(port.subnet(), "router")))
             .filter(router -> text(router, "gateway_switch").equals(plug.switchName()))
-            .map(
-                router ->
-                    world
-                        .feature(Ipv4.class)
-                        .mac(ExternalNetwork.OUTSIDE_MACS, text(router, "external_ip")))
+            .map(router -> outsideMac(world, router))
             .findAny();
     mac.ifPresent(_ -> world.note("solicited from outside"));
     return mac;
@@ -195,7 +216,8 @@ final class Solicitations implements Feature {
         && message[4] == OVERRIDE
         && sender.mac().startsWith(ExternalNetwork.OUTSIDE_MACS)) {
       return Optional.of(List.<Frame>of())
-          .filter(_ -> PublicPrefix.isFromThePool(sender.address()));
+          .filter(
+              _ -> PublicPrefix.isFromThePool(sender.address()) && announceable.contains(sender));
     }
     if (type != SOLICITATION || !sender.mac().startsWith(ExternalNetwork.OUTSIDE_MACS)) {
       return Optional.empty();
