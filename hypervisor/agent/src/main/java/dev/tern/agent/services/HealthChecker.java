@@ -21,6 +21,7 @@ import java.util.List;
  */
 final class HealthChecker {
   private static final Duration STEP = Duration.ofSeconds(1).dividedBy(MemberProbes.STEPS);
+  private static final int STEPS_OF_A_TURN = MemberProbes.STEPS / 10;
   private static final int IDLE_MILLIS = 1000;
   private static final int XID = 1;
 
@@ -66,11 +67,13 @@ final class HealthChecker {
         checks.tick();
         results.tick();
         link.flush();
-        probes.step(STEP);
+        for (int step = 0; step < STEPS_OF_A_TURN; step++) {
+          probes.step(STEP);
+        }
         write(probes.results(), link);
       }
     } catch (IOException _) {
-      Pause.sleep(STEP);
+      Pause.sleep(STEP.multipliedBy(STEPS_OF_A_TURN));
     }
   }
 

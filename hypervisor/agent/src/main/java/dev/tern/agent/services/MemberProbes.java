@@ -17,8 +17,8 @@ import java.util.Map;
 
 /** Runs a hypervisor's {@link MemberProbe}s on one thread, spread evenly over each second. */
 final class MemberProbes implements Closeable {
-  /** A round has so many steps. */
-  static final int STEPS = 10;
+  /** A round has so many steps, since a burst of checks would overflow the switch's socket. */
+  static final int STEPS = 100;
 
   private final Selector selector = Selector.open();
   private final ByteBuffer scratch = ByteBuffer.allocateDirect(4096);

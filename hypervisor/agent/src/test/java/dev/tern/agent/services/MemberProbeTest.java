@@ -9,11 +9,14 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -113,6 +116,28 @@ class MemberProbeTest {
     assertThat(MemberProbes.chosenAmong(checks))
         .hasSize(CheckResults.MOST)
         .contains(checks.getLast());
+  }
+
+  /** A user-space switch's socket holds about 250 frames, and each check makes several. */
+  @Test
+  void aHypervisorsChecksBeginAFewDozenAtATime() throws IOException {
+    try (var probes = new MemberProbes();
+        var members = ServerSocketChannel.open()) {
+      members.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
+      members.configureBlocking(false);
+      int port = members.socket().getLocalPort();
+      probes.replace(
+          IntStream.range(0, CheckResults.MOST)
+              .mapToObj(id -> new MemberCheck(id, 1, 0x7f00_0001, 0, port, ""))
+              .toList());
+      probes.step(Duration.ofMillis(100));
+      int begun = 0;
+      for (var call = members.accept(); call != null; call = members.accept()) {
+        call.close();
+        begun++;
+      }
+      assertThat(begun).isBetween(1, 50);
+    }
   }
 
   @Test
