@@ -38,12 +38,15 @@
 #define HOLDS(log, entry) HAS(path[log], entry)
 #define VOTERS(log) ((log) == 0 -> listed : current[log] | former[log])
 #define MEMBER(m) HAS(VOTERS(disk[m]), m)
+/* One that is removed votes as if its log ended at the joint entry. */
+#define VOTES_BY(m, log) (HAS(former[joint[log]] & ~VOTERS(log), m) -> joint[log] : log)
 /* A former member that is recalled stands among the members and itself. */
 #define STANDS_AMONG(m) (MEMBER(m) -> current[disk[m]] : current[disk[m]] | BIT(m))
 #define STANDS_BEFORE(m) (MEMBER(m) -> former[disk[m]] : 0)
 
 byte parent[TREE], termOf[TREE], index[TREE], current[TREE], former[TREE], acks[TREE];
 short path[TREE];
+byte joint[TREE];     /* the last joint entry up to this one */
 byte last, committed, brokenIn, listed = FOUNDERS;
 
 byte disk[MACHINES], term[MACHINES], gate[MACHINES], least[MACHINES], votes[MACHINES];
@@ -93,7 +96,8 @@ inline append(after, inTerm, now, before) {
   last++;
   printf("entry %d of term %d follows %d; members %d, before %d\n", last, inTerm, after, now, before);
   parent[last] = after; termOf[last] = inTerm; index[last] = index[after] + 1;
-  current[last] = now; former[last] = before; path[last] = path[after] | BIT(last)
+  current[last] = now; former[last] = before; path[last] = path[after] | BIT(last);
+  joint[last] = (before != 0 -> last : joint[after])
 }
 
 /* What goes ahead of a message. The ballot then counts no vote of the replaced process. */
@@ -354,7 +358,7 @@ inline beginProof(m, kind) {
 #define WITH(peer) \
   :: d_step { votes[me] != 0 && gate[peer] != SHUT && term[me] > term[peer] && CLEARS(peer, disk[me]) \
               && HAS(STANDS_AMONG(me) | STANDS_BEFORE(me), peer) \
-              && REACHES(disk[me], least[peer]) && REACHES(disk[me], (tip[peer] != 0 -> tip[peer] : disk[peer])) -> vote(peer) } \
+              && REACHES(disk[me], least[peer]) && REACHES(disk[me], VOTES_BY(peer, (tip[peer] != 0 -> tip[peer] : disk[peer]))) -> vote(peer) } \
   :: d_step { tip[me] != 0 && peer != me && gate[peer] != SHUT && term[me] >= term[peer] && tip[peer] * (term[me] == term[peer]) == 0 \
               && HAS(VOTERS(tip[me]), peer) && SENDS(peer) -> replicate(peer) } \
   :: d_step { asker == me && peer != me && !HAS(heard, peer) && turn != 0 && IS_NEXT(peer) -> hear(peer); judge(me) } \

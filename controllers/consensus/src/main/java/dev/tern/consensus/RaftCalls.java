@@ -25,6 +25,7 @@ import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.Gate;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.jraft.Forgeries;
+import dev.tern.consensus.jraft.LeaversVote;
 import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.consensus.jraft.PreVoteOrder;
 import dev.tern.consensus.jraft.Repeats;
@@ -233,8 +234,10 @@ final class RaftCalls {
             done, node.handleAppendEntriesRequest(Repeats.after(snapshotEnd.get(), append), done));
         applyCommit();
       }
-      case RequestVoteRequest vote ->
-          answer(done, vote.getPreVote() ? preVote(from, vote) : vote(vote));
+      case RequestVoteRequest asked -> {
+        RequestVoteRequest vote = LeaversVote.eased(node, snapshotEnd.get().index(), asked);
+        answer(done, vote.getPreVote() ? preVote(from, vote) : vote(vote));
+      }
       case TimeoutNowRequest now -> answer(done, node.handleTimeoutNowRequest(now, done));
       case ReadIndexRequest read -> readIndex(read, done);
       case InstallSnapshotRequest install ->

@@ -134,6 +134,10 @@ final class Members implements AutoCloseable {
     senders.forEach(from -> receivers.forEach(to -> held.add(List.of(from, to))));
   }
 
+  void release(String sender, String receiver) {
+    held.remove(List.of(sender, receiver));
+  }
+
   void heal() {
     held.clear();
   }

@@ -3,6 +3,9 @@ package dev.tern.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.core.NodeImpl;
+import dev.tern.consensus.jraft.Internals;
+import dev.tern.consensus.net.PeerNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +65,30 @@ class SoleMemberTest {
       members.awaitWaiting(sole, "older than a removed member's; see trust-disk");
       members.log(sole).trustDisk().join();
       assertThat(members.read(sole)).containsExactly("before", "after", ListMachine.BREAK);
+    }
+  }
+
+  @Test
+  void theHeirIsElectedThoughOnlyTheLeaverHasTheEndOfItsRemoval() throws IOException {
+    try (var members = new Members(root, Map.of("election_timeout_ms", 2000L), "a", "b")) {
+      members.slowDown(SlowLine.QUICK);
+      members.found().save("a", "before");
+      String leaver = members.leader();
+      String heir = members.others(leaver).getFirst();
+      NodeImpl node = members.part(leaver, "node", NodeImpl.class);
+      members.hold(List.of(heir), List.of(leaver));
+      node.changePeers(PeerNames.configuration(List.of(heir)), _ -> {});
+      members.await("the first entry", () -> members.log(heir).status().members().size() == 1);
+      members.hold(List.of(leaver), List.of(heir));
+      members.release(heir, leaver);
+      members.await("the second", () -> Internals.formerMembers(node).isEmpty());
+      members.stop(heir);
+      members.awaitWaiting(leaver, "is not one of the cluster's members");
+      members.heal();
+
+      members.start(heir);
+      members.save(heir, "after");
+      assertThat(members.read(heir)).containsExactly("before", "after");
     }
   }
 

@@ -300,7 +300,7 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
               voter.reply(
                   voter.gate.mayVote(term, end)
                       && term >= voter.term()
-                      && end.reaches(Entry.end(voter.log))),
+                      && end.reaches(voter.votesBy())),
           (_, reply) -> {
             meet(reply.term);
             if (reply.granted
@@ -356,10 +356,19 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
       return false;
     }
     meet(term);
-    if (term == term() && disk.promises().vote().isEmpty() && theirs.reaches(Entry.end(log))) {
+    if (term == term() && disk.promises().vote().isEmpty() && theirs.reaches(votesBy())) {
       disk.saveVote(term, asker);
     }
     return term == term() && disk.promises().vote().equals(asker);
+  }
+
+  /** As {@code LeaversVote}, but also once the removal is committed. */
+  private LogEnd votesBy() {
+    int length = log.size();
+    while (length > 0 && !log.get(length - 1).voters().contains(name)) {
+      length--;
+    }
+    return Entry.end(length == 0 ? log : log.subList(0, length));
   }
 
   private void count(String voter, long term) {
