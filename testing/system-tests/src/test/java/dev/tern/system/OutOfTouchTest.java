@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Waits that run out at an input controller which has missed the switches' confirmations. */
 @Timeout(120)
@@ -156,9 +159,10 @@ class OutOfTouchTest {
     assertThat(unconfirmed.join().statusCode()).as(body).isEqualTo(200);
   }
 
-  @Test
-  void oneThatIsStillCutOffSendsItsClientElsewhere() throws Exception {
-    var answer = heldUp(true, WAIT_SECONDS);
+  @ParameterizedTest
+  @ValueSource(ints = {WAIT_SECONDS, 60})
+  void oneThatIsStillCutOffSendsItsClientElsewhere(int seconds) throws Exception {
+    var answer = heldUp(true, seconds).orTimeout(45, TimeUnit.SECONDS);
     cutFollowerFrom("input:all", "chassis:all");
     install(true);
     assertThat(answer.join().statusCode()).as(answer.join().body()).isEqualTo(504);

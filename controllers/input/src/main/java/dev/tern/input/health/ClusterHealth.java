@@ -25,6 +25,9 @@ import tools.jackson.databind.JsonNode;
  * through its probe. One thread calls {@link #tick}, and any may call the rest.
  */
 public final class ClusterHealth {
+  /** Half of the time in which a change must be installed. */
+  private static final long STRANDED_NANOS = 5_000_000_000L;
+
   /** The member of {@code /status} that names the chassis controllers which are heard. */
   public static final String HEARS_CHASSIS = "hears_chassis";
 
@@ -54,6 +57,8 @@ public final class ClusterHealth {
   private volatile long tickedNanos;
   private volatile long wokeNanos;
   private volatile long outNanos;
+  private long ticksOut;
+  private volatile boolean stranded;
 
   /**
    * Starts out of touch.
@@ -91,7 +96,9 @@ public final class ClusterHealth {
     long now = nanoTime();
     wokeNanos = stoodStillNanos(now);
     tickedNanos = now;
-    outNanos = caughtUp && !deafAlone ? outNanos : now;
+    ticksOut = caughtUp && !deafAlone ? 0 : ticksOut + 1;
+    outNanos = ticksOut == 0 ? outNanos : now;
+    stranded = ticksOut * Deadlines.TICK > STRANDED_NANOS;
     if (now - reviewedNanos >= REVIEW_NANOS) {
       reviewedNanos = now;
       deafReviews = deaf ? Math.min(deafReviews + 1, DEAF_REVIEWS) : 0;
@@ -140,6 +147,13 @@ public final class ClusterHealth {
   /** Whether it is out of touch now, or has only just come back. */
   public boolean outOfTouch() {
     return nanoTime() - outOfTouchNanos() < REVIEW_NANOS;
+  }
+
+  /**
+   * Whether it has been out of touch for so long that a client that came then should try another.
+   */
+  public boolean stranded(long arrivedNanos) {
+    return stranded && nanoTime() - arrivedNanos > STRANDED_NANOS;
   }
 
   /** What a controller says of itself, or nothing if it is silent or unknown. */

@@ -227,7 +227,10 @@ public final class Configuration {
    */
   public CompletableFuture<Result> submit(Command command) {
     CompletableFuture<Result> saved = prepare(command, command.encode(), false).apply(0);
-    boolean ofACaller = command instanceof Command.OnBehalf || command instanceof Command.Dated;
+    boolean ofACaller =
+        command instanceof Command.OnBehalf
+            || command instanceof Command.Dated
+            || command instanceof Command.Refuse;
     return ofACaller ? saved.thenCompose(this::witnessed) : saved;
   }
 

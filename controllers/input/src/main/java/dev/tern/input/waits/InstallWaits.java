@@ -27,6 +27,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -187,7 +188,7 @@ public final class InstallWaits {
   /**
    * The same for a client's wait. If this controller was {@linkplain ClusterHealth#outOfTouchNanos
    * out of touch} during it, what it has not heard may have been confirmed long ago. So it first
-   * listens for a moment.
+   * listens for a moment. One that is stranded does not wait on.
    *
    * @param unheard what to fail with if it still cannot tell, or null to answer by what it knows
    */
@@ -199,13 +200,22 @@ public final class InstallWaits {
       Executor worker,
       @Nullable Supplier<ApiException> unheard) {
     BooleanSupplier left = call.request().over()::isDone;
-    return await(reach, until, deadline, left, worker)
+    var stranded = new AtomicBoolean();
+    BooleanSupplier over =
+        () -> {
+          stranded.set(unheard != null && health.stranded(call.request().arrivedNanos()));
+          return stranded.get() || left.getAsBoolean();
+        };
+    return await(reach, until, deadline, over, worker)
         .thenCompose(
             held -> {
               long lapsed = health.outOfTouchNanos();
               boolean done = until.onlyReachable ? held.reached() : held.installed();
               if (done || lapsed - call.request().arrivedNanos() < 0) {
                 return named(reach, held, worker);
+              }
+              if (unheard != null && stranded.get()) {
+                throw unheard.get();
               }
               return await(reach, until, lapsed + HEARING_NANOS, left, worker)
                   .thenCompose(later -> namedIfKnown(reach, later, worker, unheard));

@@ -53,6 +53,7 @@ class SubmitterTest {
   private final HttpHeaders headers = new DefaultHttpHeaders();
   private long timeMillis;
   private int logged;
+  private boolean refuted;
   private List<Integer> lagging = List.of();
   private final Settler settler =
       new Settler(
@@ -76,6 +77,10 @@ class SubmitterTest {
             (_, method, arguments) -> {
               if (method.getName().equals("applyThread")) {
                 return (Executor) Runnable::run;
+              }
+              if (refuted && method.getName().equals("witnessBarrier")) {
+                return CompletableFuture.failedFuture(
+                    new IllegalStateException("it lacks changes"));
               }
               if (method.getName().endsWith("Barrier")) {
                 return CompletableFuture.completedFuture(null);
@@ -282,5 +287,16 @@ class SubmitterTest {
     Result first = send("key", ops);
     apply(new Command.RaiseLevel(FeatureLevel.TOP).encode());
     assertThat(send("key", ops)).isInstanceOf(Result.Refused.class).isEqualTo(first);
+  }
+
+  @Test
+  void anEarlierAnswerAwaitsAWitnessToo() {
+    machine.found(1);
+    send("key", put("tenant", "t", ""));
+    refuted = true;
+    var answer =
+        new EarlierAnswers(configuration, workers)
+            .to(call(), change("key", put("tenant", "t", "")));
+    assertThat(Responses.failure(catchThrowable(answer::join)).status()).isEqualTo(504);
   }
 }
