@@ -44,7 +44,8 @@ final class CatchUp {
 
   /** The leader announces an entry as it turns to it, so it has applied all those before. */
   void announced(long index) {
-    if (awaitedIndex == 0) {
+    // A new history may be shorter.
+    if (awaitedIndex == 0 || index <= awaitedIndex) {
       awaitedIndex = index - 1;
       awaitedSinceNanos = clockNanos.getAsLong();
     }

@@ -72,6 +72,14 @@ class CatchingUpTest {
     assertThat(levelAfterTickIn(3000, 20)).isFalse();
   }
 
+  @Test
+  void anEntryThatANewHistoryLacksIsNotAwaited() {
+    catchUp.announced(1000);
+    catchUp.announced(8);
+    assertThat(levelAfterBarrierOf(10)).isTrue();
+    assertThat(levelAfterTickIn(1500, 8)).isTrue();
+  }
+
   private boolean levelAfterTickIn(long millis, long appliedIndex) {
     now += millis;
     catchUp.tick(appliedIndex);
