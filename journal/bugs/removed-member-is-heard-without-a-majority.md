@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A member saves the certificates with which it has seen voters (`VoterCertificates`), and takes none of those for a stranger's. Members that join later are told them. Refusing the name instead [was tried](removed-member-keeps-its-say.md), and stopped a cluster that had a majority.
 
-A member that was away learns of the removal from its files. `tern members set` [revokes the certificate in `ca.pem`](removed-node-drives-switches.md), which goes to every controller with the new cluster file. Before, that file did not help, and only a new authority did.
+A member that was away learns of the removal from its files. `tern members set` [revokes the certificate in `ca.revoking`](removed-node-drives-switches.md), which goes to every controller with the new cluster file. Before, that file did not help, and only a new authority did.
 
 A member with an old log and old files that hears no other member must still listen. It is then as one whose peer was never removed, and those two are a majority. The lower layers' word would not do: a recovery may have to go on from a removed member's disk.
 

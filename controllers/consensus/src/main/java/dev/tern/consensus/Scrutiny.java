@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -138,14 +139,14 @@ final class Scrutiny {
   }
 
   /** They were members before this log's last change of them, so they witness no later entry. */
-  private List<String> removed() {
-    return List.copyOf(peers.certificates.ofOthersThan(voters()).keySet());
+  private Map<String, Long> removed() {
+    return peers.certificates.ofOthersThan(voters());
   }
 
   /** A witness that was down has no late receipt, but its cluster file may tell of a growth. */
   void weigh(ShownReceipts shown, Runnable judged) {
     List<String> inputs = shown.inputs();
-    List<String> removed = removed();
+    Set<String> removed = removed().keySet();
     shown.receipts().stream().filter(it -> !removed.contains(it.giver())).forEach(alibi::shown);
     long cluster = folder.promises().cluster();
     if (awaitsFirstHearing()

@@ -9,6 +9,8 @@ import io.netty.buffer.UnpooledHeapByteBuf;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -111,5 +113,21 @@ public final class Wire {
       items.add(item.apply(in));
     }
     return items;
+  }
+
+  public static void writeNumbersByName(ByteBuf out, Map<String, Long> numbers) {
+    Wire.writeList(
+        out,
+        new TreeMap<>(numbers).entrySet(),
+        (to, each) -> Wire.writeString(to.writeLong(each.getValue()), each.getKey()));
+  }
+
+  public static Map<String, Long> readNumbersByName(ByteBuf in) {
+    Map<String, Long> numbers = new TreeMap<>();
+    for (int left = Wire.readCount(in); left > 0; left--) {
+      long number = in.readLong();
+      numbers.put(Wire.readString(in), number);
+    }
+    return numbers;
   }
 }

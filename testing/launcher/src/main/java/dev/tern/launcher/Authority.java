@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -41,7 +42,7 @@ public final class Authority {
 
   private static final String NAME = "ca";
   private static final Duration LIFE = Duration.ofDays(10 * 365);
-  private static final Duration OWN_LIFE = LIFE.multipliedBy(3);
+  static final Duration OWN_LIFE = LIFE.multipliedBy(3);
 
   private final Path folder;
   private final Path key;
@@ -81,6 +82,7 @@ public final class Authority {
 
   /** Gives each controller the certificate that it needs, and returns the names that got one. */
   public List<String> issueFor(ClusterFile cluster) {
+    publishRevoked();
     List<String> made = new ArrayList<>();
     for (Member member : cluster.members()) {
       Role role = cluster.chassis().contains(member) ? Role.CHASSIS : Role.LOGICAL;
@@ -101,7 +103,7 @@ public final class Authority {
     // Java lets either purpose dial. OpenSSL, and so Open vSwitch, lets only the first.
     KeyPurposeId dialing =
         role == Role.CHASSIS ? KeyPurposeId.id_kp_clientAuth : KeyPurposeId.anyExtendedKeyUsage;
-    X500Name subject = Subjects.inRole(Subjects.unique(name), name, role == Role.INPUT);
+    X500Name subject = Subjects.inRole(Subjects.unique(name), role == Role.INPUT);
     List<Extension> uses =
         uses(
             new GeneralName(kind, Tls.nameOf(controller.host())),
@@ -114,7 +116,7 @@ public final class Authority {
     if (isSwitch(old)) {
       throw new IllegalArgumentException(name + " is a switch's name in " + folder);
     }
-    subject = Subjects.inRole(old.getSubject(), name, role == Role.INPUT);
+    subject = Subjects.inRole(old.getSubject(), role == Role.INPUT);
     boolean fits =
         old.getSubject().equals(subject)
             && uses.stream().allMatch(use -> use.equals(old.getExtension(use.getExtnId())));
@@ -127,7 +129,7 @@ public final class Authority {
   }
 
   /**
-   * Has {@code ca.pem} void a controller's certificate, and deletes that and its key, so that the
+   * Has {@link Revoked} void a controller's certificate, and deletes that and its key, so that the
    * next of its name gets its own.
    */
   public static void revoke(Path folder, String name) {
@@ -137,7 +139,8 @@ public final class Authority {
         || isSwitch(authority.read(name))) {
       return;
     }
-    authority.exclude(name);
+    new Revoked(folder).add(authority.read(name));
+    authority.publishRevoked();
     try {
       Files.delete(authority.fileOf(name));
       Files.deleteIfExists(folder.resolve(name + ".key"));
@@ -158,17 +161,38 @@ public final class Authority {
     return former;
   }
 
-  private void exclude(String name) {
-    X500Name subject = read(name).getSubject();
-    Signer signer = Signer.of(key, trusted());
-    trust(
-        trusted().stream()
-            .map(
-                own ->
-                    signer.signed(own)
-                        ? signer.sign(Subjects.excluding(own, subject, name), OWN_LIFE)
-                        : own)
-            .toList());
+  /** Whether the name's certificate is revoked, and it has got no other. */
+  public static boolean hasOnlyRevoked(Path folder, String name) {
+    return new Revoked(folder).has(name) && !Files.exists(new Authority(folder).fileOf(name));
+  }
+
+  /** What the operator has yet to do for revocations to count. */
+  public static String afterRevoking(Path folder) {
+    var authority = new Authority(folder);
+    String install =
+        "install %s as ca.pem on every hypervisor and controller. None needs a restart."
+            .formatted(folder.resolve(Revoked.FILE));
+    if (!Files.exists(authority.key)) {
+      return "To void the removed certificates, put ca.key back, run 'tern certs', and " + install;
+    }
+    return authority.publishRevoked()
+        ? "To void the removed certificates, " + install
+        : "No more certificates can be revoked; void these with 'tern certs --replace-authority'.";
+  }
+
+  private boolean publishRevoked() {
+    var revoked = new Revoked(folder);
+    if (revoked.isEmpty()) {
+      return true;
+    }
+    List<X509CertificateHolder> trusted = trusted();
+    List<Signer> signers =
+        Stream.of(key, nextKey)
+            .limit(trusted.size())
+            .filter(Files::exists)
+            .map(each -> Signer.of(each, trusted))
+            .toList();
+    return revoked.publish(trusted, signers);
   }
 
   /** Writes a switch's {@code NAME.pem} and {@code NAME.key}, and says whether it had to. */
@@ -314,6 +338,7 @@ public final class Authority {
 
   private void trust(List<X509CertificateHolder> authorities) {
     Pem.write(fileOf(NAME), authorities);
+    publishRevoked();
   }
 
   private Path fileOf(String name) {

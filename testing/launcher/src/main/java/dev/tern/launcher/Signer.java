@@ -65,6 +65,10 @@ record Signer(X500Name name, SubjectPublicKeyInfo publicKey, PrivateKey key) {
   }
 
   boolean signed(X509CertificateHolder certificate) {
+    return signed(publicKey, certificate);
+  }
+
+  static boolean signed(SubjectPublicKeyInfo publicKey, X509CertificateHolder certificate) {
     try {
       return certificate.isSignatureValid(new JcaContentVerifierProviderBuilder().build(publicKey));
     } catch (CertException | OperatorCreationException _) {

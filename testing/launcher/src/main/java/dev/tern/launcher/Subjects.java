@@ -40,7 +40,7 @@ final class Subjects {
   }
 
   /** Keeps the subject's number. One from before 0.7.0 has none. */
-  static X500Name inRole(X500Name subject, String name, boolean input) {
+  static X500Name inRole(X500Name subject, boolean input) {
     X500NameBuilder names = ofTern();
     for (RDN number : subject.getRDNs(BCStyle.SERIALNUMBER)) {
       names.addRDN(number.getFirst());
@@ -48,27 +48,27 @@ final class Subjects {
     if (input) {
       names.addRDN(BCStyle.OU, Identity.INPUT_UNIT);
     }
-    return names.addRDN(BCStyle.CN, name).build();
+    return names.addRDN(BCStyle.CN, nameIn(subject)).build();
   }
 
   static boolean isInput(X500Name subject) {
     return subject.getRDNs(BCStyle.OU).length > 0;
   }
 
-  /** The authority's claim, which now excludes the subject in any role that its key has had. */
-  static Signer.Claim excluding(X509CertificateHolder authority, X500Name subject, String name) {
+  static String nameIn(X500Name subject) {
+    return subject.getRDNs(BCStyle.CN)[0].getFirst().getValue().toString();
+  }
+
+  /** The authority's claim, which excludes each subject in any role that its key has had. */
+  static Signer.Claim excluding(
+      X509CertificateHolder authority, List<X509CertificateHolder> revoked) {
     List<GeneralSubtree> excluded = new ArrayList<>();
-    Extension before = authority.getExtension(Extension.nameConstraints);
-    if (before != null) {
-      excluded.addAll(
-          List.of(NameConstraints.getInstance(before.getParsedValue()).getExcludedSubtrees()));
-    }
-    for (boolean input : List.of(false, true)) {
-      excluded.add(new GeneralSubtree(new GeneralName(inRole(subject, name, input))));
+    for (X509CertificateHolder each : revoked) {
+      for (boolean input : List.of(false, true)) {
+        excluded.add(new GeneralSubtree(new GeneralName(inRole(each.getSubject(), input))));
+      }
     }
     List<Extension> extensions = new ArrayList<>(Signer.Claim.of(authority).extensions());
-    extensions.remove(before);
-    // Not critical, or a client that cannot compare such subjects would trust no controller.
     extensions.add(
         Signer.extension(
             Extension.nameConstraints,

@@ -100,13 +100,44 @@ class AuthorityTest {
     authority.issue(new Member("former", "192.0.2.8", 8400), Role.INPUT);
     assertThat(Authority.revokeInputsExcept(dir, List.of("by-name"))).containsExactly("former");
 
-    assertThat(openSslLetsIn(new Tls(own.authority(), stolen.certificate(), stolen.key())))
-        .isFalse();
-    assertThat(shakeHands(stolen.client(), "one.example", files("by-name"))).isFalse();
-    assertThat(shakeHands(files("by-name").client(), "192.0.2.7", stolen)).isFalse();
-    assertThat(openSslLetsIn(own)).isTrue();
-    assertThat(shakeHands(own.client(), "one.example", files("by-name"))).isTrue();
-    assertThat(openSslLetsIn(new Tls(stolen.authority(), own.certificate(), own.key()))).isTrue();
+    Tls listener = revoking(files("by-name"));
+    assertThat(openSslLetsIn(revoking(stolen))).isFalse();
+    assertThat(shakeHands(stolen.client(), "one.example", listener)).isFalse();
+    assertThat(shakeHands(listener.client(), "192.0.2.7", stolen)).isFalse();
+    assertThat(openSslLetsIn(revoking(own))).isTrue();
+    assertThat(shakeHands(own.client(), "one.example", listener)).isTrue();
+    assertThat(own.authority()).as("the clients' file").hasSameBinaryContentAs(stolen.authority());
+    assertThat(Authority.hasOnlyRevoked(dir, "former")).isTrue();
+    assertThat(Authority.hasOnlyRevoked(dir, "by-address")).isFalse();
+
+    List<Runnable> replacement =
+        List.of(
+            authority::addSuccessor,
+            () -> authority.handOver(List.of("by-address")),
+            authority::retirePredecessor);
+    for (Runnable step : replacement) {
+      step.run();
+      assertThat(openSslLetsIn(revoking(stolen))).isFalse();
+      assertThat(openSslLetsIn(revoking(own))).isTrue();
+    }
+  }
+
+  @Test
+  void aRevocationWaitsForTheAuthoritysKey(@TempDir Path safe) throws Exception {
+    Tls own = files("by-address");
+    var stolen =
+        new Tls(own.authority(), Files.copy(own.certificate(), safe.resolve("pem")), own.key());
+    Files.move(dir.resolve("ca.key"), safe.resolve("ca.key"));
+    Authority.revoke(dir, "by-address");
+    assertThat(Authority.afterRevoking(dir)).contains("put ca.key back");
+
+    Files.move(safe.resolve("ca.key"), dir.resolve("ca.key"));
+    assertThat(Authority.afterRevoking(dir)).doesNotContain("ca.key");
+    assertThat(openSslLetsIn(revoking(stolen))).isFalse();
+  }
+
+  private Tls revoking(Tls node) {
+    return new Tls(dir.resolve(Revoked.FILE), node.certificate(), node.key());
   }
 
   private static boolean openSslLetsIn(Tls caller) throws Exception {

@@ -142,8 +142,6 @@ final class FiledNodes {
     return "Now stop and disable "
         + String.join(", ", names)
         + "."
-        + (file.tls() == null
-            ? ""
-            : " Their certificates are revoked in ca.pem. Copy that to every hypervisor, where it counts at once, and to every controller, for its next start.");
+        + (file.tls() == null ? "" : " " + Authority.afterRevoking(Path.of(file.tls())));
   }
 }

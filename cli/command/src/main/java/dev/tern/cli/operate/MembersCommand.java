@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -130,31 +131,44 @@ public final class MembersCommand {
         throw new IllegalArgumentException(
             "name every member, old and new; fewer than three survive no failure and need --force");
       }
+      ClusterFile file = deployment();
+      Path tls = file == null || file.tls() == null ? null : Path.of(file.tls());
+      if (tls != null) {
+        refuseRevoked(tls);
+      }
       try (TernClient api = client.connectForLongWork(Duration.ofMinutes(2))) {
         JsonNode changed = api.callStepwise("PUT", PATH, Map.of("members", names));
         output.print(changed, out -> out.println("The members are " + names(changed) + "."));
       }
-      revokeFormerMembers();
+      if (file != null && tls != null && Files.isDirectory(tls)) {
+        revokeFormerMembers(file, tls);
+      }
+    }
+
+    private @Nullable ClusterFile deployment() {
+      var option = new ClusterOption();
+      option.file = client.dir.path().resolve(Deployment.FILE);
+      return Files.exists(option.file) ? option.read() : null;
+    }
+
+    /** It would join, and be shut out when the others restart. */
+    private void refuseRevoked(Path tls) {
+      for (String name : names) {
+        if (Authority.hasOnlyRevoked(tls, name)) {
+          throw new IllegalArgumentException(
+              "the certificate of "
+                  + name
+                  + " was revoked when it was removed; list it in the cluster file, run 'tern certs', and restart it with its new pair");
+        }
+      }
     }
 
     /** One that the cluster file still lists may be meant to come back. */
-    private void revokeFormerMembers() {
-      var option = new ClusterOption();
-      option.file = client.dir.path().resolve(Deployment.FILE);
-      ClusterFile file = Files.exists(option.file) ? option.read() : null;
-      if (file == null || file.tls() == null) {
-        return;
-      }
+    private void revokeFormerMembers(ClusterFile file, Path tls) {
       Set<String> listed = file.inputs().stream().map(Member::name).collect(Collectors.toSet());
-      if (listed.equals(Set.copyOf(names))) {
-        for (String name : Authority.revokeInputsExcept(Path.of(file.tls()), listed)) {
-          output
-              .err()
-              .printf(
-                  "The certificate of %s is revoked in ca.pem. Copy that to every controller, for its next start.%n",
-                  name)
-              .flush();
-        }
+      if (listed.equals(Set.copyOf(names))
+          && !Authority.revokeInputsExcept(tls, listed).isEmpty()) {
+        output.err().printf("%s%n", Authority.afterRevoking(tls)).flush();
       }
     }
   }

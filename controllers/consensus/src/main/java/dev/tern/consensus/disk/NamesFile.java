@@ -1,7 +1,7 @@
 package dev.tern.consensus.disk;
 
 import dev.tern.consensus.gate.Lives;
-import dev.tern.consensus.net.Roster;
+import dev.tern.node.Wire;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,11 +26,12 @@ enum NamesFile {
   Map<String, Long> read(Path folder) throws IOException {
     Path file = folder.resolve(fileName);
     return Files.exists(file)
-        ? Roster.readLives(seal.unwrap(file, Files.readAllBytes(file)))
+        ? Wire.readNumbersByName(seal.unwrap(file, Files.readAllBytes(file)))
         : Map.of();
   }
 
   void write(Path folder, Map<String, Long> numbers) throws IOException {
-    Durable.replace(folder.resolve(fileName), seal.wrap(out -> Roster.writeLives(out, numbers)));
+    Durable.replace(
+        folder.resolve(fileName), seal.wrap(out -> Wire.writeNumbersByName(out, numbers)));
   }
 }

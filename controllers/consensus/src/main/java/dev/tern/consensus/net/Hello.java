@@ -20,7 +20,7 @@ record Hello(
   void write(ByteBuf out) {
     Wire.writeString(out.writeByte(VERSION), name);
     out.writeLong(process).writeLong(cluster).writeBoolean(true); // That it answers pings.
-    Roster.writeLives(out, lives);
+    Wire.writeNumbersByName(out, lives);
     out.writeLong(succeeds).writeLong(log.term()).writeLong(log.index());
   }
 
@@ -33,7 +33,7 @@ record Hello(
         Wire.readString(in),
         in.readLong(),
         in.readLong(),
-        Roster.readLives(in.skipBytes(1)),
+        Wire.readNumbersByName(in.skipBytes(1)),
         in.readLong(),
         new LogEnd(in.readLong(), in.readLong()));
   }

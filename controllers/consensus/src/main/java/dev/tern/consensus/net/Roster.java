@@ -5,7 +5,6 @@ import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * What one input controller says of itself and of the log. It ends a ping whenever it has changed.
@@ -31,12 +30,12 @@ public record Roster(
     speaker.write(out);
     Wire.writeList(out, voters, Wire::writeString);
     Wire.writeList(out, listed, Wire::writeString);
-    writeLives(out, lives);
+    Wire.writeNumbersByName(out, lives);
     Wire.writeString(out.writeLong(doubt.era()), doubt.evidence());
     growth.write(out);
     Wire.writeList(out.writeBoolean(lacksProof), heard, (to, peer) -> peer.write(to));
     Wire.writeString(out, lack);
-    writeLives(out, removed);
+    Wire.writeNumbersByName(out, removed);
   }
 
   /** Whether the speaker has it for a voter, or for one that may have become a voter. */
@@ -50,28 +49,12 @@ public record Roster(
         Member.read(in),
         Wire.readList(in, Wire::readString),
         Wire.readList(in, Wire::readString),
-        readLives(in),
+        Wire.readNumbersByName(in),
         new Doubt(in.readLong(), Wire.readString(in)),
         Enlargement.read(in),
         in.readBoolean(),
         Wire.readList(in, Member::read),
         in.isReadable() ? Wire.readString(in) : "",
-        in.isReadable() ? readLives(in) : Map.of());
-  }
-
-  public static void writeLives(ByteBuf out, Map<String, Long> lives) {
-    Wire.writeList(
-        out,
-        new TreeMap<>(lives).entrySet(),
-        (to, each) -> Wire.writeString(to.writeLong(each.getValue()), each.getKey()));
-  }
-
-  public static Map<String, Long> readLives(ByteBuf in) {
-    Map<String, Long> lives = new TreeMap<>();
-    for (int left = Wire.readCount(in); left > 0; left--) {
-      long life = in.readLong();
-      lives.put(Wire.readString(in), life);
-    }
-    return lives;
+        in.isReadable() ? Wire.readNumbersByName(in) : Map.of());
   }
 }

@@ -1,23 +1,32 @@
 package dev.tern.node.receipt;
 
+import dev.tern.node.Identity;
 import dev.tern.node.Member;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an input controller tells the witnesses of itself. A node that has missed the replacement of
  * every input controller that it knows can learn of the new ones in no other way.
  *
- * @param removed the input controllers that were members, and are none now
+ * @param removed the input controllers that were members, and are none now, each with the second in
+ *     which its certificate expires
  */
-public record CallingCard(Member caller, boolean leads, List<String> removed) {
+public record CallingCard(Member caller, boolean leads, Map<String, Long> removed) {
   void write(ByteBuf out) {
     caller.write(out);
-    Wire.writeList(out.writeBoolean(leads), removed, Wire::writeString);
+    Wire.writeNumbersByName(out.writeBoolean(leads), removed);
+  }
+
+  /** A new machine may have a removed one's name. */
+  boolean disowns(String name, @Nullable Identity holder) {
+    Long expiry = removed.get(name);
+    return expiry != null && (holder == null || holder.expires().getEpochSecond() <= expiry);
   }
 
   static CallingCard read(ByteBuf in) {
-    return new CallingCard(Member.read(in), in.readBoolean(), Wire.readList(in, Wire::readString));
+    return new CallingCard(Member.read(in), in.readBoolean(), Wire.readNumbersByName(in));
   }
 }

@@ -64,9 +64,9 @@ public final class ReceiptKeeper {
   }
 
   /** Until it knows who was removed, it takes only the word of one that its file lists. */
-  private void take(CallingCard card) {
+  private void take(CallingCard card, @Nullable Identity holder) {
     String name = card.caller().name();
-    if (lastCard == null ? inputs.contains(name) : !lastCard.removed().contains(name)) {
+    if (lastCard == null ? inputs.contains(name) : !lastCard.disowns(name, holder)) {
       lastCard = card;
       if (card.leads()) {
         leaders.accept(card.caller());
@@ -102,7 +102,7 @@ public final class ReceiptKeeper {
       if (type == SHOW && frame.isReadable()) {
         CallingCard card = CallingCard.read(frame);
         requireCertificateOf(card.caller().name());
-        take(card);
+        take(card, holder);
       }
     }
 

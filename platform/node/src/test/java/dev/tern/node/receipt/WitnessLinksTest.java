@@ -3,14 +3,17 @@ package dev.tern.node.receipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Identity;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Tuning;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -189,16 +192,23 @@ class WitnessLinksTest {
 
   @Test
   void aLeaderThatTheFileLacksIsCalledBackOnlyIfItIsKnownNotToBeRemoved() {
-    present("early", true, List.of());
-    present("a", false, List.of("removed"));
-    present("removed", true, List.of());
-    present("new", true, List.of("removed", "a"));
-    present("a", true, List.of());
+    present("early", true, Map.of());
+    present("a", false, Map.of("removed", 1L));
+    present("removed", true, Map.of());
+    present("new", true, Map.of("removed", 1L, "a", 1L));
+    present("a", true, Map.of());
     assertThat(leaders).containsExactly("new");
   }
 
-  private void present(String name, boolean leads, List<String> removed) {
+  private void present(String name, boolean leads, Map<String, Long> removed) {
     giver.links.present(new CallingCard(layer(name).getFirst(), leads, removed));
     world.run(Duration.ofMillis(200));
+  }
+
+  @Test
+  void aRemovedNameIsWelcomeWithALaterCertificate() {
+    var card = new CallingCard(CLUSTER.member("a"), true, Map.of("b", 7L));
+    assertThat(card.disowns("b", new Identity("b", true, Instant.ofEpochSecond(7)))).isTrue();
+    assertThat(card.disowns("b", new Identity("b", true, Instant.ofEpochSecond(8)))).isFalse();
   }
 }
