@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Only a fixed IP was refused there.
 
-**Fix.** A request that brings a pair and the gateway's address together gets a 400. A port that has such a pair already can still be changed otherwise.
+**Fix.** A request that brings a pair and the gateway's address together gets a 400. A port that has such a pair already can still be changed otherwise. At first it could not lose another pair, since Neutron then adds the rest anew.
 
 **Test.** `test_refusals`: `test_ports_and_groups`.

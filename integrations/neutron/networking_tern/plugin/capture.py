@@ -10,7 +10,7 @@ import functools
 from typing import Any, Iterator
 
 import sqlalchemy as sa
-from neutron_lib import exceptions
+from neutron_lib import constants, exceptions
 from sqlalchemy import event, orm
 
 from networking_tern import model
@@ -18,7 +18,7 @@ from networking_tern.db import liveness, marks
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Key, Unsupported
-from networking_tern.translate import admission, ipv6, ports, scope
+from networking_tern.translate import admission, ipv6, networks, ports, scope
 
 # For each table, the kinds of resource that a row belongs to, and the columns that name them.
 _WATCHED = {
@@ -88,6 +88,7 @@ class _Changes:
         self.former_holders: dict[Key, set[str]] = {}
         self.to_check: set[Key] = set()
         self.readdressed: set[str] = set()
+        self.former_pairs: set[tuple[str, str]] = set()  # To remove one, Neutron deletes all and adds the rest.
 
     @staticmethod
     def of(session: Any) -> '_Changes':
@@ -96,6 +97,8 @@ class _Changes:
 
     def note(self, connection: Any, table: str, row: Any, check: bool) -> None:
         db = Snapshot(connection, locking=True)
+        if table == 'allowedaddresspairs' and not check:
+            self.former_pairs.add(_address(row))
         for key in _keys(db, table, row):
             if key not in self.former_holders:
                 self.former_holders[key] = _holders(db, key)
@@ -123,7 +126,11 @@ class _Changes:
     def mark(self, db: Snapshot) -> None:
         changed_ports = [key.name for key in self.former_holders if key.kind == model.PORT]
         # First, as when Neutron makes a port. In another order, the two would often deadlock.
-        db.rows_of('subnets', 'network_id', (port.network_id for port in db.rows_of('ports', 'id', changed_ports)))
+        rows = db.rows_of('ports', 'id', changed_ports)
+        db.rows_of('subnets', 'network_id', (port.network_id for port in rows))
+        outside = (port.id for port in rows if port.device_owner == constants.DEVICE_OWNER_FLOATINGIP)
+        for floating in db.rows_of('floatingips', 'floating_port_id', outside):
+            self.note(db.connection, 'floatingips', floating, check=False)
         for leg in db.rows_of('routerports', 'port_id', changed_ports):
             self.note(db.connection, 'routerports', leg, check=Key(model.PORT, leg.port_id) in self.to_check)
         marks.add(db, (Mark(Stage.SEND, project, key) for key, former in self.former_holders.items()
@@ -171,9 +178,14 @@ def _inserted(mapper: Any, connection: Any, row: Any) -> None:
     if table in _UNSUPPORTED:
         raise NotSupported(what=_UNSUPPORTED[table])
     if table in _WATCHED:
-        _Changes.of(orm.object_session(row)).note(connection, table, row, check=True)
-    if table in ('allowedaddresspairs', 'ipallocations'):
-        _Changes.of(orm.object_session(row)).readdressed.add(row.port_id.lower())
+        changes = _Changes.of(orm.object_session(row))
+        changes.note(connection, table, row, check=True)
+        if table in ('allowedaddresspairs', 'ipallocations') and _address(row) not in changes.former_pairs:
+            changes.readdressed.add(row.port_id.lower())
+
+
+def _address(row: Any) -> tuple[str, str]:
+    return row.port_id.lower(), row.ip_address
 
 
 def _updating(mapper: Any, connection: Any, row: Any) -> None:
@@ -189,6 +201,11 @@ def _updating(mapper: Any, connection: Any, row: Any) -> None:
             address.port_id for address in Snapshot(connection, locking=True).rows('ipallocations', subnet_id=row.id))
     if table == 'networks' and 'admin_state_up' in altered:
         _Changes.of(state.session).former_holders[Key(model.NETWORK_PORTS, row.id)] = set()
+        db = Snapshot(connection, locking=True)
+        if networks.is_external(db, row.id):
+            for port in db.rows('ports', network_id=row.id):
+                if port.device_owner == constants.DEVICE_OWNER_ROUTER_GW:
+                    _Changes.of(state.session).note(connection, 'ports', port, check=False)
 
 
 def _deleting(mapper: Any, connection: Any, row: Any) -> None:

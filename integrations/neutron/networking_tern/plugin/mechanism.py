@@ -7,6 +7,7 @@ from neutron_lib.plugins.ml2 import api
 from oslo_log import log
 
 from networking_tern import client, config
+from networking_tern.db import schema
 from networking_tern.plugin import address_groups, capture, datapaths, dhcp_port, qos, workers
 from networking_tern.translate import networks
 
@@ -19,6 +20,7 @@ class TernMechanism(api.MechanismDriver):
     connectivity = portbindings.CONNECTIVITY_L3
 
     def initialize(self) -> None:
+        schema.require_current()
         self._tern = config.connect()
         self._qos = qos.TernQos()
         capture.install()

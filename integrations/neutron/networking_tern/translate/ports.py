@@ -42,9 +42,14 @@ def port(db: Snapshot, name: str) -> Fields | None:
     ip6 = {'ip6': each.ip_address for each in fixed(db, name, 6) if dual}
     return {'subnet': address.subnet_id, 'ip': address.ip_address, 'mac': _mac(row.mac_address), **ip6,
             'security_groups': groups, 'filtered': True, 'allowed_address_pairs': _pairs(db, row, dual),
-            'enabled': bool(row.admin_state_up and db.row('networks', id=row.network_id).admin_state_up),
+            'enabled': is_enabled(db, name),
             'iface_id': name, 'switch': switch, 'migrating_to': destination, 'limits': policies.of_port(db, row),
             **services.of_port(db, row, address.ip_address)}
+
+
+def is_enabled(db: Snapshot, name: str) -> bool:
+    row = db.row('ports', id=name)
+    return bool(row.admin_state_up and db.row('networks', id=row.network_id).admin_state_up)
 
 
 def fixed(db: Snapshot, name: str, version: int) -> list[Row]:

@@ -39,6 +39,8 @@ def floating_ip(db: Snapshot, name: str) -> Fields | None:
     through = db.row('routers', id=row.router_id)
     if not through or not through.admin_state_up or not _way_out(db, through):
         return None
+    if not ports.is_enabled(db, row.floating_port_id):
+        return None
     return {'external_network': row.floating_network_id, 'ip': row.floating_ip_address, 'port': row.fixed_port_id}
 
 
@@ -81,6 +83,6 @@ def _way_out(db: Snapshot, row: Row) -> Fields:
     require(row.enable_snat, 'a gateway without source NAT is not supported')
     outside = ports.fixed(db, row.gw_port_id, 4)
     require(len(outside) == 1, f'its gateway has {len(outside)} IPv4 addresses, and must have exactly one')
-    if not db.row('ports', id=row.gw_port_id).admin_state_up:
+    if not ports.is_enabled(db, row.gw_port_id):
         return {}
     return {'external_network': outside[0].network_id, 'external_ip': outside[0].ip_address}

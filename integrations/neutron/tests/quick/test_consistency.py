@@ -6,9 +6,9 @@ from networking_tern.db import snapshot
 from networking_tern.sync import delivery, sweep
 from networking_tern.sync.change import Overtaken
 from tests.cloud import database
-from tests.cloud.api import Project
+from tests.cloud.api import PORT, Project
 from tests.cloud.processes import FOLDER, PATIENCE, until
-from tests.cloud.stack import CloudTest, await_delivery, with_room
+from tests.cloud.stack import CloudTest, NeutronServer, await_delivery, with_room
 
 
 class ConsistencyTest(CloudTest):
@@ -141,6 +141,28 @@ class ConsistencyTest(CloudTest):
             await_delivery()
             self.assertEqual(status, self.project.show('floatingip', floating)['status'])
             self.assertEqual(status, self.project.show('port', interface)['status'])
+
+    def test_a_floating_ip_is_down_while_its_own_port_or_its_external_network_is(self):
+        router = self.router_with_gateway()
+        self.project.attach(router, subnet_id=self.subnet['id'])
+        floating = self.floating_ip(self.port)
+        own, = self.stack.admin.call('GET', f"ports?device_id={floating['id']}")
+
+        def served(kind, resource, up):
+            self.stack.admin.update(kind, resource, admin_state_up=up)
+            await_delivery()
+            return (bool(self.tern.get(self.project, 'floating-ips', floating)),
+                    'external_ip' in self.tern.get(self.project, 'routers', router))
+
+        self.assertEqual([(False, True), (True, True), (False, False), (True, True)], [
+            served(kind, resource, up)
+            for kind, resource in (('port', own), ('network', self.stack.public)) for up in (False, True)])
+
+    def test_no_server_starts_before_the_migrations_have_run(self):
+        database.sql('RENAME TABLE tern_virtual_ips TO put_aside')
+        self.addCleanup(database.sql, 'RENAME TABLE put_aside TO tern_virtual_ips')
+        with self.assertRaisesRegex(AssertionError, 'lacks tern_virtual_ips. Run: neutron-db-manage'):
+            NeutronServer(self.tern, PORT + 1).start()
 
     def test_an_interface_that_neutron_never_finished_is_down(self):
         halfway = self.project.port(self.subnet, fixed_ips=[{'ip_address': '10.0.0.1'}],

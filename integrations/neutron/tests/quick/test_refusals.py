@@ -1,6 +1,7 @@
 """What Tern cannot do is refused with its reason, and what is accepted is in Tern."""
 import contextlib
 
+from tests.cloud import database
 from tests.cloud.api import Project, Rejected, ip_of
 from tests.cloud.stack import CloudTest
 
@@ -83,6 +84,11 @@ class RefusalTest(CloudTest):
         project.port(bare, allowed_address_pairs=[{'ip_address': '10.0.0.1'}])
         with self.refused('lists it as a pair'):
             project.update('subnet', bare, gateway_ip='10.0.0.1')
+        first, second = ({'ip_address': f'10.0.0.{host}'} for host in (200, 201))
+        older = project.port(bare, allowed_address_pairs=[first, second])
+        database.sql('UPDATE subnets SET gateway_ip = %s WHERE id = %s', first['ip_address'], bare['id'])
+        project.update('subnet', bare, enable_dhcp=False)
+        project.update('port', older, allowed_address_pairs=[first])
         with self.refused('on an external network'):
             project.port(self.stack.first_range)
         with self.refused('stateless'):
