@@ -1,11 +1,10 @@
 package dev.tern.agent.answer;
 
-import dev.tern.node.Sha256;
 import dev.tern.universal.Lease;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.util.NetUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
@@ -87,14 +86,14 @@ final class DhcpServer {
   private DhcpServer() {}
 
   static void register(Desk desk, GuestNotes notes) {
-    GuestNotes given = notes.keptBy(desk);
+    GuestNotes gateways = notes.keptBy(desk);
     desk.answers(
         Question.DHCP,
         (packet, _) -> {
           Lease lease = Lease.decode(packet.note());
           GuestId guest = GuestId.of(packet);
-          Set<String> routes = routesIn(lease);
-          boolean moved = !routes.containsAll(given.of(guest));
+          Set<String> gateway = Set.of(NetUtil.intToIpAddress(lease.gateway()));
+          boolean moved = !gateway.containsAll(gateways.of(guest));
           desk.out.reply(
               packet,
               answer(
@@ -102,18 +101,11 @@ final class DhcpServer {
                   lease,
                   (int) packet.get(Question.MTU),
                   moved,
-                  () -> given.put(guest, routes)));
+                  () -> gateways.put(guest, gateway)));
           if (!moved && rebindsLate(packet.frame(), lease)) {
             desk.out.reply(packet, gatewaysMac(packet.frame(), lease));
           }
         });
-  }
-
-  /** The gateway counts even with no router, since renewals go there. */
-  private static Set<String> routesIn(Lease lease) {
-    ByteBuf routes = Unpooled.buffer().writeInt(lease.gateway()).writeBoolean(lease.routed());
-    lease.routes().forEach(route -> write(routes, route));
-    return Set.of(Long.toHexString(Sha256.mark(ByteBufUtil.hexDump(routes))));
   }
 
   /** It does if its renewals reach the server as they are. */
@@ -142,11 +134,11 @@ final class DhcpServer {
   /**
    * The frame to send back, if any. A request that is cut short may throw.
    *
-   * @param hasFormerRoutes if so, the guest's lease is not renewed, since dhclient takes new routes
-   *     only with a new lease
+   * @param hasFormerGateway if so, the guest's lease is not renewed, since dhclient takes a new
+   *     gateway only with a new lease
    */
   static byte @Nullable [] answer(
-      byte[] bytes, Lease lease, int mtu, boolean hasFormerRoutes, Runnable granted) {
+      byte[] bytes, Lease lease, int mtu, boolean hasFormerGateway, Runnable granted) {
     ByteBuf frame = Unpooled.wrappedBuffer(bytes);
     int start = Headers.payload(frame) + UDP_BYTES;
     ByteBuf request = frame.slice(start, bytes.length - start);
@@ -160,7 +152,7 @@ final class DhcpServer {
     int asked = options.getOrDefault(TYPE, Unpooled.EMPTY_BUFFER).getByte(0);
     int has = request.getInt(CLIENT_IP);
     boolean current =
-        address(options, REQUESTED_IP, has) == lease.ip() && (has == 0 || !hasFormerRoutes);
+        address(options, REQUESTED_IP, has) == lease.ip() && (has == 0 || !hasFormerGateway);
     int type =
         switch (asked) {
           case DISCOVER -> OFFER;

@@ -72,7 +72,7 @@ public final class Responder implements Runnable {
   /** A desk at which every feature has registered. */
   Desk desk(ByteBuf unsent) {
     var desk = new Desk(unsent);
-    DhcpServer.register(desk, notes("routes"));
+    DhcpServer.register(desk, notes("gateways"));
     Solicitations.register(desk, this::notes);
     PathMtu.register(desk);
     BalancedPackets.register(desk);
