@@ -177,12 +177,13 @@ public final class Feeders implements Runnable {
     ovs.vsctl(words);
   }
 
+  /** To {@code tc}, {@code if7} is an index only if it is no device's name. None has a slash. */
   private void aim(List<Interface> guests) throws IOException {
     List<String> script = new ArrayList<>();
     for (Interface guest : guests) {
       script.add("qdisc replace dev " + guest.feeder() + " clsact");
       script.add(
-          "filter replace dev %s egress pref 1 handle 800::1 u32 match u32 0 0 action mirred egress redirect dev if%d"
+          "filter replace dev %s egress pref 1 handle 800::1 u32 match u32 0 0 action mirred egress redirect dev if%d/"
               .formatted(guest.feeder(), guest.ifindex()));
     }
     batch("tc", script);

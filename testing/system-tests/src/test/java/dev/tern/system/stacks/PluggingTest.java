@@ -442,6 +442,16 @@ class PluggingTest {
   }
 
   @Test
+  void aDeviceWhoseNameReadsAsAGuestsIndexTakesNoneOfItsPackets() {
+    Vm vm = site.unplugged(database.bind("hv-1"), "hv-1");
+    String name = "if" + vm.onHypervisor("ip -o link show %s").split(":", 2)[0];
+    site.shell("hv-1", "ip link add " + name + " up type ifb");
+    vm.plug();
+    awaitFeeder(vm);
+    assertThat(getsTheDatabasesPackets(vm)).isTrue();
+  }
+
+  @Test
   void withNoAgentADeviceThatLeavesTheBridgeIsFedNoMore() {
     Vm vm = runningUnderLibvirt();
     String feeder = awaitFeeder(vm);
