@@ -4,16 +4,15 @@ Status: open
 
 **Found by** the review of 0.6.0's known bugs.
 
-**How it showed.** By reading. Its tenants then have no way out.
+**How it showed.** An uplink keeps its link, but reaches nobody. Its tenants have no way out.
 
-**Cause.** Only the link was watched, and not whether the physical router answers.
+**Cause.** Only the link is watched, and not whether the physical router answers.
 
-**Fix.** In part. The agent asks that router every 2 s already, and forgets it after 30 s of silence. If three more questions bring no ARP answer from anybody there, it reports the uplink as out of service.
-The tenants then leave, and the agent goes on asking from no address. It takes the report back once it hears the router.
+**Fix.** One was built and undone. The agent reported an uplink as out of service once a router that had answered was silent for 40 s, and until it heard that router again. The tenants then moved, but a tester found two new faults:
 
-A router that has never answered on this gateway is not missed, since an external network may have none. So a fault that came while the gateway had no tenants there goes unnoticed, and so does one behind the router.
-A restart of the agent or of Open vSwitch forgets the report.
+- A reboot of the physical router moved all tenants there and back, and ended connections that would have outlasted it.
+- When the router got another address, the gateway asked for the old one for ever. So it was no heir when the other gateway failed.
 
-**Cost.** If the physical router itself is down for over half a minute, its tenants move once for nothing.
+One gateway cannot tell its own fault from the router's. A fix must first learn that the heir hears the router, but a gateway with no tenants has no rule that names it, and no address to ask from.
 
-**Test.** `NextHopsTest.anUplinkIsReportedWhileARouterThatHadAnsweredIsSilent`, and on request `SilentRouterTest`. `NextHopsTest.anUplinkIsReportedIfItsRouterNeverAnswers` is expected to fail.
+**Test.** `SilentRouterTest`, which runs on request and is expected to fail.

@@ -60,12 +60,8 @@ public final class Agent {
     start(
         "answers",
         new Responder(
-            ovs,
-            uplinks::needed,
-            uplinks::silent,
-            binder::knowsGuests,
-            database::onKernel,
-            database::keys));
+            ovs, uplinks::needed, binder::knowsGuests, database::onKernel, database::keys));
+
     start("nudges", new FailoverNudges(ovs, database));
     start("misses", new MissQueues(ovs, database::onKernel, complaints));
     start("services", new ServiceKeeper(ovs, database, complaints));

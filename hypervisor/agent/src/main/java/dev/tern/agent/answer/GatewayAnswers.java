@@ -18,11 +18,9 @@ final class GatewayAnswers {
       BooleanSupplier onKernel,
       ClaimSignatures signatures,
       Consumer<Set<Long>> uplinks,
-      Consumer<Set<Long>> silentUplinks,
       LocalSwitch ovs) {
     var addresses = new OutsideAddresses(desk.out, uplinks);
-    var silent = new SilentRouters(desk.out, silentUplinks);
-    var neighbours = new NextHops(desk.out, addresses, silent, () -> NextHops.inUse(ovs));
+    var neighbours = new NextHops(desk.out, addresses, () -> NextHops.inUse(ovs));
     var rivals =
         new Rivals(
             desk.out,
@@ -68,7 +66,6 @@ final class GatewayAnswers {
 
     desk.answers(Question.ORPHAN, new Orphans(desk.out, onKernel)::end);
     desk.ticks(addresses::busy, addresses::tick);
-    desk.ticks(silent::busy, silent::tick);
     desk.ticks(rivals::busy, rivals::tick);
     desk.ticks(neighbours::busy, neighbours::tick);
   }

@@ -45,7 +45,6 @@ final class NextHops {
 
   private final Outbox out;
   private final OutsideAddresses addresses;
-  private final SilentRouters silent;
   private final Supplier<Predicate<Hop>> inUse;
 
   /** The oldest come first, and give way. So nobody can keep others out by asking for many. */
@@ -55,12 +54,7 @@ final class NextHops {
   private long refreshedAt;
 
   /** {@code inUse} tells which addresses packets have gone to in the last few seconds. */
-  NextHops(
-      Outbox out,
-      OutsideAddresses addresses,
-      SilentRouters silent,
-      Supplier<Predicate<Hop>> inUse) {
-    this.silent = silent;
+  NextHops(Outbox out, OutsideAddresses addresses, Supplier<Predicate<Hop>> inUse) {
     this.inUse = inUse;
     this.out = out;
     this.addresses = addresses;
@@ -144,7 +138,6 @@ final class NextHops {
 
   void found(PacketIn packet, long now) {
     long mark = packet.fields().value(InterfaceMap.MARK);
-    silent.heard(mark);
     if (!Packet6.isIn(packet.frame())) {
       ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
       Hop hop = Hop.v4(mark, frame.getInt(Headers.ARP_SENDER_IP));
@@ -184,17 +177,8 @@ final class NextHops {
       refreshedAt = now;
       Predicate<Hop> used =
           known.keySet().stream().allMatch(this::isRouter) ? _ -> true : inUse.get();
-      List<Hop> routers = known.keySet().stream().filter(this::isRouter).toList();
       known.entrySet().removeIf(each -> !refresh(each.getKey(), each.getValue(), used, now));
-      routers.stream().filter(hop -> !known.containsKey(hop)).forEach(this::lostRouter);
       askForRouters();
-    }
-  }
-
-  private void lostRouter(Hop router) {
-    OutsideAddresses.Address own = addresses.near(router);
-    if (own != null && router.ip6() == null) {
-      silent.lost(router, own);
     }
   }
 

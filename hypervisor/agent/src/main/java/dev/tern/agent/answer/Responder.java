@@ -28,7 +28,6 @@ public final class Responder implements Runnable {
 
   private final LocalSwitch ovs;
   private final Consumer<Set<Long>> uplinks;
-  private final Consumer<Set<Long>> silentUplinks;
   private final Bequest claims;
   private final Sharers sharers;
   private final BooleanSupplier onKernel;
@@ -37,14 +36,12 @@ public final class Responder implements Runnable {
   /**
    * The listener is told the marks of the uplinks that the switch has outside addresses on.
    *
-   * @param silentUplinks is told those behind which nobody answers any more
    * @param guestsMapped whether a guest that is plugged in can be reached yet
    * @param onKernel whether the bridge is known to use the kernel's datapath
    */
   public Responder(
       LocalSwitch ovs,
       Consumer<Set<Long>> uplinks,
-      Consumer<Set<Long>> silentUplinks,
       BooleanSupplier guestsMapped,
       BooleanSupplier onKernel,
       Supplier<Bridge.@Nullable Keys> keys) {
@@ -52,7 +49,6 @@ public final class Responder implements Runnable {
     this.onKernel = onKernel;
     this.sharers = new Sharers(System::currentTimeMillis, guestsMapped);
     this.uplinks = uplinks;
-    this.silentUplinks = silentUplinks;
     this.ovs = ovs;
     this.claims = new Bequest(ovs.ownFile("claims"));
     sharers.inherit(claims.lines(), now());
@@ -77,7 +73,7 @@ public final class Responder implements Runnable {
     PathMtu.register(desk);
     BalancedPackets.register(desk);
     Quotes.register(desk);
-    GatewayAnswers.register(desk, onKernel, signatures, uplinks, silentUplinks, ovs);
+    GatewayAnswers.register(desk, onKernel, signatures, uplinks, ovs);
     AssociationTracker.register(desk, onKernel);
     SharingAnswers.register(desk, sharers, ovs, claims);
     return desk;

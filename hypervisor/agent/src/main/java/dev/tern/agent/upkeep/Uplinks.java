@@ -14,9 +14,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reports the uplinks that have no link or whose router has fallen silent, or that the rules need
- * and the bridge lacks, so that their tenants are moved to another gateway. The rules stop naming
- * one once its tenants have left, so it is remembered until it is there again.
+ * Reports the uplinks that have no link, or that the rules need and the bridge lacks, so that their
+ * tenants are moved to another gateway. The rules stop naming one once its tenants have left, so it
+ * is remembered until it is there again.
  */
 public final class Uplinks implements Upkeep.Chore {
   private static final int MOST_NAMED = 3;
@@ -26,7 +26,6 @@ public final class Uplinks implements Upkeep.Chore {
 
   private final Bequest missing;
   private volatile Set<Long> needed = Set.of();
-  private volatile Set<Long> silent = Set.of();
 
   /** Null until the switch has listed its ports. */
   private volatile @Nullable Set<Integer> muted;
@@ -47,14 +46,6 @@ public final class Uplinks implements Upkeep.Chore {
     listener.run();
   }
 
-  /** The marks of the uplinks behind which nobody answers any more. For one thread. */
-  public void silent(Set<Long> marks) {
-    if (!marks.equals(silent)) {
-      silent = Set.copyOf(marks);
-      listener.run();
-    }
-  }
-
   /** The numbers of the ports that pass no packets, and so count as missing. For one thread. */
   public void muted(Set<Integer> numbers) {
     if (!numbers.equals(muted)) {
@@ -73,11 +64,8 @@ public final class Uplinks implements Upkeep.Chore {
             .filter(each -> isDead(each) && !working.contains(AgentReport.code(each.mark())))
             .toList();
     Set<String> wanted = needed.stream().map(AgentReport::code).collect(Collectors.toSet());
-    List<Interface> unanswered =
-        rows.stream().filter(each -> !isDead(each) && silent.contains(each.mark())).toList();
-    working.removeAll(codes(unanswered.stream()));
     Set<String> out =
-        Stream.of(wanted, codes(dead.stream()), codes(unanswered.stream()), missing.lines())
+        Stream.of(wanted, codes(dead.stream()), missing.lines())
             .flatMap(Set::stream)
             .filter(code -> !working.contains(code))
             .distinct()
@@ -93,11 +81,6 @@ public final class Uplinks implements Upkeep.Chore {
     if (labels.size() > MOST_NAMED) {
       complaints.add(labels.size() + " uplinks in all have no link");
     }
-    unanswered.stream()
-        .map(each -> "the physical router behind its " + each.label() + " has stopped answering")
-        .distinct()
-        .limit(MOST_NAMED)
-        .forEach(complaints::add);
     Set<String> absent = new HashSet<>(wanted);
     absent.removeAll(codes(rows.stream()));
     if (!absent.isEmpty()) {

@@ -2,8 +2,6 @@ package dev.tern.agent.answer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Bits;
 import dev.tern.openflow.Match;
@@ -14,7 +12,6 @@ import dev.tern.universal.Question;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -32,9 +29,7 @@ class NextHopsTest {
   private final Outbox out = new Outbox(Unpooled.buffer());
   private final OutsideAddresses addresses = new OutsideAddresses(out, _ -> {});
   private boolean inUse = true;
-  private Set<Long> reported = Set.of();
-  private final SilentRouters silent = new SilentRouters(out, marks -> reported = marks);
-  private final NextHops hops = new NextHops(out, addresses, silent, () -> _ -> inUse);
+  private final NextHops hops = new NextHops(out, addresses, () -> _ -> inUse);
 
   private static Rule giving(int table, int ip, long mac) {
     Match match = Match.ANY.with(InterfaceMap.MARK, 1).with(Question.ADDRESS, ip);
@@ -165,42 +160,5 @@ class NextHopsTest {
                 NOW);
     assertThat(LongStream.range(0, 5000).allMatch(_ -> admits.test(OWN_MAC))).isFalse();
     assertThat(admits.test(0x52)).isTrue();
-  }
-
-  @Test
-  void anUplinkIsReportedWhileARouterThatHadAnsweredIsSilent() {
-    var own = giving(Question.OUTSIDE, OWN_IP, OWN_MAC).withCookie(HOP).encode();
-    addresses.tableHas(List.of(own), NOW);
-    routerAnswers(100);
-    assertThat(reportedAfter(200, 203)).as("after a pause of the agent").isEmpty();
-    routerAnswers(203);
-    assertThat(reportedAfter(204, 245)).containsExactly(1L);
-    addresses.tableHas(List.of(), NOW);
-    assertThat(reportedAfter(246, 999)).as("once its addresses have left").containsExactly(1L);
-    routerAnswers(999);
-    assertThat(reported).isEmpty();
-  }
-
-  @Test
-  @KnownBug("fault-beyond-an-uplink-causes-no-failover")
-  void anUplinkIsReportedIfItsRouterNeverAnswers() {
-    var own = giving(Question.OUTSIDE, OWN_IP, OWN_MAC).withCookie(HOP).encode();
-    addresses.tableHas(List.of(own), NOW);
-    Set<Long> marks = reportedAfter(0, 100);
-    KnownBugs.demand(() -> assertThat(marks).containsExactly(1L));
-  }
-
-  private void routerAnswers(int second) {
-    byte[] answer = Headers.arp(OWN_MAC, 2, 0x52, HOP, OWN_MAC, OWN_IP);
-    Match fields = Match.ANY.with(InterfaceMap.MARK, 1);
-    hops.found(new PacketIn(0, answer, fields, new byte[1]), NOW + 1000L * second);
-  }
-
-  private Set<Long> reportedAfter(int firstSecond, int lastSecond) {
-    for (long second = firstSecond; second <= lastSecond; second++) {
-      hops.tick(NOW + 1000 * second);
-      silent.tick(NOW + 1000 * second);
-    }
-    return reported;
   }
 }

@@ -30,12 +30,7 @@ class ResponderTest {
   void register(@TempDir Path empty) {
     desk =
         new Responder(
-                new LocalSwitch(empty, "br-int"),
-                _ -> {},
-                _ -> {},
-                () -> true,
-                () -> false,
-                () -> null)
+                new LocalSwitch(empty, "br-int"), _ -> {}, () -> true, () -> false, () -> null)
             .desk(out);
   }
 
