@@ -34,10 +34,10 @@ class RulesVersionTest {
 
     DHCP("6a330f345746151f", Table.LEASE, Table.DHCP, Table.MTU),
 
-    METADATA_AND_NAMES("cbea2e645637fcff", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
+    METADATA_AND_NAMES("60161c2929b1446e", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "4083cede93492bd0",
+        "7d76d77403a371f1",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
