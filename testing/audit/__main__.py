@@ -14,6 +14,7 @@ from pathlib import Path
 import record
 from cluster import Cluster
 from judge import judge
+from judge_load import checker_excuses
 from run import run
 from verdicts import FAILED, INCOMPLETE, PASSED
 
@@ -66,11 +67,12 @@ def main():
         # The faults include outages that the bound does not cover, and only the audit knows when they were.
         # Nor does the checker know of edits by hand.
         logs = cluster.logs_but({line.switch for line in record.read(folder / "audit.jsonl", "edit")["edit"]})
-        second = subprocess.Popen(cluster.command("check", "--fetch", "--max-delay", "120s", "--logs", logs),
+        excuses = checker_excuses(record.read(folder / "audit.jsonl", "window")["window"])
+        second = subprocess.Popen(cluster.command("check", "--fetch", "--logs", logs, *excuses),
                                   stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         outcome = judge(folder)
         print("\nThe load:", (folder / "load.txt").read_text().rpartition(" changes saved\n")[2], sep="\n")
-        print("tern check, with --max-delay 120s:", second.communicate()[0], sep="\n")
+        print("tern check:", second.communicate()[0], sep="\n")
         outcome = FAILED if second.returncode else outcome
     finally:
         cluster.tern("down")

@@ -2,6 +2,7 @@
 
 The audit does not know which switches such a change affects. So it counts as installed when its answer says so, or else when some
 status first calls its group installed, which is never too early: the judge of the status and `tern check` see to that.
+While switches are away, `tern check` holds each change to the bound on those that are left.
 """
 
 import json
@@ -32,6 +33,20 @@ def read(folder):
                         [each["answered_us"] for each in attempts if each.get("status") == 429],
                         saved["answered_us"] if saved else NEVER, answer and int(answer[1]), bool(answer and answer[2])))
     return changes
+
+
+def checker_excuses(windows):
+    """The options that tell `tern check` of the outages, overloads and absent switches."""
+    outages = [window for window in windows if window.state == "outage"]
+    for window in windows:
+        end = window.end
+        if window.state == "stalled":
+            for outage in outages:  # No switch catches up during one.
+                if outage.start < end + BOUND and end < outage.end:
+                    end = outage.end
+        option = {"outage": "--outage", "overloaded": "--overload", "stalled": "--away=" + ",".join(window.nodes)}
+        if window.state in option:
+            yield f"{option[window.state]}={window.start / SECOND}:{end / SECOND}"
 
 
 def judge(history, verdicts):

@@ -4,7 +4,7 @@ import dev.tern.check.Absence;
 import dev.tern.check.Check;
 import dev.tern.check.CheckOptions;
 import dev.tern.check.CheckReport;
-import dev.tern.check.Outage;
+import dev.tern.check.Period;
 import dev.tern.launcher.Chaos;
 import dev.tern.launcher.Cleanup;
 import dev.tern.launcher.ClusterSpec;
@@ -92,10 +92,13 @@ public record Bench(
     List<Chaos.Event> events = new Chaos(cluster, progress).events();
     if (disturbance.scenario() == Scenario.ZONE || (load.waitForReachable && events.size() > 1)) {
       Chaos.Event lost = events.getFirst();
-      check.absence = new Absence(Set.copyOf(lost.nodes()), lost.timeUs(), events.get(1).timeUs());
+      check.absences =
+          List.of(
+              new Absence(
+                  Set.copyOf(lost.nodes()), new Period(lost.timeUs(), events.get(1).timeUs())));
     }
     if (disturbance.scenario() == Scenario.BACKLOG) {
-      check.outage = new Outage(events.getFirst().timeUs(), events.get(1).timeUs());
+      check.outages = List.of(new Period(events.getFirst().timeUs(), events.get(1).timeUs()));
     }
     if (played.giant != null) {
       check.phases = played.giant.phases();

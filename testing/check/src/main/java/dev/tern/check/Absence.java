@@ -1,18 +1,27 @@
 package dev.tern.check;
 
+import java.util.List;
 import java.util.Set;
+import picocli.CommandLine.ITypeConverter;
 
 /**
  * Switches that were away for a time, as with their zone. A change's time ends when it has reached
- * the others. These must still get it, and no answer may call it installed before they have.
+ * the others. These must get it within the bound of their return, and no answer may call it
+ * installed before they have.
  */
-public record Absence(Set<String> switches, long fromUs, long toUs) {
-  static final Absence NONE = new Absence(Set.of(), 0, 0);
+public record Absence(Set<String> switches, Period period) {
+  /** Reads names with commas between, an equals sign and a period. */
+  public static final class Converter implements ITypeConverter<Absence> {
+    @Override
+    public Absence convert(String text) {
+      String[] parts = text.split("=", 2);
+      return new Absence(
+          Set.copyOf(List.of(parts[0].split(",", -1))),
+          new Period.Converter().convert(parts[parts.length - 1]));
+    }
+  }
 
-  /** After this, they are judged as any other switch again. */
-  private static final long CATCH_UP_US = 30_000_000;
-
-  boolean excuses(String name, long timeUs) {
-    return timeUs >= fromUs && timeUs <= toUs + CATCH_UP_US && switches.contains(name);
+  boolean excuses(String name, long timeUs, long boundUs) {
+    return period.overlaps(timeUs - boundUs, timeUs) && switches.contains(name);
   }
 }

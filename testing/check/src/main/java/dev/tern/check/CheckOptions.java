@@ -1,6 +1,7 @@
 package dev.tern.check;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -34,14 +35,33 @@ public final class CheckOptions {
   @Option(
       names = "--outage",
       paramLabel = "FROM:TO",
-      converter = Outage.Converter.class,
+      converter = Period.Converter.class,
       description =
           "All controllers were down between these Unix times, in seconds: the time of a change"
               + " that was unfinished then runs from the second.")
-  public Outage outage = Outage.NONE;
+  public List<Period> outages = new ArrayList<>();
 
-  public Absence absence = Absence.NONE;
+  @Option(
+      names = "--overload",
+      paramLabel = "FROM:TO",
+      converter = Period.Converter.class,
+      description = "As --overloaded, but only between these Unix times.")
+  public List<Period> overloads = new ArrayList<>();
+
+  @Option(
+      names = "--away",
+      paramLabel = "SWITCH,...=FROM:TO",
+      converter = Absence.Converter.class,
+      description =
+          "These switches were away between these Unix times: on them, a change's time runs from"
+              + " the second.")
+  public List<Absence> absences = new ArrayList<>();
+
   public List<Phase> phases = List.of();
+
+  boolean overloadedAt(long timeUs) {
+    return overloaded || overloads.stream().anyMatch(each -> each.overlaps(timeUs, timeUs));
+  }
 
   long maxDelayUs() {
     return maxDelay.toMillis() * 1000;

@@ -13,6 +13,7 @@ import tools.jackson.databind.JsonNode;
  * What a client knows of one change, cut down so that millions fit in memory.
  *
  * @param ops a hash of its operations
+ * @param waitedForAll whether its answer also waited for switches that are away
  * @param refusals each time that it was turned away before it was saved or finally rejected
  * @param group the group that acknowledged it, or 0
  * @param resources a hash of the resources in the acknowledgement
@@ -25,6 +26,7 @@ record SentChange(
     String key,
     int ops,
     boolean waited,
+    boolean waitedForAll,
     long scheduledUs,
     long firstSentUs,
     List<Refusal> refusals,
@@ -97,6 +99,7 @@ record SentChange(
         key,
         Json.MAPPER.readTree(String.valueOf(exchange.body())).path("ops").hashCode(),
         waited,
+        exchange.path().contains("wait=installed"),
         exchange.scheduledUs(),
         firstSentUs,
         List.copyOf(refusals),

@@ -19,7 +19,7 @@ final class SwitchAudit implements Expecting {
   private final String name;
   private final LogCursor cursor;
   private final Findings findings;
-  private final Absence absence;
+  private final CheckOptions options;
 
   private final List<Step> unsorted = new ArrayList<>();
   private final ArrayDeque<Step> due = new ArrayDeque<>();
@@ -41,7 +41,7 @@ final class SwitchAudit implements Expecting {
 
   SwitchAudit(String name, Path log, SharedRules shared, CheckOptions options, Findings findings) {
     this.olderRules = options.upgraded;
-    this.absence = options.absence;
+    this.options = options;
     this.name = name;
     this.shared = shared;
     this.table = new LoggedTable(shared);
@@ -121,7 +121,7 @@ final class SwitchAudit implements Expecting {
       expectedDigest += step.digestChange();
       expectedSize += step.sizeChange();
       bullied |= step.effect().bullying;
-      step.effect().installedAt(name, entry.timeUs, bullied, absence.excuses(name, entry.timeUs));
+      step.effect().installedAt(name, entry.timeUs, bullied, excused(entry.timeUs));
     }
     olderRules &= digest != expectedDigest;
     if (entry.to < highestVersion) {
@@ -149,5 +149,14 @@ final class SwitchAudit implements Expecting {
 
   private void report(Promise promise, String what) {
     findings.add(promise, name + ", log line " + cursor.lineNumber() + ", " + what);
+  }
+
+  private boolean excused(long timeUs) {
+    for (Absence absence : options.absences) {
+      if (absence.excuses(name, timeUs, options.maxDelayUs())) {
+        return true;
+      }
+    }
+    return false;
   }
 }

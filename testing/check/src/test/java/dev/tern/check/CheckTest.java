@@ -220,8 +220,28 @@ class CheckTest {
     Bundle last = (Bundle) log.removeLast();
     log.add(new Bundle(last.timeUs() + 60_000_000, last.from(), last.to(), last.del(), last.add()));
     assertThat(broken()).as("only the answer calls it away").containsExactly(Promise.BOUNDED_DELAY);
-    run.options.absence = new Absence(Set.of("hv-0"), last.timeUs(), last.timeUs() + 50_000_000);
+    away("hv-0", last.timeUs(), 50);
     assertThat(broken()).as("a switch that is away may take its time").isEmpty();
+    away("hv-0", last.timeUs(), 49);
+    assertThat(broken()).as("it was back for 11 s").containsExactly(Promise.BOUNDED_DELAY);
+    away("hv-1", last.timeUs(), 60);
+    assertThat(broken()).as("another was away").containsExactly(Promise.BOUNDED_DELAY);
+  }
+
+  private void away(String name, long fromUs, long seconds) {
+    String option = name + "=" + fromUs / 1e6 + ":" + (fromUs / 1e6 + seconds + 0.001);
+    run.options.absences = List.of(new Absence.Converter().convert(option));
+  }
+
+  @Test
+  void anOverloadExcusesOnlyItsOwnRefusals() throws IOException {
+    List<Attempt> attempts = run.exchanges.getLast().attempts();
+    long earlierUs = attempts.getFirst().sentUs() - 11_000_000;
+    attempts.addFirst(new Attempt(1, earlierUs, earlierUs + 1000, 429, "{}"));
+    run.options.overloads.add(new Period(earlierUs - 1000, earlierUs));
+    assertThat(broken()).containsExactly(Promise.BOUNDED_DELAY);
+    run.options.overloads.add(new Period(earlierUs, earlierUs + 2000));
+    assertThat(broken()).isEmpty();
   }
 
   @Test
@@ -274,7 +294,8 @@ class CheckTest {
     List<Attempt> attempts = run.exchanges.getLast().attempts();
     long sentUs = attempts.getFirst().sentUs() - 60_000_000;
     attempts.addFirst(new Attempt(1, sentUs, sentUs + 1000, 503, "{}"));
-    run.options.outage = new Outage(sentUs + fromSecond * 1_000_000, sentUs + toSecond * 1_000_000);
+    run.options.outages.add(new Period(sentUs + 30_000_000, sentUs + toSecond * 1_000_000));
+    run.options.outages.add(new Period(sentUs + fromSecond * 1_000_000, sentUs + 21_000_000));
     assertThat(broken().contains(Promise.BOUNDED_DELAY)).isEqualTo(late);
   }
 
