@@ -33,6 +33,7 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
 import dev.tern.node.Shards;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -411,12 +412,14 @@ public final class Installs {
         () -> {
           raiseFrontier();
           long due = Math.max(knownDue, tiers.due());
-          var lagging = overview.lagging();
+          var spokenThrough = new Int2LongOpenHashMap();
+          var lagging = overview.lagging(spokenThrough);
           answer.accept(
               new InstallStatus(
                   installedOnLive,
                   overview.reporters(),
                   lagging,
+                  spokenThrough,
                   absences.disputed(),
                   overview.covered(due),
                   overview.arrears(due, lagging.keySet()),

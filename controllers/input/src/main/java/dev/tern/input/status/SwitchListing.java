@@ -107,7 +107,7 @@ final class SwitchListing {
   /**
    * A replica that has started since a switch went away cannot tell what that switch holds, so an
    * earlier one's word stands in. One that finds nothing lacking speaks only for the groups that
-   * have reached the chassis layer.
+   * have reached it.
    */
   private Lagging lagging(
       LaggingSwitch entry, String reason, @Nullable Long committed, long installed, long written) {
@@ -115,7 +115,9 @@ final class SwitchListing {
     long reached =
         unknown
             ? Math.max(installed, shortfalls.confirmedThrough(entry.key()))
-            : entry.lacks().isEmpty() ? written : entry.firstLacking() - 1;
+            : entry.lacks().isEmpty()
+                ? Math.clamp(heard.spokenThrough().get(entry.key()), installed, written)
+                : entry.firstLacking() - 1;
     return new Lagging(
         entry.name(),
         lag(configuration, committed, reached),

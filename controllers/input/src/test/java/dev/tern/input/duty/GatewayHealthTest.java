@@ -10,6 +10,7 @@ import dev.tern.input.health.Fitness;
 import dev.tern.node.Shards;
 import dev.tern.universal.AgentReport;
 import dev.tern.universal.Seat;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,7 @@ class GatewayHealthTest {
         0,
         List.of(),
         new Int2ObjectOpenHashMap<>(entries),
+        Int2LongMaps.EMPTY_MAP,
         disputed,
         List.of(Shards.where(1, _ -> true)),
         List.of(),

@@ -264,6 +264,42 @@ class DutiesTest {
     }
   }
 
+  /** As when a zone that was cut off returns. */
+  @Test
+  void aReplicaThatIsBehindMakesNoSwitchLookCurrent() {
+    int key = key(ResourceName.ofSwitch("hv-2"));
+    var behind = new Chassis("behind");
+    try {
+      long group =
+          api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-2'"))
+              .ok()
+              .get("group")
+              .asLong();
+      behind.tell(
+          new LaggingSwitch(
+              key,
+              "hv-2",
+              "edited",
+              List.of(),
+              0,
+              false,
+              true,
+              List.of(),
+              LaggingSwitch.Condition.MENDING));
+      chassis.lacking("hv-2", LaggingSwitch.Contact.LOST);
+      chassis.reportTo(inputs.cluster().inputs());
+      api.change("?wait=installed&timeout=60s", put("tenant", "other", "'description': 'heard'"))
+          .ok();
+      behind.loop.execute(() -> behind.stuckAt = group - 1);
+      behind.reportTo(inputs.cluster().inputs());
+      Supplier<JsonNode> listed = () -> api.get("/v1/status").ok().at("/lagging_switches/0");
+      eventually(() -> listed.get().toString().contains("edited"));
+      assertThat(listed.get().path("lag").asLong(1)).isPositive();
+    } finally {
+      behind.host.close();
+    }
+  }
+
   @Test
   void aSwitchOfWhichNothingIsHeardLacksTheDeletionOfItsTenantsLastPort() {
     api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-0'")).ok();

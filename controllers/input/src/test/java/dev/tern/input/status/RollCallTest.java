@@ -9,6 +9,7 @@ import dev.tern.input.http.InputMetrics;
 import dev.tern.node.Layers;
 import dev.tern.node.map.ShardMap;
 import dev.tern.node.sim.SimWorld;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,7 @@ class RollCallTest {
             0,
             List.of(heard),
             Int2ObjectMaps.emptyMap(),
+            Int2LongMaps.EMPTY_MAP,
             Int2ObjectMaps.emptyMap(),
             List.of(),
             List.of(),

@@ -4,6 +4,7 @@ import dev.tern.confirm.report.Arrears;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.node.Shard;
 import dev.tern.node.Shards;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.function.IntPredicate;
  *
  * @param installed every switch has confirmed every group through this one, leaving out deleted
  *     switches that cannot be reached
+ * @param spokenThrough for each lagging switch, the last group of the replica that says so
  * @param disputed see {@link Absences#disputed}
  * @param covered the shards of which some replica is heard just now, and keeps up with the log
  * @param arrears those of each such replica, or none if they confirm all that is a second old
@@ -23,6 +25,7 @@ public record InstallStatus(
     long installed,
     List<Reporter> reporters,
     Int2ObjectMap<LaggingSwitch> laggingByKey,
+    Int2LongMap spokenThrough,
     Int2ObjectMap<Presence> disputed,
     List<Shards> covered,
     List<Arrears> arrears,

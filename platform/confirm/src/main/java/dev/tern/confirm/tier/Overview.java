@@ -6,6 +6,7 @@ import dev.tern.confirm.report.ReplicaView;
 import dev.tern.confirm.tier.Tier.Replicas;
 import dev.tern.confirm.tier.Tier.Voice;
 import dev.tern.node.Shards;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -23,8 +24,10 @@ public record Overview(Tiers tiers) {
   /**
    * The switches that lag according to the replica that drives them, or to all replicas. An older
    * release has no say about a switch for which a newer one is heard.
+   *
+   * @param spokenThrough is filled in, for {@link InstallStatus#spokenThrough}
    */
-  public Int2ObjectMap<LaggingSwitch> lagging() {
+  public Int2ObjectMap<LaggingSwitch> lagging(Int2LongMap spokenThrough) {
     var lagging = new Int2ObjectOpenHashMap<LaggingSwitch>();
     boolean mixed =
         tiers.all().flatMap(Tiers::heard).map(Tiers::rulesVersion).distinct().count() > 1;
@@ -37,9 +40,9 @@ public record Overview(Tiers tiers) {
               if ((mixed && superseded(voice, key)) || tiers.outranked(voice, key)) {
                 continue;
               }
-              if (entry.driven()) {
-                lagging.put(key, entry);
-              } else if (!lagging.containsKey(key) && peersAgree(voice, heard, entry)) {
+              if (entry.driven()
+                  || (!lagging.containsKey(key) && peersAgree(voice, heard, entry))) {
+                spokenThrough.put(key, voice.view().head());
                 lagging.put(key, entry);
               }
             }
