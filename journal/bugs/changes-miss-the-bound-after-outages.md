@@ -24,5 +24,8 @@ That run's logs are gone. The rest is from `python3 testing/audit --seed 7401 --
 Without that rule the refusals came from the backlog instead: 551 changes were late, by up to 16 s from the outage's end, in one run on a calmer machine. So the rule stays. The rest would take a cluster that is faster just after its start.
 
 **Partial fix** Most of that time went to refusals, which [now come by age and at a pace](../backlogs.md). What is left is mostly compiling.
+Tables are also [read sooner](giant-tables-stay-unchecked.md), and [the oldest changes go first](cold-cluster-passes-the-bound.md).
 
-**Test** `tern bench --scenario backlog --hold 60s` times it. No expected failure, since it shows only by the speed of the machine. The command above showed it in two runs of two. The audit has not been run at full size since the load stopped giving up.
+**Why it stays open** The changes that pile up grow with the outage, and what a cluster can save in 10 s does not. So some outage is too long for any speed and any order.
+
+**Test** `tern bench --scenario backlog --hold 60s` times it. `AdmissionTest.theClientsOfALongOutageAreAllServedInTime` is expected to fail.

@@ -4,10 +4,12 @@ Status: open
 
 **Found by** [the audit, and trials with impatient clients](../bound.md#the-audit-on-starved-cores).
 
-**How it showed** Changes took up to 21 s when the controllers shared a few cores with clients and other work. Beside [impatient clients](../bound.md#impatient-clients) on the same cores, a patient one waited up to 17.5 s.
+**How it showed.** Changes took up to 21 s when the controllers shared a few cores with clients and other work. With the audit at `--scale 0.05` and an idle second cluster on four cores, they took up to 30 s, and some 13 s with no 429.
+In an overload in which the leader also died, 429s came after up to 7.2 s.
 
-**Cause** Admission goes by the speed of the last seconds, and the controllers then lose their cores. No other cause is known.
+**Cause.** Admission goes by the speed of the last seconds, and [what it has let through cannot be refused](sudden-slowdown-passes-the-bound.md) when the controllers lose their cores.
+Each input controller may also have 256 changes on their way to the log at any speed. One that is found large can be refused only once it has come back from there.
 
-**Fix** None. Impatient clients on cores of their own did no harm.
+**Fix.** None. No admission keeps a bound on time for a process that may not run. A smaller allowance would help on cores that stay starved, and would slow every recovery from an election. It was not tried. Impatient clients on cores of their own did no harm.
 
-**Test** None, since it shows only by the speed of the machine.
+**Test.** `AdmissionTest.soItIsWhenTheInputControllersHardlyRun`, which is expected to fail.

@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** Under a flood the layers below hold what they write in 1.2 s, and light tenants add a quarter. A saved change cannot be refused any more.
 
-**Fix.** None can cover every slowdown, since some saved work is always on its way. A drop to a quarter used to be enough: see [overload-with-three-kills](overload-with-three-kills.md). Until an overload has begun the layers may hold 2.5 s, so there a drop to a third can still do it.
+**Fix.** None can cover every slowdown. Layers that hold t seconds of saved work need k times t once they are k times slower, and t cannot be 0. A drop to a quarter used to be enough: see [overload-with-three-kills](overload-with-three-kills.md). Until an overload has begun the layers may hold 2.5 s, so there a drop to a third can still do it.
 
 **Failed fix.** Holding less. With 0.4 s the twentyfold drop still passed 10 s in the model, and four cases of `AdmissionTest` failed. With 0.25 s it held, and five failed:
 `atThreeTimesAnyCapacityNearlyAllOfItIsUsedAndRefusalsAreQuick` and `inAnOverloadNoRefusalIsLateWhateverHoldsTheChangeUp`. A steeper drop would break any such figure.

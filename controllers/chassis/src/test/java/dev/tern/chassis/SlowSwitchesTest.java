@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.confirm.log.Departures;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -172,7 +174,6 @@ class SlowSwitchesTest {
     AFTER_IT
   }
 
-  /** Late answers and little memory stand in for giant tables. */
   @ParameterizedTest
   @CsvSource({
     "NEVER, AFTER_IT",
@@ -181,6 +182,18 @@ class SlowSwitchesTest {
     "AFTER_IT, AFTER_IT"
   })
   void aLargeTenantsChangeAroundAnOutageHoldsUpNoSmallOne(When large, When small) {
+    assertThat(timeToInstall(2, large, small)).isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
+  @KnownBug("giant-tables-take-long-to-read")
+  void norIsItLateItself() {
+    Duration took = timeToInstall(1, When.IN_THE_OUTAGE, When.AFTER_IT);
+    KnownBugs.demand(() -> assertThat(took).isLessThan(Duration.ofSeconds(10)));
+  }
+
+  /** Tenant 1 is the large one. Late answers and little memory stand in for giant tables. */
+  private static Duration timeToInstall(int tenant, When large, When small) {
     var bed = new Bed(1, 150, LITTLE_MEMORY);
     for (int key = 1; key <= 150; key++) {
       bed.cloud.ports.put(new Cloud.Slot(key, 1), 1);
@@ -205,7 +218,9 @@ class SlowSwitchesTest {
     var nobodyLeft = new HashMap<Integer, Set<Integer>>();
     bed.cloud.liveSwitches().forEach(key -> nobodyLeft.put(key, Set.of()));
     bed.installs.departed(new Departures(bed.group(), nobodyLeft));
-    assertThat(bed.waitFor(group, 2, Duration.ofSeconds(5)).installed()).isTrue();
+    long began = bed.world.nanoTime();
+    assertThat(bed.waitFor(group, tenant, Duration.ofSeconds(29)).installed()).isTrue();
+    return Duration.ofNanos(bed.world.nanoTime() - began);
   }
 
   private static long addSmallTenant(Bed bed) {

@@ -754,6 +754,28 @@ class AdmissionTest {
     KnownBugs.demand(() -> assertThat(worst).isLessThanOrEqualTo(10_000));
   }
 
+  /** Some hundreds of changes may always be on their way to the log, however slow it is. */
+  @Test
+  @KnownBug("starved-cores-pass-the-bound")
+  void soItIsWhenTheInputControllersHardlyRun() {
+    cluster.changesSavedASecond = 60;
+    long worst = worstOfAFlood(_ -> 1000);
+    KnownBugs.demand(() -> assertThat(worst).isLessThanOrEqualTo(10_000));
+  }
+
+  @Test
+  @KnownBug("changes-miss-the-bound-after-outages")
+  void theClientsOfALongOutageAreAllServedInTime() {
+    cluster.changesSavedASecond = 400;
+    List<CompletableFuture<Long>> load =
+        IntStream.range(0, 5000)
+            .mapToObj(i -> cluster.insist(i, Job.small("/t" + i % 300, i % 50), "key-" + i))
+            .toList();
+    cluster.run(20_000);
+    long worst = load.stream().mapToLong(CompletableFuture::resultNow).max().orElseThrow();
+    KnownBugs.demand(() -> assertThat(worst).isLessThanOrEqualTo(10_000));
+  }
+
   /** In milliseconds, of 3,000 changes a second, given how many are written at each moment. */
   private long worstOfAFlood(IntUnaryOperator speed) {
     List<Sent> load = new ArrayList<>();

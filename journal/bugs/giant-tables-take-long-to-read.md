@@ -1,0 +1,14 @@
+# After all chassis controllers restart, a very large tenant's own changes can pass 10 s
+
+Status: open
+
+**Found by** the trials of [the new order of reads](missed-change-has-every-table-read.md).
+
+**How it showed.** A tenant had 15,000 ports on 500 switches, and the whole cluster four cores. Its change was `installed` after 10.8 and 12.5 s. The last table was read 17 to 22 s after the restart, so an edit from the outage can stay for as long.
+
+**Cause.** Nothing is confirmed on a table [until it has been read](unread-table-confirms.md), and that tenant's change waits for all 15 million rules. The reads fill the cores.
+
+**Fix.** None. The limits on the rate [were lifted](giant-tables-stay-unchecked.md), and no order of reads helps a change that waits for all. Any rule may have been edited while nobody watched, and OpenFlow gives no hash of a table.
+So each must be listed, in a time that grows with their number. [Loading the installed group](../write-first.md) would write the rules sooner, but confirm nothing sooner. More chassis controllers share the reading.
+
+**Test.** `SlowSwitchesTest.norIsItLateItself`, which is expected to fail.
