@@ -44,5 +44,5 @@ keeps an IPv4 address, which stands for it in the rules. Netty's parser refuses 
 Four pairs of registers share bits. `RegisterLifetimesTest` names each one's writers and readers, and follows the bits through the calls between tables.
 
 The first try listed every write that can reach each read. That was useless for `LEFT`, which 17 tables write. Asking only who can write
-*between* a value's writer and its reader leaves few. Those that remain are pinned in the test as `crossers`. They are not proved harmless: the
+*between* a value's writer and its reader leaves few. Those that remain are pinned in the test as `crossers`. They were [checked by hand](bugs/shared-register-bits-are-unproved.md), since the
 walk knows nothing of matches, so it takes paths that no packet may take. What the test gives is that a new one cannot come unseen.

@@ -41,9 +41,9 @@ final class Conversation {
           "mid-migration");
 
   /** Who speaks in a round: the client or the server. */
-  private static final List<String> FIRST_SCRIPTS = List.of("C", "CS", "CSC", "CSC", "CSCS");
+  static final List<String> FIRST_SCRIPTS = List.of("C", "CS", "CSC", "CSC", "CSCS");
 
-  private static final List<String> SCRIPTS =
+  static final List<String> SCRIPTS =
       List.of("", "", "", "", "C", "S", "S", "CS", "SC", "SCS", "CSC");
 
   private static final int SMALL = 12;
@@ -196,7 +196,7 @@ final class Conversation {
 
   /** Draws who speaks in this round. At times an end answers what nobody has asked. */
   void beginRound() {
-    String speakers = World.pick(random, established ? SCRIPTS : FIRST_SCRIPTS);
+    String speakers = World.pick(random, established ? world.scripts : world.firstScripts);
     if (!established && !forth.isEmpty() && random.nextInt(25) == 0) {
       speakers = "S";
       begin(forth.getFirst());

@@ -207,7 +207,7 @@ final class Verdicts {
     }
     boolean toClient = !reply || muddled || way.receiver.stream().allMatch(isClient);
     boolean mixed =
-        (muddled || (toClient ? inherited : way.stations.size() > 2))
+        (muddled || (toClient ? inherited : !reachesAnHeir(way) || leaves(way, reply, true)))
             && (leaves(way, reply, false) || leaves(way, reply, true))
             && (enters(way, reply, true) || (toClient && enters(way, reply, false)));
     // Between two outside addresses each tenant sees only the outside, and may have called it.
@@ -231,6 +231,13 @@ final class Verdicts {
             && memory.mirrors(way)
             && carried(way, true)
             && !misleads(way));
+  }
+
+  /** For a reply that is not for the client. An appliance may be on its way back instead. */
+  private static boolean reachesAnHeir(Way back) {
+    return back.stations.size() <= 2
+        && back.receiver.stream()
+            .allMatch(port -> port.address(back.family()).equals(back.packet.to().address()));
   }
 
   /** Whether the stations know enough to pass a packet that the rules allow. */

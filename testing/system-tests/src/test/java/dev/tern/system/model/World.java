@@ -58,6 +58,8 @@ public final class World {
   final List<Event> story = new ArrayList<>();
   final Health health;
   int round;
+  List<String> firstScripts = Conversation.FIRST_SCRIPTS;
+  List<String> scripts = Conversation.SCRIPTS;
 
   private final long seed;
   private final Site site;
@@ -161,6 +163,12 @@ public final class World {
     moved.put(port.label(), port.places().getLast());
     tell(port + " runs on " + runsOn(port));
     listener.changed();
+  }
+
+  /** Says who speaks from now on in a new conversation, and in an open one: C and S, in order. */
+  public void dictate(String first, String later) {
+    firstScripts = List.of(first);
+    scripts = List.of(later);
   }
 
   /** Has the conversations take in a fact that a feature keeps. */

@@ -176,6 +176,26 @@ class GatewayTest extends AtAGateway {
         () -> assertThat(RawFlow.outward(protocol, vm, 9, outside, 53).passes()).isTrue());
   }
 
+  /** Routing and measuring leave an MTU in the register from which groups read a port. */
+  @Test
+  void aRuleForThePortThatEqualsTheMtuAllowsNoOther() {
+    String[] likeTheMtu = {
+      in("udp", Vm.MTU), in("tcp", Vm.MTU), Rules.out("udp", Vm.MTU), Rules.out("tcp", Vm.MTU)
+    };
+    Vm vm = floating(ALL_IN, ALL_OUT);
+    Vm peer = silent("peer", "10.0.2.2", "hv-1", ALL_IN, ALL_OUT);
+    vm.migrate("hv-1");
+    vm.port().allow(likeTheMtu);
+    for (int protocol : List.of(6, 17)) {
+      Talk.fromOutside(protocol, outside, vm).isShut();
+      new Talk(
+              RawFlow.routed(protocol, peer, 9, vm, "10.0.1.2", 53),
+              RawFlow.routed(protocol, vm, 53, peer, "10.0.2.2", 9))
+          .isShut();
+      assertThat(RawFlow.routed(protocol, peer, 9, vm, "10.0.1.2", Vm.MTU).arrives(1)).isTrue();
+    }
+  }
+
   @Test
   void aGuestSendsEspFromItsNewAddress() {
     Duration patience = Duration.ofSeconds((long) PATIENCE_SECONDS);

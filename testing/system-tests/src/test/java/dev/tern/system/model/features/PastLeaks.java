@@ -29,6 +29,7 @@ public final class PastLeaks implements Feature.Upheaval {
   public void strike(World world, Machine guest, Stage stage) {
     patchAll(world, "'filtered':true,'instance_id':'first'");
     for (List<String> forgetful : List.of(List.of(guest.switchName()), world.switches())) {
+      world.dictate("C", "S");
       allow(world, _ -> BOTH);
       stage.play();
       forgetful.forEach(name -> Forgetting.forget(world, name));
@@ -37,6 +38,7 @@ public final class PastLeaks implements Feature.Upheaval {
       stage.play();
     }
 
+    world.dictate("CS", "SC");
     patchAll(world, "'instance_id':'next'");
     world.renewed(
         Estates.guests(world)
@@ -74,12 +76,16 @@ public final class PastLeaks implements Feature.Upheaval {
     stage.play();
   }
 
-  /** A datagram has more fragments than a tracker hands on at once, and only its sender filters. */
+  /**
+   * A datagram has more fragments than a tracker hands on at once, and its receiver lets nothing
+   * in.
+   */
   private static void leaveFragmentsOver(World world, String tenant) {
     List<Machine> guests = Estates.guests(world, tenant).toList();
     Family family = world.feature(Ipv4.class);
     world.patch(guests.getFirst(), "'filtered':false");
-    Opening opening = Opening.of(world, guests.get(1), family, guests.getFirst().address(family));
+    allow(world, _ -> OUT);
+    Opening opening = Opening.of(world, guests.getFirst(), family, guests.get(1).address(family));
     world.feature(Bursts.class).send(world, opening, 1, 40_000);
   }
 
