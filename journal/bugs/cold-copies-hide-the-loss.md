@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The copies elect the very term of the lost entries. Below a snapshot, a receipt is checked only by its term and index.
 
-**Fix.** Each leader already opened its term with a random number. A receipt now carries that (`Lineage`), and a snapshot keeps it for each of its last 4,096 terms. Copies that elect the same term draw another.
+**Fix.** Each leader already opened its term with a random number. A receipt now carries that (`LogLineage`), and a snapshot keeps it for each of its last 4,096 terms. Copies that elect the same term draw another.
 
 A leader that resumes with its memory keeps its term and its number. So each member also keeps a short digest of each change among the last 16 million entries that it has applied (`DigestFile`).
 Marking where a leader lost its witnesses was weighed instead, and leaves the entries before it notices unchecked.

@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** Open vSwitch is given an authority, and no list of revoked certificates.
 
 **Fix.** Open vSwitch reads no revocation list, but OpenSSL honours the name constraints in an authority's own certificate. `tern node remove` signs that again with the node's subject excluded, as `ca.revoking`. Each new key gets a subject of its own, so the name can be used again.
-The JDK ignores those constraints, so controllers check them themselves (`Revocations`).
+The JDK ignores those constraints, so controllers check them themselves (`RevokedSubjects`).
 
 A running Open vSwitch 3.1 refused the removed key once it had the new file, and took the namesake's. Tern cannot write files on a hypervisor, so the operator copies it, as the command says. A certificate that was deleted by hand cannot be revoked.
 

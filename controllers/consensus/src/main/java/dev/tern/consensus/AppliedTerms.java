@@ -5,7 +5,7 @@ import com.google.protobuf.UnknownFieldSet;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.node.Digests;
-import dev.tern.node.receipt.Lineage;
+import dev.tern.node.receipt.LogLineage;
 import dev.tern.node.receipt.Receipt;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where each of the latest terms ends among the applied entries, and their {@link Lineage}.
+ * Where each of the latest terms ends among the applied entries, and their {@link LogLineage}.
  * Snapshots carry it on, so that a lost entry's receipt still refutes a log whose snapshot has
  * passed its index. Thread-safe.
  */
@@ -62,8 +62,8 @@ final class AppliedTerms {
   }
 
   /** Of the last applied entry. */
-  synchronized Lineage lineage() {
-    return new Lineage(byLastIndex.lastEntry().getValue().opening, membersSince);
+  synchronized LogLineage lineage() {
+    return new LogLineage(byLastIndex.lastEntry().getValue().opening, membersSince);
   }
 
   /** No applied entry after this one has changed the members. */

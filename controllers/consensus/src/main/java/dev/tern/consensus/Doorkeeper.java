@@ -73,7 +73,14 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     this.folder = folder;
     this.peers = peers;
     this.scrutiny = scrutiny;
-    gate = new Gate(self, folder.promises(), members(), folder.noteAtStart(), mayFound, this);
+    gate =
+        new Gate(
+            self,
+            folder.promises(),
+            voters().all().distinct().toList(),
+            folder.noteAtStart(),
+            mayFound,
+            this);
     lives = new Lives(self, folder.livesAtStart(), gate, this);
     peers.certificates.recall(folder.certificates());
     era = Eras.of(folder.promises().term());

@@ -17,6 +17,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster of one member moves to another machine. */
 class SoleMemberTest {
@@ -68,9 +70,11 @@ class SoleMemberTest {
     }
   }
 
-  @Test
-  void theHeirIsElectedThoughOnlyTheLeaverHasTheEndOfItsRemoval() throws IOException {
-    try (var members = new Members(root, Map.of("election_timeout_ms", 2000L), "a", "b")) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theHeirIsElectedThoughOnlyTheLeaverHasTheEndOfItsRemoval(boolean powerFails)
+      throws IOException {
+    try (var members = new Members(root, Map.of("election_timeout_ms", 1000L), "a", "b")) {
       members.slowDown(SlowLine.QUICK);
       members.found().save("a", "before");
       String leaver = members.leader();
@@ -82,11 +86,15 @@ class SoleMemberTest {
       members.hold(List.of(leaver), List.of(heir));
       members.release(heir, leaver);
       members.await("the second", () -> Internals.formerMembers(node).isEmpty());
-      members.stop(heir);
-      members.awaitWaiting(leaver, "is not one of the cluster's members");
+      long first = members.log(heir).status().lastIndex();
+      members.await("its saving", () -> members.log(leaver).status().lastIndex() > first);
+      members.stop(heir, leaver);
+      if (powerFails) {
+        members.losePower();
+      }
       members.heal();
 
-      members.start(heir);
+      members.start(heir, leaver);
       members.save(heir, "after");
       assertThat(members.read(heir)).containsExactly("before", "after");
     }

@@ -112,7 +112,7 @@ public record Tls(Path authority, Path certificate, Path key) {
       // The store never leaves memory, and the default kind takes long to encrypt the key.
       return builder
           .keyStoreType("JKS")
-          .trustManager(Revocations.trusting(read(authority)))
+          .trustManager(RevokedSubjects.trusting(read(authority)))
           .build();
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("cannot use " + authority, e);

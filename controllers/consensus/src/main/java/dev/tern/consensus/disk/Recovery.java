@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,13 +100,23 @@ record Recovery(
     }
   }
 
-  /** The voters as the folder has them; none if it is empty. */
+  /**
+   * The voters as the folder has them, with any whose removal is under way; none if it is empty.
+   */
   List<String> members() {
-    List<PeerId> peers =
-        log.configurations.isEmpty() || log.endsBefore(snapshot.getLastIncludedIndex())
-            ? snapshot.getPeersList().stream().map(PeerId::parsePeer).toList()
-            : log.configurations.getLast().getPeers();
-    return PeerNames.names(new Configuration(peers));
+    Stream<PeerId> peers;
+    if (log.configurations.isEmpty() || log.endsBefore(snapshot.getLastIncludedIndex())) {
+      peers =
+          Stream.concat(snapshot.getPeersList().stream(), snapshot.getOldPeersList().stream())
+              .map(PeerId::parsePeer);
+    } else {
+      var last = log.configurations.getLast();
+      peers =
+          Stream.of(last.getPeers(), last.getOldPeers())
+              .filter(Objects::nonNull)
+              .flatMap(List::stream);
+    }
+    return PeerNames.names(new Configuration(peers.distinct().toList()));
   }
 
   private static Path aside(Path folder, String damage, boolean alone) throws IOException {

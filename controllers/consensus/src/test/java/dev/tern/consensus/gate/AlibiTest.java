@@ -2,7 +2,7 @@ package dev.tern.consensus.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.receipt.Lineage;
+import dev.tern.node.receipt.LogLineage;
 import dev.tern.node.receipt.Receipt;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,7 +53,7 @@ class AlibiTest {
   @CsvSource({"0, false", "2, false", "3, false", "4, true"})
   void aStrangersReceiptCountsIfItsMembersAreLaterThanTheLogs(long since, boolean counts) {
     var alibi = new Alibi(_ -> false, () -> 3);
-    alibi.shown(Receipt.of(1, "d", true, 2, 5, 7, 3).in(new Lineage(9, since)));
+    alibi.shown(Receipt.of(1, "d", true, 2, 5, 7, 3).in(new LogLineage(9, since)));
     var disk = new Promises(1, 1, "", new LogEnd(1, 3));
     assertThat(alibi.lacked(disk, List.of("a", "b", "c"))).hasSize(counts ? 1 : 0);
   }

@@ -22,15 +22,17 @@ public record Receipt(
     long content,
     long group,
     long seal,
-    Lineage lineage) {
+    LogLineage lineage) {
   public static Receipt of(
       long cluster, String giver, boolean alone, long term, long index, long content, long group) {
-    var open = new Receipt(cluster, giver, alone, term, index, content, group, 0, Lineage.UNKNOWN);
+    var open =
+        new Receipt(cluster, giver, alone, term, index, content, group, 0, LogLineage.UNKNOWN);
     long seal = Digests.of(Wire.toBytes(open::write));
-    return new Receipt(cluster, giver, alone, term, index, content, group, seal, Lineage.UNKNOWN);
+    return new Receipt(
+        cluster, giver, alone, term, index, content, group, seal, LogLineage.UNKNOWN);
   }
 
-  public Receipt in(Lineage known) {
+  public Receipt in(LogLineage known) {
     return new Receipt(cluster, giver, alone, term, index, content, group, seal, known);
   }
 
@@ -69,7 +71,7 @@ public record Receipt(
     if (!in.isReadable()) {
       return this;
     }
-    Receipt whole = in(new Lineage(in.readLong(), in.readLong()));
+    Receipt whole = in(new LogLineage(in.readLong(), in.readLong()));
     if (in.readLong() != whole.lineageSeal()) {
       throw new ProtocolException("a receipt's lineage is damaged");
     }

@@ -46,7 +46,7 @@ class WitnessLinksTest {
   }
 
   private static Receipt receipt(String giver, long term, long index) {
-    return Receipt.of(1, giver, false, term, index, 7, index).in(new Lineage(-term, index));
+    return Receipt.of(1, giver, false, term, index, 7, index).in(new LogLineage(-term, index));
   }
 
   private final class Input {
@@ -147,7 +147,7 @@ class WitnessLinksTest {
   void neitherAnEarlierReceiptNorAnothersNorADamagedOneReplacesIt() {
     world.allowBadFrames();
     var damaged =
-        new Receipt(1, "a", false, 9, 9, 7, 9, receipt("a", 2, 5).seal(), Lineage.UNKNOWN);
+        new Receipt(1, "a", false, 9, 9, 7, 9, receipt("a", 2, 5).seal(), LogLineage.UNKNOWN);
     for (Receipt each :
         List.of(receipt("a", 2, 5), receipt("a", 1, 8), receipt("c", 3, 1), damaged)) {
       giver.give(each);

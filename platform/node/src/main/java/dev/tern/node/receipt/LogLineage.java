@@ -7,7 +7,7 @@ package dev.tern.node.receipt;
  * @param opening the number that the leader drew as it opened the entry's term
  * @param membersSince the index at which the members last changed
  */
-public record Lineage(long opening, long membersSince) {
+public record LogLineage(long opening, long membersSince) {
   /** Release 0.6.0 gives none, and keeps none as a witness. */
-  public static final Lineage UNKNOWN = new Lineage(0, 0);
+  public static final LogLineage UNKNOWN = new LogLineage(0, 0);
 }

@@ -22,17 +22,17 @@ import javax.net.ssl.TrustManagerFactory;
  * Refuses the subjects that an authority's own certificate excludes, which are those of removed
  * controllers. OpenSSL does so by itself, and the JDK does not.
  */
-final class Revocations extends PKIXCertPathChecker {
+final class RevokedSubjects extends PKIXCertPathChecker {
   private static final String NAME_CONSTRAINTS = "2.5.29.30";
 
   private final List<X509CertSelector> allowed = new ArrayList<>();
 
-  private Revocations() {}
+  private RevokedSubjects() {}
 
   /** Trusts what the authorities have signed and not revoked. */
   static TrustManagerFactory trusting(List<X509Certificate> authorities)
       throws GeneralSecurityException, IOException {
-    var revocations = new Revocations();
+    var revocations = new RevokedSubjects();
     Set<TrustAnchor> anchors = new HashSet<>();
     for (X509Certificate authority : authorities) {
       anchors.add(new TrustAnchor(authority, null));
