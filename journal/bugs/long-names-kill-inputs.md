@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** From level 8, a tenant's names may take 50 million bytes, each with the tenant's own. That is what names in ASCII can come to. A new resource past that gets a 413. Limiting the change instead would have left such a tenant impossible to delete, and dropping a long entry from the history would have let a tenant make gaps in the audit trail.
 
+The tester of this fix then deleted five such tenants in one change, with the same end. So a change that reaches that much in several tenants gets a 413 too. A failover is never refused, and was not tried with such names.
+
 **Cost.** A tenant that is already past the limit can add nothing, and still needs the larger heap for a change that reaches all its ports.
 
 **Test.** `NameRoomTest`.

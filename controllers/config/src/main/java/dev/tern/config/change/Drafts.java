@@ -22,6 +22,7 @@ import dev.tern.config.state.State;
 import dev.tern.config.state.Tombstones;
 import dev.tern.config.store.Catalog;
 import dev.tern.config.store.Draft;
+import dev.tern.config.store.NameRoom;
 import dev.tern.config.store.Store;
 import dev.tern.model.Kind;
 import dev.tern.model.LoadBalancer;
@@ -95,6 +96,7 @@ public final class Drafts {
 
   private final Function<Draft, @Nullable SubnetMove> planner;
   private final Consequences consequences;
+  private final NameRoom names = new NameRoom();
   private @Nullable SubnetMove move;
   private Spending.@Nullable Tab tab;
   private boolean lone;
@@ -484,6 +486,9 @@ public final class Drafts {
   private Draft reach(Resource resource, ResourceName name, @Nullable Draft known, Draft parent) {
     Draft draft = known;
     if (draft == null) {
+      if (level >= FeatureLevel.SOUND && !failover) {
+        names.reach(name);
+      }
       draft = add(name, resource);
       draft.blame = parent.blame;
     }

@@ -49,4 +49,14 @@ class NameRoomTest {
   void anOlderLogReplaysAsItDid() {
     assertThat(filled(Driver.atLevel(FeatureLevel.REGION)).accept(put(FIT))).isNotNull();
   }
+
+  @Test
+  void aChangeToSeveralTenantsReachesNoMoreThanOneMayHave() {
+    Driver full = filled(new Driver());
+    full.accept("put network bolt/a" + LONG, "put network bolt/b" + LONG);
+    String[] both = {"delete tenant acme {cascade: true}", "delete tenant bolt {cascade: true}"};
+    assertThat(full.refuse(both)).startsWith("413").contains("split it");
+    full.accept(both[0]);
+    full.accept(both[1]);
+  }
 }
