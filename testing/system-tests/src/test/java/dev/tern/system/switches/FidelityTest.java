@@ -76,12 +76,8 @@ class FidelityTest {
   }
 
   private static Outcome onBoth(Script script) throws IOException {
-    return compare(List.of(switches.simulated(), switches.sharing()), script);
-  }
-
-  private static Outcome compare(List<Node> standIns, Script script) throws IOException {
     Outcome real = on(switches.real(), script);
-    for (Node node : standIns) {
+    for (Node node : List.of(switches.simulated(), switches.sharing())) {
       Outcome simulated = on(node, script);
       assertThat(simulated.answers).containsExactlyElementsOf(real.answers);
       assertThat(simulated.table).isEqualTo(real.table);
@@ -353,8 +349,7 @@ class FidelityTest {
     Node hasty = switches.restartSimulated("--bundle-idle-ms", "2000");
     try {
       Outcome outcome =
-          compare(
-              List.of(hasty),
+          onBoth(
               c -> {
                 swap(c, 1, 2).bundled(ADD, FIRST).sync();
                 c.next();
