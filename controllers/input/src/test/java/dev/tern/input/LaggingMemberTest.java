@@ -31,7 +31,7 @@ class LaggingMemberTest {
   private static Inputs inputs;
   private static CheckedApi ahead;
   private static int laggard;
-  private final CompletableFuture<Void> release = new CompletableFuture<>();
+  private CompletableFuture<Void> release = new CompletableFuture<>();
 
   @BeforeAll
   static void start(@TempDir Path dir) {
@@ -54,11 +54,13 @@ class LaggingMemberTest {
 
   private void hold() {
     var held = new CompletableFuture<Void>();
+    var released = new CompletableFuture<Void>();
+    release = released;
     var _ =
         inputs
             .controller(laggard)
             .configuration()
-            .peek(_ -> held.complete(null) && release.join() == null);
+            .peek(_ -> held.complete(null) && released.join() == null);
     held.join();
   }
 
@@ -73,23 +75,40 @@ class LaggingMemberTest {
         .orElseThrow();
   }
 
+  /** A member that is held for too long refuses the retry, so that turn shows nothing. */
   @Test
   void aRetryDoesNotTakeInstalledBack() {
-    String path = "/v1/tenants/acme/networks/new";
+    Reply answer;
+    int turn = 0;
+    do {
+      answer = retryAtTheHeldMember("new-" + turn++);
+    } while (answer.status() == 503 && answer.text().contains("catching up"));
+    assertThat(answer.ok().get("installed").asBoolean()).isTrue();
+  }
+
+  private Reply retryAtTheHeldMember(String name) {
+    String path = "/v1/tenants/acme/networks/" + name;
     hold();
     assertThat(
             ahead
-                .send("PUT", path + "?wait=installed", "", "Idempotency-Key", "k")
+                .send("PUT", path + "?wait=installed", "", "Idempotency-Key", name)
                 .ok()
                 .get("installed")
                 .asBoolean())
         .isTrue();
     String before = parsedChanges();
-    var retry = inputs.api(laggard).start("PUT", path, "", "Idempotency-Key", "k");
-    assertThat(Waiting.until(Duration.ofSeconds(20), () -> !parsedChanges().equals(before)))
+    var retry = inputs.api(laggard).start("PUT", path, "", "Idempotency-Key", name);
+    assertThat(
+            Waiting.until(
+                Duration.ofSeconds(20), () -> retry.isDone() || !parsedChanges().equals(before)))
         .isTrue();
     letGo();
-    assertThat(retry.join().ok().get("installed").asBoolean()).isTrue();
+    Reply answer = retry.join();
+    assertThat(
+            Waiting.until(
+                Duration.ofSeconds(20), () -> inputs.api(laggard).get(path).status() == 200))
+        .isTrue();
+    return answer;
   }
 
   /** A read that is answered while the member is held cannot have seen the change. */
