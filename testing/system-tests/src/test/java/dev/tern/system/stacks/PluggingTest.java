@@ -465,6 +465,22 @@ class PluggingTest {
   }
 
   @Test
+  @KnownBug("unplugged-device-is-still-fed")
+  void withNeitherAgentNorControllerADeviceThatLeavesTheBridgeIsFedNoMore() {
+    Vm vm = runningUnderLibvirt();
+    awaitFeeder(vm);
+    assertThat(getsTheDatabasesPackets(vm)).isTrue();
+    site.killControllers();
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          vm.unplug();
+          boolean fed = Waiting.until(Duration.ofSeconds(10), () -> getsTheDatabasesPackets(vm));
+          KnownBugs.demand(() -> assertThat(fed).isFalse());
+        });
+  }
+
+  @Test
   void aGuestKeepsItsPacketsWhenFeedersAreTurnedOff() {
     Vm vm = runningUnderLibvirt();
     awaitFeeder(vm);
