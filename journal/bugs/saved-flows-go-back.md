@@ -12,7 +12,7 @@ back after it. Controllers are shut out until the rules are back (`bridge_config
 **Fix.** The older rules pass no packet, [whether an agent saw the change](saved-rules-pass-packets.md) or [not](unwitnessed-restart-undoes-revocation.md).
 The table itself still goes back.
 
-**Why no fix keeps the other promises.** Two of them matter: (1) a change is installed while the agent is down or hung, and (2) after `ovs-ctl restart` a switch whose agent ran throughout needs no controller.
+**What a fix would take.** Two other promises matter: (1) a change is installed while the agent is down or hung, and (2) after `ovs-ctl restart` a switch whose agent ran throughout needs no controller.
 
 1. Take two runs that are the same up to the dump. In run A nothing more happens. In run B the agent then stops, and a change is installed, as (1) demands.
 2. The dump is the same in both. So is the database, since controllers speak only OpenFlow, which writes nothing that outlasts `ovs-vswitchd`.

@@ -192,6 +192,9 @@ public final class ServiceKeeper implements Runnable {
       }
       if (heardAt == startedAt) {
         soundAt = now;
+        if (now - startedAt > 3 * SILENT_NANOS) {
+          complaints.set(TOPIC, "its metadata and name service has not finished starting");
+        }
         return now - startedAt > STARTING_NANOS;
       }
       soundAt = plugged ? now : soundAt;
