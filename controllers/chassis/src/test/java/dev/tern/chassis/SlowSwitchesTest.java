@@ -182,18 +182,24 @@ class SlowSwitchesTest {
     "AFTER_IT, AFTER_IT"
   })
   void aLargeTenantsChangeAroundAnOutageHoldsUpNoSmallOne(When large, When small) {
-    assertThat(timeToInstall(2, large, small)).isLessThan(Duration.ofSeconds(5));
+    assertThat(timeToInstall(2, large, small, 25)).isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void norOneThatIsOnEnoughSwitchesToBeACrowdToo() {
+    assertThat(timeToInstall(2, When.IN_THE_OUTAGE, When.AFTER_IT, 5))
+        .isLessThan(Duration.ofSeconds(6));
   }
 
   @Test
   @KnownBug("giant-tables-take-long-to-read")
   void norIsItLateItself() {
-    Duration took = timeToInstall(1, When.IN_THE_OUTAGE, When.AFTER_IT);
+    Duration took = timeToInstall(1, When.IN_THE_OUTAGE, When.AFTER_IT, 25);
     KnownBugs.demand(() -> assertThat(took).isLessThan(Duration.ofSeconds(10)));
   }
 
   /** Tenant 1 is the large one. Late answers and little memory stand in for giant tables. */
-  private static Duration timeToInstall(int tenant, When large, When small) {
+  private static Duration timeToInstall(int tenant, When large, When small, int apart) {
     var bed = new Bed(1, 150, LITTLE_MEMORY);
     for (int key = 1; key <= 150; key++) {
       bed.cloud.ports.put(new Cloud.Slot(key, 1), 1);
@@ -204,7 +210,7 @@ class SlowSwitchesTest {
     List<String> nodes = List.of("chassis-0", "chassis-1");
     nodes.forEach(name -> bed.hosts.get(name).kill());
     bed.cloud.policies.put(1, large == When.IN_THE_OUTAGE ? 1001 : 1000);
-    long group = small == When.IN_THE_OUTAGE ? addSmallTenant(bed) : bed.commit();
+    long group = small == When.IN_THE_OUTAGE ? addSmallTenant(bed, apart) : bed.commit();
     bed.world.run(GAP);
     bed.machines.forEach(each -> each.host().delay(Duration.ofMillis(100)));
     nodes.forEach(bed::start);
@@ -214,7 +220,7 @@ class SlowSwitchesTest {
       bed.commit();
     }
     bed.world.run(Duration.ofSeconds(1));
-    group = small == When.AFTER_IT ? addSmallTenant(bed) : group;
+    group = small == When.AFTER_IT ? addSmallTenant(bed, apart) : group;
     var nobodyLeft = new HashMap<Integer, Set<Integer>>();
     bed.cloud.liveSwitches().forEach(key -> nobodyLeft.put(key, Set.of()));
     bed.installs.departed(new Departures(bed.group(), nobodyLeft));
@@ -223,8 +229,8 @@ class SlowSwitchesTest {
     return Duration.ofNanos(bed.world.nanoTime() - began);
   }
 
-  private static long addSmallTenant(Bed bed) {
-    for (int key = 25; key <= 150; key += 25) {
+  private static long addSmallTenant(Bed bed, int apart) {
+    for (int key = apart; key <= 150; key += apart) {
       bed.cloud.ports.put(new Cloud.Slot(key, 2), 2);
     }
     return bed.commit();

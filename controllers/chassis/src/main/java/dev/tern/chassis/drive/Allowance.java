@@ -3,6 +3,8 @@ package dev.tern.chassis.drive;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -43,6 +45,9 @@ final class Allowance {
 
   private static final int YIELDING_SHARE = 4;
   private static final long SLOWEST_COUNTED_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final Comparator<SwitchControl> BY_CROWD =
+      Comparator.comparingInt(control -> control.jobs.room.crowd.size());
 
   /** Why a whole table is read, from the most pressing. */
   enum Need {
@@ -157,7 +162,9 @@ final class Allowance {
 
   /** Takes room to read the table, or puts the switch in line for it. */
   boolean take(Need need, SwitchControl control) {
-    if (!hasRoom(need) || !fits(need, control)) {
+    if (!hasRoom(need)
+        || !fits(need, control)
+        || (need == Need.CROWD && behindSmallerCrowd(control))) {
       inLine += line(need).add(control) ? 1 : 0;
       if (need == Need.CHECK && control.trust.partlyChecked()) {
         line(need).addFirst(control); // Only a finished check outlasts a change of hands.
@@ -205,9 +212,11 @@ final class Allowance {
   @Nullable SwitchControl nextInLine() {
     if (inLine > 0) {
       for (Need need : Need.values()) {
-        if (!line(need).isEmpty() && hasRoom(need) && fits(need, line(need).getFirst())) {
+        if (!line(need).isEmpty() && hasRoom(need) && fits(need, first(need))) {
+          SwitchControl next = first(need);
+          line(need).remove(next);
           inLine--;
-          return line(need).removeFirst();
+          return next;
         }
       }
     }
@@ -218,7 +227,16 @@ final class Allowance {
   boolean anyLacksMemory() {
     return Stream.of(Need.values())
         .filter(need -> need != Need.SLOW)
-        .anyMatch(need -> !line(need).isEmpty() && !fits(need, line(need).getFirst()));
+        .anyMatch(need -> !line(need).isEmpty() && !fits(need, first(need)));
+  }
+
+  /** Of crowds, the smallest goes first. */
+  private SwitchControl first(Need need) {
+    return need == Need.CROWD ? Collections.min(line(need), BY_CROWD) : line(need).getFirst();
+  }
+
+  private boolean behindSmallerCrowd(SwitchControl control) {
+    return !line(Need.CROWD).isEmpty() && BY_CROWD.compare(first(Need.CROWD), control) < 0;
   }
 
   private boolean fits(Need need, SwitchControl control) {

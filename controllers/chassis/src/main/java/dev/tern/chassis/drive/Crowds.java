@@ -33,6 +33,11 @@ final class Crowds {
       return first || others >= MANY_TABLES || others * rules >= MANY_RULES;
     }
 
+    /** How many lack the same. */
+    int size() {
+      return counted ? tables.get(lacks) : 0;
+    }
+
     void leave() {
       if (counted && tables.addTo(lacks, -1) == 1) {
         tables.remove(lacks);

@@ -21,7 +21,7 @@ final class TableRoom {
 
   private final SwitchControl control;
   private final Allowance allowance;
-  private final Crowds.Member crowd;
+  final Crowds.Member crowd;
 
   private @Nullable Need place;
   private TableMemory.@Nullable Lease lease;
