@@ -1,13 +1,18 @@
-# A fresh cluster that is offered 20,000 changes a second can take over 10 s for some
+# A fresh cluster that is offered 20,000 changes a second can refuse some for over 10 s
 
 Status: open
 
 **Found by** [the benchmark at the highest rate](../../docs/performance.md#a-backlog-and-the-highest-rate).
 
-**How it showed** `./tern bench --rate 20000 --duration 60s` took 12 and 18 s from a first sending, in two runs of 0.6.0.
+**How it showed.** `./tern bench --rate 20000 --duration 60s` took 12 and 18 s from a first sending, in two runs of 0.6.0.
+On four cores, `--scale 0.05 --rate 1500` had 789 late changes. Each had been refused, and all were installed within 10 s of the sending that was accepted. That is what [the guarantee](../../docs/guarantees.md#time) asks above the capacity.
 
-**Cause** Not known. The controllers are slow until their code is compiled.
+**Cause.** Until their code is compiled, the controllers have a fraction of their capacity. In that small run they read requests late for the first 8 s, and refused nearly all unparsed.
+A backlog that was left after that also fell on the heaviest payers alone, since lighter ones always went first.
 
-**Tried** One fresh cluster at `--scale 0.05` on four shared cores was offered 6,000 changes a second, several times its capacity. It refused most, and the checker found every accepted sending installed in time. So the bug did not show at that size, and no fix was tried.
+**Fix.** Only the second cause is mended. Changes that have been refused for 2 to 10 s get up to half of the room, the oldest first. At full size, on a busy host, 79 changes were then late in one run, against 6,045 and 10,040 with 0.6.0.
+For the first cause, requests that were up to a second late were parsed while the layers below had room. The first 20 s then saved half as many changes, in one run, and 188 were still late. That was dropped.
 
-**Test** None, since it shows only by the speed of the machine.
+**Cost.** In the first 10 s of an operator's flood whose clients retry with keys, lighter payers are sure of only half of the room.
+
+**Test.** `AdmissionTest.aBacklogThatCanBeWorkedOffInTimeIsNotLeftToTheHeaviestPayerAlone` fails without the partial fix. `aControllerThatLongReadsLateStillTakesSomeChanges` is expected to fail.

@@ -389,6 +389,15 @@ class AdmissionTest {
     assertThat(unparsed(5000, 10)).isZero();
   }
 
+  /** As one does whose code is not compiled yet. */
+  @Test
+  @KnownBug("cold-cluster-passes-the-bound")
+  void aControllerThatLongReadsLateStillTakesSomeChanges() {
+    var _ = unparsed(3000, 500);
+    long refusedInTenSeconds = unparsed(30_000, 500);
+    KnownBugs.demand(() -> assertThat(refusedInTenSeconds).isLessThan(30_000));
+  }
+
   /** The controller reads 3,000 changes a second. */
   private long unparsed(int changes, long unreadMs) {
     long refused = 0;
