@@ -8,6 +8,8 @@ Status: fixed
 
 **Cause.** A command waited for earlier changes only if it had nothing at all left to send.
 
-**Fix.** It also waits for each pruned tenant that no operation names, and for the owners of what is gone already.
+**Fix.** It also waits for each pruned tenant, and for the owners of what is gone already. A first fix left out the tenants that the change names, but a harmless change does not wait for a switch that its tenant has left.
+
+**Cost.** With `--wait`, a prune sends one more change, which alters nothing.
 
 **Test.** `RepeatedCommandsTest`.

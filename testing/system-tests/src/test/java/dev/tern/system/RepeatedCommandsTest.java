@@ -43,6 +43,10 @@ class RepeatedCommandsTest {
       assertThat(run(cluster, List.of("delete", "-t", "g", "-f", port, "-f", spare), "500ms"))
           .as("a file of which only a part is gone")
           .isEqualTo(5);
+      String more = file("more", "{kind: network, tenant: f, name: more}");
+      assertThat(run(cluster, List.of("apply", "--prune", "by=git", "-f", more), "500ms"))
+          .as("a prune that has only something harmless left to do")
+          .isEqualTo(5);
       List<String> elsewhere = List.of("delete", "-t", "e", "-f", port);
       assertThat(run(cluster, elsewhere, "60s")).isZero();
       assertThat(run(cluster, elsewhere, "60s")).as("a tenant on a sound switch").isZero();

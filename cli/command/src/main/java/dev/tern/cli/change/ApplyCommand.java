@@ -130,9 +130,9 @@ public final class ApplyCommand implements Callable<Integer> {
     if (!diff) {
       boolean sent = answers.getFirst().has("resources");
       int code = change.report(output, sent ? ops : List.of(), answers);
-      List<String> emptied = new ArrayList<>(pruned == null ? List.of() : pruned.owners());
-      emptied.removeAll(Set.copyOf(FileChange.ownersOf(ops)));
-      return code == 0 ? sender.awaitSavedEarlier(emptied) : code;
+      return code == 0
+          ? sender.awaitSavedEarlier(pruned == null ? List.of() : pruned.tenants())
+          : code;
     }
     List<Diff> diffs = Diff.of(finder, ops, answers);
     output.print(

@@ -37,6 +37,10 @@ final class FileChange {
 
   /** The deletes of a command that prunes, which a repeat works out afresh. */
   record Pruned(String label, List<String> owners, List<ObjectNode> ops) {
+    List<String> tenants() {
+      return owners.stream().filter(name -> !name.isEmpty()).toList();
+    }
+
     /** What they were chosen by. */
     List<String> scope() {
       return Stream.concat(Stream.of(label), owners.stream()).toList();
