@@ -14,7 +14,7 @@ MOST_PORTS = 16
 
 
 def sharers(connection: Any, subnet: str, ip: str) -> list[str]:
-    """Call it once for each port that is written. Neutron repeats the request if those unseen may be too many."""
+    """Call it once for each port that may join. Neutron repeats the request if those unseen may be too many."""
     db = Snapshot(connection)
 
     def revision() -> int:

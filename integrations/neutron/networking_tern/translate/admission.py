@@ -18,11 +18,16 @@ def check(db: Snapshot, key: Key) -> None:
 def check_pairs(db: Snapshot, names: set[str]) -> None:
     """For ports that get a pair, an address or another gateway. Any other stays free to change, whatever it has."""
     db.rows_of('ipallocations', 'port_id', names)
-    for pair in db.rows_of('allowedaddresspairs', 'port_id', names):
-        for address in ports.fixed(db, pair.port_id, 4):
-            gateway = db.row('subnets', id=address.subnet_id).gateway_ip
-            require(pair.ip_address.removesuffix('/32') != gateway,
-                    f"only a router can have the gateway address {gateway}, and port {pair.port_id} lists it as a pair")
+    listed = {(address.subnet_id, pair.ip_address.removesuffix('/32'), pair.port_id)
+              for pair in db.rows_of('allowedaddresspairs', 'port_id', names)
+              for address in ports.fixed(db, pair.port_id, 4)}
+    for subnet_id, ip, port in sorted(listed):
+        subnet = db.row('subnets', id=subnet_id)
+        require(ip != subnet.gateway_ip,
+                f'only a router can have the gateway address {ip}, and port {port} lists it as a pair')
+        if '/' not in ip and addresses.prefix(ip).overlaps(addresses.prefix(subnet.cidr)):
+            sharers = virtual_ips.sharers(db.connection, subnet_id, ip)
+            require_at_most(virtual_ips.MOST_PORTS, sharers, f'ports that share {ip}')
 
 
 def _check_resource(db: Snapshot, key: Key) -> None:
@@ -57,7 +62,3 @@ def _check_port(db: Snapshot, port: Fields) -> None:
     subnet = db.row('subnets', id=port['subnet'])
     if not subnet.gateway_ip:
         networks.subnet(db, subnet.id)
-    for ip in sorted({pair['ip'] for pair in port['allowed_address_pairs'] if '/' not in pair['ip']}):
-        if addresses.prefix(ip).overlaps(addresses.prefix(subnet.cidr)):
-            sharers = virtual_ips.sharers(db.connection, subnet.id, ip)
-            require_at_most(virtual_ips.MOST_PORTS, sharers, f'ports that share {ip}')

@@ -30,6 +30,10 @@ class RaceTest(RaceCase):
         servers = self.project, Project(self.project.id, self.project.token, self.second.port)
         requests = [functools.partial(api.update, 'port', port, **pairs) for api, port in zip(servers, ports)]
         self.assertEqual([200, 400], sorted(statuses_of(requests)))
+        counted = database.sql('SELECT * FROM tern_virtual_ips')
+        for port in ports:
+            self.project.update('port', port, admin_state_up=False)
+        self.assertEqual(counted, database.sql('SELECT * FROM tern_virtual_ips'), 'only a newcomer delays others')
 
     def test_a_server_that_hangs_before_its_commit_loses_its_locks(self):
         port = self.project.port(self.project.subnet())
