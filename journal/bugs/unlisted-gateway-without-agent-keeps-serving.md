@@ -27,7 +27,10 @@ So [the manual](../../docs/recovery.md#restore) has the operator register such s
 3. The cluster is restored, and there never was such a gateway. It must allocate in the end. It hears the same as in 2, so it allocates there too, and any free address may be the gateway's.
 
 Only the operator can tell 2 from 3. A step to confirm the gateways would ask what adopting the switches asks already.
-A lease on a gateway's rules would break 1. Asking the whole pool by ARP before allocating would help only where plain ARP passes and notices do not, and was not built.
+A lease on a gateway's rules would break 1.
+
+That covers only a gateway that is wholly cut off. Two cases are open, and could be fixed: the new gateway's agent is down, or the network drops only ARP operations 24 and 25.
+The old gateway then still answers plain ARP, so the cluster could ask for an address before it gives that out. That needs a way from agents into the log, and was not built.
 
 **Test** In `CutOffGatewayTest`, a real switch with no agent obeys a notice for an address, for a prefix, and after it became a gateway without its agent. `RivalsTest` has a gateway send one.
 `itYieldsAnAddressThoughItMissesTheNotice` is expected to fail. In one whole restore on real switches, with the lost gateway's agent dead, the former tenant got none of 20 flooded datagrams, and the new one all.

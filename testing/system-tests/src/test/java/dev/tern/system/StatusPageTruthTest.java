@@ -205,6 +205,19 @@ class StatusPageTruthTest {
     assertThat(firstSquare()).isNotEqualTo(GREEN);
   }
 
+  @Test
+  void itTellsOfADrainedNodeAndUnknownSwitchesAndOfNoZoneOnceItIsNotAnswered() {
+    editStatus(
+        """
+        status.nodes.find(node => node.role === 'logical').drained = true;
+        status.zones = ['a', 'b'].map(name => ({name, switches: 3, lagging: 3, unknown: 2}))""");
+    browser.awaitText("#logical", "drained");
+    browser.awaitText("#zones", "1 lagging, nothing known of 2");
+    editStatus("throw new TypeError('Failed to fetch')");
+    browser.awaitText("#survives", "Not known");
+    assertThat(browser.text("#zones")).isEmpty();
+  }
+
   /** Alters each status as the page gets it, for states that a real cluster holds too briefly. */
   private static void editStatus(String script) {
     browser.driver.executeScript(
