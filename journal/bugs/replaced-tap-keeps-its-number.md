@@ -30,6 +30,7 @@ The guest is served directly until then, so plugging in waits for nothing. What 
 
 A first build was held back since `SavedRulesTest` ran out of time on the kernel. On quiet cores the same build passed in 258 s. Reading it found three faults:
 a tap that had sent nothing had no detour, a feeder could get the number that an unlabelled port's rules name, and making many feeders held up the report of a dead uplink.
+The full suite found a fourth: a feeder that never became a port was never deleted.
 
 **Cost.** A second device and port for each guest, and about 0.4 µs for each frame that it gets. With 300 nearly idle guests, a user-space switch took twice the CPU, in one run. Hardware offload needs feeders turned off.
 A user-space switch without `--disable-system-route` [drops tunnel traffic](device-change-drops-tunnel-traffic.md) as a feeder comes or goes, as it does for the tap.

@@ -3,6 +3,7 @@ package dev.tern.agent.upkeep;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,10 @@ public final class Feeders implements Runnable {
   private final Database database;
   private final Zones zones;
   private final Complaints complaints;
+
+  /** The feeders that were begun. One has no row if its guest or the agent left meanwhile. */
+  private final Bequest begun;
+
   private final Map<String, Long> unwantedSince = new HashMap<>();
   private Set<Interface> aimedAt = Set.of();
   private long reviewAt = System.nanoTime();
@@ -58,6 +64,7 @@ public final class Feeders implements Runnable {
     this.ovs = ovs;
     this.database = database;
     this.zones = zones;
+    this.begun = new Bequest(ovs.ownFile("feeder-names"));
     this.complaints = complaints;
   }
 
@@ -92,7 +99,7 @@ public final class Feeders implements Runnable {
     unwantedSince.keySet().removeAll(wanted);
     Set<Integer> seated = numbersOfUnlabelledPorts();
     Set<String> present = new HashSet<>();
-    List<String> spare = new ArrayList<>();
+    Set<String> spare = new HashSet<>();
     for (Interface row : bridge.interfaces().stream().filter(Interface::isFeeder).toList()) {
       boolean stays =
           devices.contains(row.name())
@@ -100,7 +107,11 @@ public final class Feeders implements Runnable {
               && (wanted.contains(row.name()) || (!off && bridge.onKernel() && lingers(row)));
       (stays ? present : spare).add(row.name());
     }
+    begun.lines().stream()
+        .filter(name -> devices.contains(name) && !wanted.contains(name) && !present.contains(name))
+        .forEach(spare::add);
     remove(spare, devices);
+    begun.keep(Stream.concat(wanted.stream(), present.stream()).collect(Collectors.toSet()));
     if (System.nanoTime() - reviewAt >= 0) {
       reviewAt = System.nanoTime() + REVIEW_NANOS;
       aimedAt = Set.of();
@@ -189,7 +200,7 @@ public final class Feeders implements Runnable {
     batch("tc", script);
   }
 
-  private void remove(List<String> names, Set<String> devices) throws IOException {
+  private void remove(Set<String> names, Set<String> devices) throws IOException {
     for (String name : names) {
       unwantedSince.remove(name);
       ovs.vsctl(List.of("--if-exists", "del-port", name));

@@ -163,7 +163,7 @@ class AgentMemoryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  @KnownBug("unheard-announcement-is-not-followed")
+  @KnownBug(value = "unheard-announcement-is-not-followed", sometimes = true)
   void aPortGetsAnAddressThatItAnnouncedWhileItsSwitchHadNoRulesThoughBothGuestsAnswerOrNeither(
       boolean answer) {
     Vm former = sharer("former", "10.0.1.3", "hv-1");

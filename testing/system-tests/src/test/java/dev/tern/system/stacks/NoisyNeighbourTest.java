@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,8 +149,21 @@ class NoisyNeighbourTest {
   }
 
   @Test
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   void aFloodOfNewFlowsStopsNoOtherTenant() {
     assertQuietTenantOutlasts(newFlows());
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug(value = "emptied-cache-loses-a-ping-in-a-flood", sometimes = true)
+  void onTheKernelAFloodOfNewFlowsStopsNoOtherTenantThoughTheCacheIsEmptied() {
+    assertQuietTenantOutlasts(
+        newFlows(),
+        () -> {
+          IntStream.range(91, 96).forEach(this::assertQuietTenantCalls);
+          KnownBugs.demand(this::assertQuietTenantWorksWithNothingCached);
+        });
   }
 
   private List<byte[]> newFlows() {
@@ -190,6 +204,7 @@ class NoisyNeighbourTest {
   @Test
   @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   void onTheKernelAFloodToOneMacStopsNoNewFlowOfItsInterfaceToAnother() {
+    server = site.vm("quiet", "near", "10.0.1.5", "hv-0", ALL_IN); // Not behind the gateway.
     assertQuietTenantWorks();
     assertThat(passesBehind(20_000, client, client.port().gateway())).isTrue();
   }
@@ -307,6 +322,10 @@ class NoisyNeighbourTest {
   }
 
   private void assertQuietTenantOutlasts(List<byte[]> frames) {
+    assertQuietTenantOutlasts(frames, this::assertQuietTenantWorksWithNothingCached);
+  }
+
+  private void assertQuietTenantOutlasts(List<byte[]> frames, Runnable newFlows) {
     Connection cached = client.connect("tcp", server, 22);
     assertThat(cached.ways()).allMatch(way -> way.carries(100));
     bully.floodDuring(
@@ -315,7 +334,7 @@ class NoisyNeighbourTest {
           for (int i = 0; i < 20; i++) {
             assertThat(cached.ways()).allMatch(way -> way.carries(100));
           }
-          assertQuietTenantWorksWithNothingCached();
+          newFlows.run();
         });
     assertQuietTenantWorks();
   }

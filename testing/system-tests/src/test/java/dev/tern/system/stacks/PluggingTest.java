@@ -483,8 +483,10 @@ class PluggingTest {
   @Test
   void aGuestKeepsItsPacketsWhenFeedersAreTurnedOff() {
     Vm vm = runningUnderLibvirt();
-    awaitFeeder(vm);
-    site.shell("hv-1", "ovs-vsctl br-set-external-id br-int tern-feeders off");
+    // Its feeder is left with no row, as when the agent dies while it makes one.
+    site.shell(
+        "hv-1",
+        "ovs-vsctl br-set-external-id br-int tern-feeders off -- del-port " + awaitFeeder(vm));
     try {
       Site.await(
           "no feeder is left",

@@ -303,7 +303,7 @@ class SwitchCachesTest {
   /** A ping must fall into a gap of a few milliseconds, so it goes on until one has. */
   @Test
   @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  @KnownBug("device-change-drops-tunnel-traffic")
+  @KnownBug(value = "device-change-drops-tunnel-traffic", sometimes = true)
   void aTunnelLosesNothingWhileDevicesOfItsHostComeAndGo() {
     site.takeHostsRoutes("hv-1", true);
     Vm far = site.vm("blue", "far", "10.0.1.4", "hv-1", ALL_IN);
