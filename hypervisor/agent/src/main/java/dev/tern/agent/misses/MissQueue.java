@@ -84,19 +84,25 @@ final class MissQueue {
    * and again. So the accounts fall only by the part of the queue that has been served.
    *
    * <p>A burst may take up to half the queue, but a flood that kept so much would delay every miss
-   * behind it. So the window halves while a backlog stands, and doubles once that is gone.
+   * behind it. So the window halves while a backlog stands, and doubles once that is gone. The
+   * accounts shrink with the room, down to half of it, or a sender would have none left for its
+   * other destinations.
    */
   void holds(long bytes) {
-    long taken = ceiling - shared.get(JAVA_LONG, FairFilter.ROOM);
-    for (long at = FairFilter.ACCOUNTS; bytes < taken && at < FairFilter.BYTES; at += Long.BYTES) {
-      long account = shared.get(JAVA_LONG, at);
-      if (account != 0) {
-        shared.set(JAVA_LONG, at, account * bytes / taken);
-      }
-    }
+    long left = shared.get(JAVA_LONG, FairFilter.ROOM);
+    long taken = ceiling - left;
     window = Math.clamp(bytes > capacity / 64 ? window / 2 : window * 2, capacity / 32, capacity);
     ceiling = Math.min(capacity, bytes + window);
-    shared.set(JAVA_LONG, FairFilter.ROOM, ceiling - bytes);
+    long room = Math.max(0, ceiling - bytes);
+    for (long at = FairFilter.ACCOUNTS; at < FairFilter.BYTES; at += Long.BYTES) {
+      long account = shared.get(JAVA_LONG, at);
+      if (account != 0) {
+        long waiting = bytes < taken ? account * bytes / taken : account;
+        long shrunk = room < left ? Math.ceilDiv(account * room, left) : account;
+        shared.set(JAVA_LONG, at, Math.min(waiting, Math.max(shrunk, Math.ceilDiv(room, 2))));
+      }
+    }
+    shared.set(JAVA_LONG, FairFilter.ROOM, room);
   }
 
   void enforceUntil(long nanoTime) {

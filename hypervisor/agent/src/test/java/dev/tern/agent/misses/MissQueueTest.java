@@ -76,6 +76,17 @@ class MissQueueTest {
   }
 
   @Test
+  void soDoesOneThatTheSwitchHasYetToServe() throws Throwable {
+    admitted(fromInterface(7));
+    for (int i = 0; i < 5; i++) {
+      queue.holds(queue.capacity() / 2);
+      assertThat(admitted(fromInterface(7))).isZero();
+    }
+    destination++;
+    assertThat(admitted(fromInterface(7))).isPositive();
+  }
+
+  @Test
   void networksWhoseKeysEndAlikeDoNotShutEachOtherOut() throws Throwable {
     admitted(fromNetwork(7));
     assertThat(admitted(fromNetwork(7))).isZero();

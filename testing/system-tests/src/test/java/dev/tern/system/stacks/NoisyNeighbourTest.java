@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
 import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
@@ -204,7 +206,6 @@ class NoisyNeighbourTest {
   @Test
   @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   void onTheKernelAFloodToOneMacStopsNoNewFlowOfItsInterfaceToAnother() {
-    server = site.vm("quiet", "near", "10.0.1.5", "hv-0", ALL_IN); // Not behind the gateway.
     assertQuietTenantWorks();
     assertThat(passesBehind(20_000, client, client.port().gateway())).isTrue();
   }
