@@ -157,12 +157,13 @@ final class RaftCalls {
     if (preVotes.yielding(vote.getTerm(), System.nanoTime())) {
       return;
     }
-    preVotes.asked(vote.getTerm(), System.nanoTime());
+    long askedNanos = System.nanoTime();
+    preVotes.asked(vote.getTerm(), askedNanos);
     to.call(
         vote,
         millis,
         (reply, error) -> {
-          if (!preVotes.yielding(vote.getTerm(), System.nanoTime())) {
+          if (!preVotes.ignores(vote.getTerm(), askedNanos, System.nanoTime())) {
             done.complete(reply, error);
           }
         });

@@ -23,6 +23,7 @@ public final class PreVoteOrder {
   private long askedAtNanos;
   private long yieldedInTerm;
   private long yieldedAtNanos;
+  private boolean yieldedToLower;
 
   public PreVoteOrder(String self, long tickNanos, BooleanSupplier caughtUp) {
     this.self = self;
@@ -55,12 +56,19 @@ public final class PreVoteOrder {
     if (term > yieldedInTerm && !(crossed && self.compareTo(peer) < 0)) {
       yieldedInTerm = term;
       yieldedAtNanos = nowNanos;
+      yieldedToLower = peer.compareTo(self) < 0;
     }
   }
 
-  /** Whether to ask for no pre-votes just now, and to ignore those that arrive. */
+  /** Whether to ask for no pre-votes just now. */
   public boolean yielding(long term, long nowNanos) {
     return othersFirst(nowNanos)
         || (term == yieldedInTerm && nowNanos - yieldedAtNanos < momentNanos);
+  }
+
+  /** Whether to ignore a pre-vote. On a busy machine, one that crossed comes after the moment. */
+  public boolean ignores(long term, long askedNanos, long nowNanos) {
+    return yielding(term, nowNanos)
+        || (term == yieldedInTerm && yieldedToLower && askedNanos - yieldedAtNanos < 0);
   }
 }
