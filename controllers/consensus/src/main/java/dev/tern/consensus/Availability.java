@@ -3,11 +3,13 @@ package dev.tern.consensus;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Voters;
+import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,10 +122,11 @@ final class Availability {
       return objection;
     }
     List<String> members = doorkeeper.members();
-    boolean alone = !peers.hearsMajority(members);
+    Predicate<String> present = name -> peers.hears(name) || (leader == null && mayBeVoting(name));
+    boolean alone = !Voters.majority(members, present);
     withHungDisks.retainAll(members);
     if (!alone
-        && !Voters.majority(members, name -> peers.hears(name) && !withHungDisks.contains(name))) {
+        && !Voters.majority(members, name -> present.test(name) && !withHungDisks.contains(name))) {
       return "no majority of the input controllers can save, since the disk of %s hangs"
           .formatted(String.join(" and of ", withHungDisks));
     }
@@ -148,6 +151,11 @@ final class Availability {
     return joined && leaderlessTicks <= patienceTicks
         ? null
         : "the input controllers have no leader";
+  }
+
+  private boolean mayBeVoting(String peer) {
+    PeerLink link = peers.link(peer);
+    return link != null && link.mayBeVoting();
   }
 
   private boolean caughtUp() {

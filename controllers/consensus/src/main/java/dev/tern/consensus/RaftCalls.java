@@ -170,6 +170,7 @@ final class RaftCalls {
   }
 
   private void askVote(PeerLink to, RequestVoteRequest vote, long millis, InvokeCallback done) {
+    to.expectVoting();
     Ballot.Voter voter =
         task ->
             to.call(
@@ -210,6 +211,7 @@ final class RaftCalls {
       return ((RequestVoteResponse) response).toBuilder().setGranted(false).build();
     }
     if (granted(response)) {
+      from.expectVoting();
       preVotes.granted(from.name(), vote.getTerm(), System.nanoTime());
     }
     return response;

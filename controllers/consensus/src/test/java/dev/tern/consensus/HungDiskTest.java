@@ -2,7 +2,9 @@ package dev.tern.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.Pause;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +91,23 @@ class HungDiskTest {
         assertThat(members.propose(leader, "refused").join()).isInstanceOf(Outcome.Refused.class);
       }
       members.save(leader, "saved");
+    }
+  }
+
+  /** A vote is saved on the loop, so its member sends no ping meanwhile. */
+  @Test
+  void aChangeOutlastsAVoteThatIsSlowToBeSaved() throws Exception {
+    var tuning = Map.of("election_timeout_ms", 500L);
+    try (var members = new Members(root, tuning, "a", "b", "c").found()) {
+      String leader = members.leader();
+      List<String> followers = members.others(leader);
+      CompletableFuture<Outcome<Integer>> outcome;
+      synchronized (disk(members, followers.getFirst())) {
+        members.stop(leader);
+        outcome = members.propose(followers.getLast(), "meanwhile");
+        Pause.sleep(Duration.ofSeconds(1));
+      }
+      assertApplied(List.of(outcome));
     }
   }
 }

@@ -33,6 +33,8 @@ public final class PeerLink implements LinkHandler {
 
   private static final long CONGESTION_LINGERS_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long VOTING_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** How much longer an answer may take then: the largest entry at 0.6 Mbit/s. */
   public static final int CONGESTED_EXTRA_MILLIS = 120_000;
 
@@ -60,6 +62,7 @@ public final class PeerLink implements LinkHandler {
   private long lastCall;
   private long congestedUntilNanos;
   private long frameAtTick;
+  private long votingUntilNanos;
 
   /** When the peer last asked for a piece of a snapshot, over any link. */
   private long fetchedNanos;
@@ -95,7 +98,7 @@ public final class PeerLink implements LinkHandler {
   PeerLink(Peers peers, boolean dialed) {
     this.peers = peers;
     this.dialed = dialed;
-    congestedUntilNanos = fetchedNanos = peers.loop.nanoTime();
+    congestedUntilNanos = votingUntilNanos = fetchedNanos = peers.loop.nanoTime();
   }
 
   public String name() {
@@ -105,6 +108,17 @@ public final class PeerLink implements LinkHandler {
   /** The tick at which the last whole frame came. */
   public long frameAtTick() {
     return frameAtTick;
+  }
+
+  /** The peer is about to save a vote, and sends nothing until it has. */
+  public void expectVoting() {
+    if (peers.hears(name)) {
+      votingUntilNanos = peers.loop.nanoTime() + VOTING_NANOS;
+    }
+  }
+
+  public boolean mayBeVoting() {
+    return votingUntilNanos - peers.loop.nanoTime() > 0;
   }
 
   /** False while much is queued. Frames that can be done without are then skipped. */
