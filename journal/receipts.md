@@ -73,7 +73,7 @@ Let W keep a receipt for a lost change, and answer within a hearing's time. Each
 So the copies elect nobody, or stop when W comes within reach. The limits are these:
 
 - Copies from before a restore are another cluster, and a new history has given its losses up.
-- Step 3 fails if every giver was removed before the copy and added again since. With a witness of 0.6.0, only its first half holds.
+- Step 3 can fail if the copies' own members [were changed while W was away](bugs/copy-that-grows-hides-the-loss.md). With a witness of 0.6.0, only its first half holds.
 - Step 4 reaches back 4,096 terms. Within one leader's term it reaches 16 million entries, at members that applied them.
 
 ## Checks

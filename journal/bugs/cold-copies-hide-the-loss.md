@@ -10,9 +10,9 @@ Status: fixed
 
 **Fix.** Each leader already opened its term with a random number. A receipt now carries that (`LogLineage`), and a snapshot keeps it for each of its last 4,096 terms. Copies that elect the same term draw another.
 
-A leader that resumes with its memory keeps its term and its number. So each member also keeps a short digest of each change among the last 16 million entries that it has applied (`DigestFile`).
+A leader that resumes with its memory keeps its term and its number. So each member also keeps a short digest of each of the last 16 million entries that it has applied (`DigestFile`). At first only changes had one, and the tester hid a loss behind a refused request.
 Marking where a leader lost its witnesses was weighed instead, and leaves the entries before it notices unchecked.
 
-**Cost.** 24 bytes for each receipt, which a witness of 0.6.0 drops. A hash of each change on the apply thread, one more sync for each snapshot, and a file of up to 128 MiB.
+**Cost.** 24 bytes for each receipt, which a witness of 0.6.0 drops. A hash of each entry on the apply thread, one more sync for each snapshot, and a file of up to 128 MiB.
 
 **Test.** `WitnessedTest.aSnapshotPastTheLostEntryHidesNothing` and `aSnapshotHidesNoEntryThatTheSameLeaderWroteTwice`.

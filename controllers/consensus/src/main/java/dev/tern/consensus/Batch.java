@@ -4,6 +4,7 @@ import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.node.Digests;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -48,5 +49,10 @@ record Batch(long timeMillis, long offeredId, List<ProposedCommand> commands, in
         Wire.readVarLong(in),
         Wire.readList(in, ProposedCommand::read),
         in.isReadable() ? Wire.readVarInt(in) : 0);
+  }
+
+  /** As a receipt has it. */
+  static long digest(ByteBuffer entry) {
+    return Digests.of(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(entry)));
   }
 }

@@ -39,7 +39,6 @@ import io.netty.buffer.ByteBuf;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -697,8 +696,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
 
     @Override
-    public void changed(LogEnd entry, ByteBuffer data, long group) {
-      scrutiny.changed(entry, data, group, sequencer != null);
+    public void changed(LogEnd entry, long digest, long group) {
+      scrutiny.changed(entry, digest, group, sequencer != null);
     }
 
     @Override

@@ -14,7 +14,6 @@ import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.PeerNames;
 import dev.tern.consensus.net.Peers;
 import dev.tern.node.ClusterFile;
-import dev.tern.node.Digests;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
 import dev.tern.node.Member.Service;
@@ -22,10 +21,7 @@ import dev.tern.node.receipt.CallingCard;
 import dev.tern.node.receipt.Receipt;
 import dev.tern.node.receipt.ShownReceipts;
 import dev.tern.node.receipt.WitnessLinks;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.core.metrics.Gauge;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -138,7 +134,7 @@ final class Scrutiny {
     return PeerNames.names(node.getCurrentConf());
   }
 
-  /** They were members before this log's last change of them, so they witness no later entry. */
+  /** They were members before this log's last change of them. */
   private Map<String, Long> removed() {
     return peers.certificates.ofOthersThan(voters());
   }
@@ -147,7 +143,10 @@ final class Scrutiny {
   void weigh(ShownReceipts shown, Runnable judged) {
     List<String> inputs = shown.inputs();
     Set<String> removed = removed().keySet();
-    shown.receipts().stream().filter(it -> !removed.contains(it.giver())).forEach(alibi::shown);
+    shown.receipts().stream()
+        .filter(
+            it -> !removed.contains(it.giver()) || it.lineage().membersSince() > membersSettledAt())
+        .forEach(alibi::shown);
     long cluster = folder.promises().cluster();
     if (awaitsFirstHearing()
         && !justBegun
@@ -193,17 +192,10 @@ final class Scrutiny {
   }
 
   /** For the apply thread. */
-  void changed(LogEnd entry, ByteBuffer data, long group, boolean leading) {
+  void changed(LogEnd entry, long digest, long group, boolean leading) {
     Receipt made =
         Receipt.of(
-            folder.promises().cluster(),
-            self,
-            alone,
-            entry.term(),
-            entry.index(),
-            digest(data),
-            group);
-    applier.digests.applied(made);
+            folder.promises().cluster(), self, alone, entry.term(), entry.index(), digest, group);
     receipt = made.in(applier.terms.lineage());
     if (leading) {
       witnesses.giveSoon();
@@ -213,10 +205,6 @@ final class Scrutiny {
   private @Nullable Receipt newest() {
     // Its own receipt would pass for a sign that the witness has kept running.
     return refuted || awaitsFirstHearing() || stranger != null ? null : receipt;
-  }
-
-  private static long digest(ByteBuffer data) {
-    return Digests.of(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(data)));
   }
 
   private boolean has(Receipt shown) {
@@ -231,7 +219,7 @@ final class Scrutiny {
     }
     return entry.getId().getTerm() == shown.term()
         && entry.getData() != null
-        && digest(entry.getData()) == shown.content();
+        && Batch.digest(entry.getData()) == shown.content();
   }
 
   private long membersSettledAt() {

@@ -44,8 +44,9 @@ class SoleMemberTest {
   }
 
   /** The leader is the one that is removed, so its log is sure to hold the removal. */
-  @Test
-  void aDiskFromBeforeTheOthersWereRemovedCanBeRecovered() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskFromBeforeTheOthersWereRemovedCanBeRecovered(boolean emptied) throws IOException {
     try (var members = new Members(root, Map.of(), "a", "b").found()) {
       members.save("a", "before");
       members.stop("a", "b");
@@ -65,7 +66,13 @@ class SoleMemberTest {
 
       members.start("a", "b");
       members.awaitWaiting(sole, "older than a removed member's; see trust-disk");
-      members.log(sole).trustDisk().join();
+      if (emptied) {
+        members.losePower();
+        members.wipe(sole);
+        members.start("a", "b");
+      } else {
+        members.log(sole).trustDisk().join();
+      }
       assertThat(members.read(sole)).containsExactly("before", "after", ListMachine.BREAK);
     }
   }

@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.NoteFile;
-import dev.tern.node.Digests;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Pause;
+import dev.tern.node.receipt.LogLineage;
 import dev.tern.node.receipt.Receipt;
 import dev.tern.node.receipt.ShownReceipts;
 import dev.tern.node.receipt.WitnessLinks;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.net.InetAddress;
@@ -404,10 +404,15 @@ class WitnessedTest {
         new Members(root, Map.of("snapshot_after_bytes", 1024L, "log_segment_bytes", 1024L), "a");
     members.found().save("a", "written again");
     DataFolder folder = members.part("a", "folder", DataFolder.class);
+    // One that changes nothing, and so gets no receipt of its own.
+    long before = folder.promises().log().index();
+    members
+        .part("a", "loop", Loop.class)
+        .execute(members.part("a", "sequencer", Sequencer.class)::appendEmpty);
+    members.await("the entry", () -> folder.promises().log().index() > before);
     var disk = folder.promises();
     long index = disk.log().index();
-    long content =
-        Digests.of(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(folder.entry(index).getData())));
+    long content = Batch.digest(folder.entry(index).getData());
     members.await(
         "a snapshot past the entry",
         () -> {
@@ -425,5 +430,46 @@ class WitnessedTest {
     } else {
       assertStopped("a");
     }
+  }
+
+  @Test
+  void aRemovedMemberThatWasAddedAgainRefutesACopyFromBetween() throws IOException {
+    found("a");
+    var disk = members.part("a", "folder", DataFolder.class).promises();
+    members.losePower();
+    try (var folder =
+        new DataFolder(members.data("a"), members.cluster.member("a"), true, 1 << 20)) {
+      folder.saveCertificates(Map.of("b", 1L));
+    }
+    members.leaveWithWitness(
+        Receipt.of(disk.cluster(), "b", true, disk.term(), 1000, 7, 1000)
+            .in(new LogLineage(9, 900)));
+
+    members.start("a");
+    assertStopped("a");
+  }
+
+  @Test
+  @KnownBug("copy-that-grows-hides-the-loss")
+  void aCopyThatHasGrownUnwitnessedIsStillRefuted() {
+    members = new Members(root, Map.of(), "a").found();
+    var disk = members.part("a", "folder", DataFolder.class).promises();
+    members.describe("a", "b", "c");
+    members.start("b", "c");
+    members.log("a").changeMembers(Set.of("a", "b", "c")).join();
+    members.stop("a", "b", "c");
+    members.startWitness("logical");
+    members.leaveWithWitness(Receipt.of(disk.cluster(), "a", true, disk.term(), 1000, 7, 1000));
+
+    members.start("a", "b", "c");
+    var served = new AtomicBoolean();
+    members.await(
+        "a verdict",
+        () -> {
+          served.set(members.log("a").ready());
+          return served.get()
+              || String.valueOf(members.log("a").status().waitingFor()).contains(LOST);
+        });
+    KnownBugs.demand(() -> assertThat(served).isFalse());
   }
 }

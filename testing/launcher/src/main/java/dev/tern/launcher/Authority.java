@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -151,12 +152,18 @@ public final class Authority {
 
   /** The same for every input controller but these. Returns their names. */
   public static List<String> revokeInputsExcept(Path folder, Collection<String> kept) {
-    var authority = new Authority(folder);
+    return new Authority(folder).revokeExcept(kept, each -> Subjects.isInput(each.getSubject()));
+  }
+
+  /** The same for the controllers of all layers. */
+  public List<String> revokeExcept(Collection<String> kept) {
+    return revokeExcept(kept, each -> !isSwitch(each));
+  }
+
+  private List<String> revokeExcept(
+      Collection<String> kept, Predicate<X509CertificateHolder> among) {
     List<String> former =
-        authority.holders().stream()
-            .filter(
-                name -> !kept.contains(name) && Subjects.isInput(authority.read(name).getSubject()))
-            .toList();
+        holders().stream().filter(name -> !kept.contains(name) && among.test(read(name))).toList();
     former.forEach(name -> revoke(folder, name));
     return former;
   }

@@ -136,6 +136,12 @@ class AuthorityTest {
     assertThat(openSslLetsIn(revoking(stolen))).isFalse();
   }
 
+  @Test
+  void aRetiredTierIsRevokedButNoSwitch() {
+    assertThat(authority.revokeExcept(List.of("by-name"))).containsExactly("by-address");
+    assertThat(Authority.hasOnlyRevoked(dir, "by-address")).isTrue();
+  }
+
   private Tls revoking(Tls node) {
     return new Tls(dir.resolve(Revoked.FILE), node.certificate(), node.key());
   }

@@ -45,6 +45,11 @@ public final class CertsCommand implements Runnable {
   boolean renew;
 
   @Option(
+      names = "--revoke-former",
+      description = "Revoke the certificates of the controllers that the file no longer lists.")
+  boolean revokeFormer;
+
+  @Option(
       names = "--replace-authority",
       paramLabel = "STEP",
       description = {
@@ -88,6 +93,7 @@ public final class CertsCommand implements Runnable {
       }
     }
     List<String> controllers = cluster.members().stream().map(Member::name).toList();
+    List<String> revoked = revokeFormer ? authority.revokeExcept(controllers) : List.of();
     if (renew) {
       made.addAll(authority.renew(controllers));
     }
@@ -107,6 +113,13 @@ public final class CertsCommand implements Runnable {
               made.isEmpty()
                   ? folder + " already has every certificate."
                   : "Made in " + folder + ": " + String.join(", ", made));
+          if (!revoked.isEmpty()) {
+            out.println(
+                "Revoked "
+                    + String.join(", ", revoked)
+                    + ". "
+                    + Authority.afterRevoking(Path.of(folder)));
+          }
           if (authority.extended()) {
             out.println(
                 "The authority would have expired first, so ca.pem now lasts longer. The old one"

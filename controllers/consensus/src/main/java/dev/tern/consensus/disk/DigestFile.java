@@ -3,6 +3,7 @@ package dev.tern.consensus.disk;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tern.consensus.gate.LogEnd;
 import dev.tern.node.Digests;
 import dev.tern.node.receipt.Receipt;
 import java.io.IOException;
@@ -13,7 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Short digests of the changes that this member has applied, which outlast their entries. A leader
+ * Short digests of the batches that this member has applied, which outlast their entries. A leader
  * that resumes from an image with its memory writes other entries under the same term, opening and
  * index, and only these tell them from the lost ones. Thread-safe.
  */
@@ -29,8 +30,8 @@ public final class DigestFile {
     path = folder.resolve("digests");
   }
 
-  public void applied(Receipt entry) {
-    unsaved.add(new Slot(offsetOf(entry), sealed((int) entry.content(), entry)));
+  public void applied(long cluster, LogEnd entry, long content) {
+    unsaved.add(new Slot(offsetOf(entry), sealed((int) content, cluster, entry)));
   }
 
   /** Call before a snapshot replaces the entries. */
@@ -47,24 +48,25 @@ public final class DigestFile {
 
   /** Whether this member has saved the digest of another entry with that term and index. */
   public boolean refutes(Receipt shown) {
+    var entry = new LogEnd(shown.term(), shown.index());
     ByteBuffer slot = ByteBuffer.allocate(Long.BYTES);
     try (var file = FileChannel.open(path)) {
-      file.read(slot, offsetOf(shown));
+      file.read(slot, offsetOf(entry));
     } catch (IOException _) {
       return false;
     }
     int digest = (int) slot.getLong(0);
-    return slot.getLong(0) == sealed(digest, shown) && digest != (int) shown.content();
+    return slot.getLong(0) == sealed(digest, shown.cluster(), entry)
+        && digest != (int) shown.content();
   }
 
   /** So a slot that is empty, damaged or another entry's says nothing. */
-  private static long sealed(int digest, Receipt at) {
-    var seal =
-        Digests.HASH.hashStream().putLong(at.cluster()).putLong(at.term()).putLong(at.index());
+  private static long sealed(int digest, long cluster, LogEnd at) {
+    var seal = Digests.HASH.hashStream().putLong(cluster).putLong(at.term()).putLong(at.index());
     return (seal.putInt(digest).getAsLong() << Integer.SIZE) | Integer.toUnsignedLong(digest);
   }
 
-  private static long offsetOf(Receipt entry) {
+  private static long offsetOf(LogEnd entry) {
     return (long) Math.floorMod(entry.index(), SLOTS) * Long.BYTES;
   }
 }

@@ -90,6 +90,10 @@ public final class ReceiptKeeper {
       if (type == KEEP) {
         Receipt receipt = Receipt.readWhole(frame);
         requireCertificateOf(receipt.giver());
+        if (lastCard != null && lastCard.disowns(receipt.giver(), holder)) {
+          // Or a removed member's key could claim later members, and stop the real ones.
+          receipt = receipt.in(LogLineage.UNKNOWN);
+        }
         restarted = false;
         if (kept.add(receipt) && file != null) {
           file.saveSoon();
