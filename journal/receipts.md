@@ -20,7 +20,7 @@ The proof that nothing could be done compared B and C in two runs. It left out t
 ## The design
 
 A **receipt** says that an entry is committed: cluster, term (and so era), index, the entry's digest, who gave it, whether that was the only voter, its lineage, and a
-hash over all this. A member makes one for each entry that it applies and that forms a group. Budgets and empty entries get none, so
+hash over all this. A member makes one for each entry that it applies and that forms a group, or follows a change of members. Budgets and other empty entries get none, so
 losing only those stops nobody.
 
 Each logical and chassis controller is a **witness**. On its fourth port, which only an input controller's certificate opens, it keeps, [also on disk](bugs/restart-erases-receipts.md), the highest receipt of each

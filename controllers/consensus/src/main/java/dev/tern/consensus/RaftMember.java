@@ -100,6 +100,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   private volatile @Nullable Leader leader;
   private volatile boolean closed;
+  private long followedIndex;
   private volatile @Nullable Sequencer sequencer;
 
   RaftMember(
@@ -286,12 +287,23 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     handOverIfStalled(members);
     if (sequencer != null) {
       DroppedOffers.renew(node);
+      followChangeOfMembers(sequencer);
     }
     if (sequencer != null && era() == Eras.of(folder.promises().term()) && applier.owesHistory()) {
       doorkeeper.enterNextEra();
     }
     if (schedule.begin(loop.nanoTime(), laggards.any())) {
       writeSnapshot();
+    }
+  }
+
+  /** Only a batch can get a receipt. */
+  private void followChangeOfMembers(Sequencer leading) {
+    long index = Internals.membersIndex(node);
+    LogEnd applied = applier.applied();
+    if (applied.term() == leading.term && index > Math.max(applied.index(), followedIndex)) {
+      followedIndex = index;
+      leading.appendEmpty();
     }
   }
 

@@ -211,7 +211,7 @@ final class Members implements AutoCloseable {
     awaitShown(receipt, all -> all.contains(receipt));
   }
 
-  private void awaitShown(Predicate<List<Receipt>> wanted) {
+  void awaitShown(Predicate<List<Receipt>> wanted) {
     awaitShown(null, wanted);
   }
 

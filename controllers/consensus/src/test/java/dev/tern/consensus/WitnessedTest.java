@@ -472,4 +472,23 @@ class WitnessedTest {
         });
     KnownBugs.demand(() -> assertThat(served).isFalse());
   }
+
+  @Test
+  void aGrowthWithNoLaterChangeRefutesTheFoundersCopy() throws IOException {
+    found("a");
+    members.stop("a");
+    copy("a");
+    members.start("a");
+    members.read("a");
+    members.describe("a", "b");
+    members.start("b");
+    members.log("a").changeMembers(Set.of("a", "b")).join();
+    members.awaitShown(all -> all.stream().anyMatch(it -> it.lineage().membersSince() > 0));
+    members.losePower();
+    putBack("a");
+
+    members.describe("a");
+    members.start("a");
+    assertStopped("a");
+  }
 }
