@@ -677,6 +677,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         if (link == null) {
           // A crash closes the links long before its silence would be noticed.
           Internals.forgetLeaderWasHeard(node);
+          // One that stopped has had another stand, with no pre-vote.
+          peers.links().forEach(PeerLink::expectVoting);
           electionTimer.review();
         }
       }

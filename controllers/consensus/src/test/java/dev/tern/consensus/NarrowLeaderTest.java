@@ -48,7 +48,7 @@ class NarrowLeaderTest {
 
   /** So it is with a leader that was deposed, and must pass on its client's long change. */
   @Test
-  @KnownBug("long-change-on-narrow-line-gets-504")
+  @KnownBug(value = "long-change-on-narrow-line-gets-504", sometimes = true)
   void aFollowerKeepsItsLeaderWhileItSendsALongChange() throws Exception {
     try (var members = new Members(root, Map.of(), "a", "b", "c")) {
       var narrow = new AtomicReference<>("");
