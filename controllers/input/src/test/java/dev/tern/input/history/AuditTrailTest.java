@@ -8,6 +8,8 @@ import dev.tern.input.trail.AuditSearch;
 import dev.tern.input.trail.AuditSearch.Gap;
 import dev.tern.input.trail.AuditTrail;
 import dev.tern.model.Kind;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Tuning;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -242,5 +244,20 @@ class AuditTrailTest {
       assertAccountsFor(all(trail), times);
       Files.write(file.path(), whole);
     }
+  }
+
+  @Test
+  @KnownBug("audit-gap-misses-a-wrong-clocks-change")
+  void aGapCoversTheChangesOfALeaderWhoseClockWasBehind() throws IOException {
+    AuditTrail trail = start();
+    for (long time : new long[] {2 * DAY, 4 * DAY, DAY, 6 * DAY}) {
+      change(time);
+      trail.sync();
+    }
+    assertThat(trail.files()).hasSize(3);
+    Files.delete(trail.files().get(1).path());
+    AuditSearch page = all(trail);
+    assertThat(names(page)).containsExactly("t" + 2 * DAY, "t" + 6 * DAY);
+    KnownBugs.demand(() -> assertThat(page.gaps).anyMatch(gap -> gap.from() <= DAY));
   }
 }
