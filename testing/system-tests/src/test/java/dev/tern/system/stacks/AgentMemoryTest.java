@@ -255,7 +255,9 @@ class AgentMemoryTest {
           owner.migrate("hv-2");
         });
     Pause.sleep(Duration.ofSeconds(7)); // The other stands by for up to 6 s on its own.
-    awaitOnly(owner, other);
+    boolean alone =
+        Waiting.until(Duration.ofSeconds(1), () -> receivers(owner, other).equals(List.of(owner)));
+    assertThat(alone).isTrue();
   }
 
   /** The controllers of 0.3.0 would take them for strays, and rewrite the switch over and over. */
