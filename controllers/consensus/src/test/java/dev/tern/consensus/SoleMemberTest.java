@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import dev.tern.consensus.jraft.Forgeries;
 import dev.tern.consensus.jraft.Internals;
 import dev.tern.consensus.net.PeerNames;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,9 +80,8 @@ class SoleMemberTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theHeirIsElectedThoughOnlyTheLeaverHasTheEndOfItsRemoval(boolean powerFails)
-      throws IOException {
+  @ValueSource(strings = {"runs on", "crashes", "loses power"})
+  void theHeirIsElectedThoughOnlyTheLeaverHasTheEndOfItsRemoval(String fate) throws IOException {
     try (var members = new Members(root, Map.of("election_timeout_ms", 1000L), "a", "b")) {
       members.slowDown(SlowLine.QUICK);
       members.found().save("a", "before");
@@ -95,13 +96,17 @@ class SoleMemberTest {
       members.await("the second", () -> Internals.formerMembers(node).isEmpty());
       long first = members.log(heir).status().lastIndex();
       members.await("its saving", () -> members.log(leaver).status().lastIndex() > first);
-      members.stop(heir, leaver);
-      if (powerFails) {
-        members.losePower();
+      members.stop(heir);
+      switch (fate) {
+        case "crashes" -> members.stop(leaver);
+        case "loses power" -> members.losePower();
+        default -> Forgeries.spendVote(node, Internals.term(node) + 1); // As when its lease ends.
       }
       members.heal();
 
-      members.start(heir, leaver);
+      Stream.of(heir, leaver)
+          .filter(it -> !members.running.containsKey(it))
+          .forEach(members::start);
       members.save(heir, "after");
       assertThat(members.read(heir)).containsExactly("before", "after");
     }
