@@ -7,66 +7,54 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
-- [cold-cluster-passes-the-bound](cold-cluster-passes-the-bound.md): A fresh cluster that is offered 20,000 changes a second can take over 10 s for some
-- [cold-copies-hide-the-loss](cold-copies-hide-the-loss.md): Old copies of disks that run on before a witness is in reach can hide their loss for good
+- [cold-cluster-passes-the-bound](cold-cluster-passes-the-bound.md): A fresh cluster that is offered 20,000 changes a second can refuse some for over 10 s
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [cut-zone-gets-many-refused](cut-zone-gets-many-refused.md): In a region, a zone that is cut off costs 7 s and many 429s
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
+- [emptied-cache-loses-a-ping-in-a-flood](emptied-cache-loses-a-ping-in-a-flood.md): On the kernel datapath, a flood can cost another tenant a packet if the cache is emptied by hand
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [fault-beyond-an-uplink-causes-no-failover](fault-beyond-an-uplink-causes-no-failover.md): A gateway is not replaced for a fault beyond its uplink's live link
-- [filtering-stalls-tcp-that-had-fragments](filtering-stalls-tcp-that-had-fragments.md): On the kernel datapath, a TCP connection stalls when its port becomes filtered, if it had fragments before
-- [first-plug-switches-datapath](first-plug-switches-datapath.md): Nova moves a user-space bridge to the kernel's datapath, unless `user_space_switches` lists its hypervisor
-- [giant-tables-stay-unchecked](giant-tables-stay-unchecked.md): After a takeover or a cold start, an edit to one of many giant tables is repaired late
+- [filtering-stalls-tcp-that-had-fragments](filtering-stalls-tcp-that-had-fragments.md): On the kernel datapath, a TCP connection stalls when its port becomes filtered, if its handshake ended in fragments
+- [forged-flood-holds-up-its-targets-strangers](forged-flood-holds-up-its-targets-strangers.md): A flood from forged addresses holds up its target's new associations and IPv6 errors
+- [giant-tables-take-long-to-read](giant-tables-take-long-to-read.md): After all chassis controllers restart, a very large tenant's own changes can pass 10 s
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
-- [kernel-loses-udp-lite](kernel-loses-udp-lite.md): On the kernel datapath, a few allowed packets were lost for no known cause
-- [loading-leader-hands-over](loading-leader-hands-over.md): A leader that is loading a large snapshot can hand over needlessly
+- [kernel-loses-udp-lite](kernel-loses-udp-lite.md): On the kernel datapath, UDP-Lite passes no gateway
+- [later-router-strands-dhclient](later-router-strands-dhclient.md): A running dhclient guest never gets a router or a route that is added later
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [lost-pin-is-drawn-again](lost-pin-is-drawn-again.md): A balanced connection can lose its member with its pin
-- [missed-change-has-every-table-read](missed-change-has-every-table-read.md): After all chassis controllers restart beside a large tenant, other tenants' changes can pass 10 s
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [networkd-stops-renewing](networkd-stops-renewing.md): A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
-- [next-instance-inherits-flows](next-instance-inherits-flows.md): A port that is given to another instance keeps the former one's open flows
-- [no-gateway-turns-dhcp-off](no-gateway-turns-dhcp-off.md): On a Neutron subnet with no gateway, Nova tells guests not to use DHCP, so they get no route to metadata and names
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member or witness is in reach
-- [old-sole-member-cannot-be-recovered](old-sole-member-cannot-be-recovered.md): A sole member's disk from before the others were removed elects nobody
-- [old-switch-loses-balanced-fragments](old-switch-loses-balanced-fragments.md): In an upgrade, a client whose switch still has the old rules can lose a balancer's answers that come in fragments
 - [openers-fragments-teach-no-gateway](openers-fragments-teach-no-gateway.md): A gateway learns no opener from the fragments of a switch that has forgotten too
 - [options-behind-fragment-header-are-lost](options-behind-fragment-header-are-lost.md): On the user-space datapath, a filtered port loses IPv6 datagrams that have destination options behind their fragment header
-- [outside-flood-shares-one-allowance](outside-flood-shares-one-allowance.md): A flood from outside costs every tenant of that gateway new flows
-- [paused-node-misses-new-sole-input](paused-node-misses-new-sole-input.md): A lower controller that misses the replacement of a sole input controller needs a restart
+- [portless-answers-reach-another-guest](portless-answers-reach-another-guest.md): Through a router's address, a guest can get GRE or ESP that is meant for another
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
-- [prefix-is-dark-after-a-restore](prefix-is-dark-after-a-restore.md): After a restore, a prefix that passes to another gateway can be dark for half a minute
-- [protocol-58-in-ipv4-passes-no-group](protocol-58-in-ipv4-passes-no-group.md): On the user-space datapath, IPv4 packets of protocol 58 may pass no group
+- [protocol-58-in-ipv4-passes-no-group](protocol-58-in-ipv4-passes-no-group.md): IPv4 packets of protocol 58 pass no gateway, and their fragments no group
 - [purge-in-a-flood-ends-the-switch](purge-in-a-flood-ends-the-switch.md): Purging the kernel's cache by hand in a flood can end Open vSwitch 3.1
-- [racing-ports-overfill-a-virtual-ip](racing-ports-overfill-a-virtual-ip.md): Two Neutron requests at once can put a 17th port on a virtual IP, which is then in `ERROR`
-- [region-saves-nothing-after-power-loss](region-saves-nothing-after-power-loss.md): After a region loses power, almost nothing is saved for 28 s
-- [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that missed a removal listens to the removed member
-- [removed-node-drives-switches](removed-node-drives-switches.md): Switches take a removed chassis controller's certificate
-- [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
-- [reported-ipv6-name-does-not-resolve](reported-ipv6-name-does-not-resolve.md): The name that Neutron makes from a port's IPv6 address does not resolve
+- [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [restarted-table-differed-once](restarted-table-differed-once.md): Once, a restarted switch's table differed from its earlier copy
-- [reused-port-waits-at-a-balancer](reused-port-waits-at-a-balancer.md): A client outside that calls a member directly and then through its balancer, from one port, can wait a minute
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of tenants held up, a second event can wait for another tenant's switch
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [slow-disks-delay-the-election](slow-disks-delay-the-election.md): With a very slow disk, the first change after a leader's crash can miss the 10 s
-- [slow-switches-unseen-in-mid-upgrade](slow-switches-unseen-in-mid-upgrade.md): In the middle of an upgrade, admission does not see that the switches are slow
 - [starved-cores-pass-the-bound](starved-cores-pass-the-bound.md): On cores that other work fills, a change can take over 10 s
-- [stranded-claim-is-not-followed](stranded-claim-is-not-followed.md): A shared address forgets its owner if no agent can repeat the claim
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
+- [unfiltered-member-loses-largest-udp](unfiltered-member-loses-largest-udp.md): On the user-space datapath, an unfiltered member of a balancer loses its own datagrams of over 32 fragments
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
-- [unlisted-gateway-without-agent-keeps-serving](unlisted-gateway-without-agent-keeps-serving.md): After a restore, a lost gateway that nobody lists again serves its old tenant while its agent is down
+- [unlisted-gateway-without-agent-keeps-serving](unlisted-gateway-without-agent-keeps-serving.md): After a restore, a lost gateway that nobody lists again serves its old tenant if it cannot hear the new one
+- [unplugged-device-is-still-fed](unplugged-device-is-still-fed.md): A device that is taken off the bridge gets its port's packets while nobody can strike it out
 - [virtio-gets-no-tcp-in-user-space](virtio-gets-no-tcp-in-user-space.md): On the user-space datapath, a virtio NIC with its default offloads gets no TCP
 
 ## Fixed
 
 - [a-rule-never-reads-back](a-rule-never-reads-back.md): A base rule read back as another, so every real switch's table was repaired at each audit
+- [abridged-answer-fills-the-room](abridged-answer-fills-the-room.md): After one answer that was too long to keep, a tenant's keyed changes got 429s
 - [absent-shard-fills-heap](absent-shard-fills-heap.md): With both chassis controllers of a shard down, released numbers filled the input controllers' heaps
 - [absent-shard-holds-everyones-waits](absent-shard-holds-everyones-waits.md): While one chassis shard had no controller, every tenant's wait ran to its timeout
 - [absent-token-file-unbinds-guest](absent-token-file-unbinds-guest.md): A binding failed for good while the token's file was being replaced
@@ -75,6 +63,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [adopt-from-passes-over-third-cluster](adopt-from-passes-over-third-cluster.md): `adopt --all --from` exited with 0 though a switch held a third cluster's rules
 - [adopt-from-skips-deleted-switch](adopt-from-skips-deleted-switch.md): `tern adopt --all --from` skipped deleted switches, and a dry run did not count them
 - [adopting-one-gateway-takes-the-others-tenants](adopting-one-gateway-takes-the-others-tenants.md): After a restore, adopting one gateway took the other's tenants
+- [agent-deprecates-a-guests-own-ipv6](agent-deprecates-a-guests-own-ipv6.md): The agent deprecates a guest's only IPv6 address
 - [agent-restart-leaves-random-address](agent-restart-leaves-random-address.md): A restart of the agent ends a dhcpcd guest's IPv6
 - [agentless-gateway-keeps-dead-uplink](agentless-gateway-keeps-dead-uplink.md): A gateway whose uplink fails while its agent is down keeps its tenants
 - [alerts-stay-silent](alerts-stay-silent.md): Two alerts stay silent in the trouble that they are for
@@ -96,6 +85,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [blank-file-is-pruned](blank-file-is-pruned.md): `--prune` deleted what a blank file had described
 - [blank-tenants-opens-network](blank-tenants-opens-network.md): A blank `tenants:` opened a private external network to every tenant
 - [bulk-lane-outruns-admission](bulk-lane-outruns-admission.md): One tenant's large parts made another's changes take 13 s, with no 429
+- [bursts-of-checks-down-sound-members](bursts-of-checks-down-sound-members.md): Near its limit of checks, a hypervisor saves sound members as down
 - [busy-replica-reports-old-status](busy-replica-reports-old-status.md): A busy chassis controller went on saying that it served switches that it had handed back
 - [busy-takeover-darkens-guests](busy-takeover-darkens-guests.md): Guests lost packets for a moment when a busy switch was taken over from 0.3.0
 - [capital-ids-lose-rules](capital-ids-lose-rules.md): A rule that named its group in capitals never reached Tern
@@ -107,6 +97,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [chunked-retry-outlives-its-key](chunked-retry-outlives-its-key.md): A chunked or long retry could outlive its key, and was applied again
 - [chunked-uploads-share-one-room](chunked-uploads-share-one-room.md): One tenant's chunked uploads got everyone's chunked changes refused
 - [clock-behind-repeats-history](clock-behind-repeats-history.md): With the clock five minutes behind, a second recovery repeated the lost history's numbers
+- [cold-copies-hide-the-loss](cold-copies-hide-the-loss.md): Old copies of disks that run on before a witness is in reach can hide their loss for good
 - [command-succeeds-in-vain](command-succeeds-in-vain.md): `tern adopt NAME --from`, and an `apply` that went on, exited with 0 in vain
 - [commands-list-nothing-for-an-abridged-answer](commands-list-nothing-for-an-abridged-answer.md): `apply` and `drain` list no resources if the answer has none
 - [contested-association-believes-a-new-gateway](contested-association-believes-a-new-gateway.md): A revoked SCTP association went on after a migration and a later failover
@@ -117,6 +108,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [cut-fragments-count-twice](cut-fragments-count-twice.md): A fragment that was cut for an unfiltered port was counted whole and in pieces
 - [cut-off-gateway-serves-a-lost-prefix](cut-off-gateway-serves-a-lost-prefix.md): After a restore, a cut-off gateway went on serving an IPv6 prefix that another tenant had
 - [cut-off-gateway-serves-moved-addresses](cut-off-gateway-serves-moved-addresses.md): A gateway that was cut off from the controllers went on serving addresses that had moved
+- [cut-off-member-holds-its-waits](cut-off-member-holds-its-waits.md): An input controller that is cut off holds its waiting clients until their timeout
 - [cut-off-replica-counts-as-spare](cut-off-replica-counts-as-spare.md): The status counted on controllers whose links were cut
 - [cut-off-shard-gets-all-refused](cut-off-shard-gets-all-refused.md): A chassis shard that had lost only the logical layer got every tenant refused
 - [damaged-audit-file-shows-no-gap](damaged-audit-file-shows-no-gap.md): A damaged audit file ends the trail, and no gap is listed
@@ -129,6 +121,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [deaf-input-admits-everything](deaf-input-admits-everything.md): An input controller that heard no chassis controller admitted changes without limit
 - [deaf-input-silences-alerts](deaf-input-silences-alerts.md): One input controller that heard no chassis controller silenced the alerts on switches
 - [deaf-leader-keeps-dead-gateway](deaf-leader-keeps-dead-gateway.md): A dead gateway was never replaced while the leader heard no chassis controller
+- [death-in-a-replacement-stops-elections](death-in-a-replacement-stops-elections.md): The leader's death in the middle of a replacement stops all changes
 - [decomposed-name-is-not-found](decomposed-name-is-not-found.md): A name was written, and not found at the same URL
 - [delete-by-file-ignores-revision](delete-by-file-ignores-revision.md): `tern delete -f` deleted what had changed since its `revision`
 - [delete-ignores-revision](delete-ignores-revision.md): A delete ignored a stale `revision`
@@ -140,7 +133,9 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [diff-hides-replaced-tenant](diff-hides-replaced-tenant.md): `--diff` hid that a tenant would be deleted and made again
 - [diff-hides-rule-family](diff-hides-rule-family.md): `--diff` and `get` printed an IPv6 rule as the IPv4 one
 - [diff-refuses-large-export](diff-refuses-large-export.md): `apply --diff` refused a large export that `apply` then saved
+- [disabled-external-network-keeps-forwarding](disabled-external-network-keeps-forwarding.md): An external network or a floating IP's port kept forwarding with `admin_state_up=false`
 - [disabling-file-drops-sparing](disabling-file-drops-sparing.md): A file that disabled one running port could cut off others with no `--force`
+- [distant-probe-never-redials](distant-probe-never-redials.md): With TLS and distant zones, a short cut ended healing for good
 - [dns-answers-are-lost-or-wrong](dns-answers-are-lost-or-wrong.md): Three kinds of DNS answer are lost or wrong
 - [drain-ends-migration-early](drain-ends-migration-early.md): `drain` cut off a migrating guest, with no `--force`
 - [drain-leaves-only-a-cut-replica](drain-leaves-only-a-cut-replica.md): A drain leaves a shard to a replica that reaches no switch
@@ -162,9 +157,12 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [export-rerun-is-refused](export-rerun-is-refused.md): The advised rerun of a large export got 412
 - [export-with-emoji-crashes-apply](export-with-emoji-crashes-apply.md): `apply` crashed on Tern's own export
 - [external-network-deleted-beside-lost-rules](external-network-deleted-beside-lost-rules.md): After a restore, an external network's deletion read as installed while its gateway held lost rules
+- [failing-resolver-is-never-left](failing-resolver-is-never-left.md): A resolver that answers SERVFAIL is never left for a sound one
 - [failover-while-agent-is-down-stays-dark](failover-while-agent-is-down-stays-dark.md): A shared address that moved while the agent was away stayed dark
+- [feeder-takes-an-index-for-a-name](feeder-takes-an-index-for-a-name.md): A tap called `if9` gets the packets of the guest whose device has the index 9
 - [finished-migrations-reviews-only-the-first](finished-migrations-reviews-only-the-first.md): A hundred migrations that waited for a dead switch kept all others from ending for a minute
 - [first-changes-meet-no-budget](first-changes-meet-no-budget.md): A cluster that had just started admitted large changes without limit
+- [first-plug-switches-datapath](first-plug-switches-datapath.md): Nova moved a user-space bridge to the kernel's datapath
 - [flipped-bit-drops-saved-change](flipped-bit-drops-saved-change.md): One flipped bit in the log's last record passed for an interrupted write
 - [flipped-bit-in-snapshot-list](flipped-bit-in-snapshot-list.md): One bit in the leader's list of its snapshot stops all members
 - [floating-connection-dies-after-failover-and-migration](floating-connection-dies-after-failover-and-migration.md): A connection through a floating IP died at a migration that followed a failover
@@ -201,6 +199,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [gateway-without-agent-takes-tenants-back](gateway-without-agent-takes-tenants-back.md): Tenants were moved back to a gateway that had no agent
 - [generated-patch-changes-other-fields](generated-patch-changes-other-fields.md): A generated client's patch changed fields that its caller had not named
 - [get-all-by-label-omits-tenant](get-all-by-label-omits-tenant.md): `get all -l` left out a tenant that had the label
+- [giant-tables-stay-unchecked](giant-tables-stay-unchecked.md): After a takeover, an edit to one of many giant tables was repaired late
 - [given-up-newcomer-stops-power-on](given-up-newcomer-stops-power-on.md): A newcomer that never joined stopped the cluster at a later loss of power
 - [gone-heir-holds-up-changes](gone-heir-holds-up-changes.md): A gone switch held up older changes for good, if it had been registered again
 - [group-is-read-without-barrier](group-is-read-without-barrier.md): A member with no majority told how a group stands from its old state
@@ -249,17 +248,20 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [late-sharer-gets-owners-packets](late-sharer-gets-owners-packets.md): A port that joined a shared address got all of the owner's packets
 - [leader-cannot-be-replaced](leader-cannot-be-replaced.md): The manual's replacement of an input controller failed if that one led
 - [leader-with-hung-disk-goes-on-leading](leader-with-hung-disk-goes-on-leading.md): A leader whose disk hangs goes on leading a quiet cluster
+- [leaver-blocks-elections](leaver-blocks-elections.md): One crash in the removal of a member can end elections for good
 - [level-waits-for-replacement](level-waits-for-replacement.md): After an input controller was replaced in mid-upgrade, the feature level never rose
 - [limit-removed-by-tc-stays-off](limit-removed-by-tc-stays-off.md): A limit that is removed with tc stays off
 - [limited-port-stalls-its-hypervisor](limited-port-stalls-its-hypervisor.md): In user space, one port's limit drops other tenants' packets
 - [limited-port-stops-others-names](limited-port-stops-others-names.md): One port's limit stops other tenants' DNS
 - [living-switch-is-called-deleted](living-switch-is-called-deleted.md): After its datapath id was corrected, the status called a living switch deleted
+- [loading-leader-hands-over](loading-leader-hands-over.md): A leader that is loading a large snapshot can hand over needlessly
 - [local-switch-taken-for-the-kernels](local-switch-taken-for-the-kernels.md): On a local cluster's switches, a peer reached all of a guest's SCTP ports
 - [local-upgrade-empties-switches](local-upgrade-empties-switches.md): `tern upgrade` emptied every switch of a local cluster
 - [logical-heir-dials-replaced-inputs](logical-heir-dials-replaced-inputs.md): After the input controllers were replaced, no logical shard can move or heal
 - [logical-histories-keep-more-than-they-count](logical-histories-keep-more-than-they-count.md): A tenant could run both logical replicas out of memory
 - [long-answers-end-an-input-controller](long-answers-end-an-input-controller.md): One dry run could run an input controller out of memory
 - [long-lease-leaves-busybox-without-address](long-lease-leaves-busybox-without-address.md): A long lease leaves BusyBox's client with no address
+- [long-names-kill-inputs](long-names-kill-inputs.md): One change to a tenant with very long names ends the input controllers
 - [long-pause-applies-change-again](long-pause-applies-change-again.md): A member that was paused for 11 minutes applied a retried change again
 - [long-revocation-waits-for-room](long-revocation-waits-for-room.md): A tenant that has filled twice its room for kept answers cannot take a rule from a large group
 - [long-switch-name-fits-no-certificate](long-switch-name-fits-no-certificate.md): `tern certs` refused a long name of a switch with a library's words
@@ -275,6 +277,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [many-headers-fill-heap](many-headers-fill-heap.md): 1,500 connections with no token ran an input controller out of memory
 - [many-refusals-delay-each-retry](many-refusals-delay-each-retry.md): Beside 200 refused ports, a floating IP was not tried again for 50 s
 - [many-uplinks-fail-over-only-in-part](many-uplinks-fail-over-only-in-part.md): Of a gateway's many external networks, only the first failed over
+- [member-awaits-a-lost-entry](member-awaits-a-lost-entry.md): After a shorter history began, a member can keep taking itself for behind
 - [member-hears-its-own-request](member-hears-its-own-request.md): A member got its own requests back from its balancer
 - [member-labels-stall-all-tenants](member-labels-stall-all-tenants.md): A burst of labels held all input controllers for 20 s
 - [member-misses-growth-to-four](member-misses-growth-to-four.md): A member that failed just as the cluster grew to four did not know the new one
@@ -288,6 +291,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [migrating-port-sends-without-any-group](migrating-port-sends-without-any-group.md): A migrating port with no group got data out
 - [migration-darkens-owner-with-a-rival](migration-darkens-owner-with-a-rival.md): After a partition, a migration darkened the holder of a shared address
 - [migration-to-gateway-loses-floating-traffic](migration-to-gateway-loses-floating-traffic.md): A migration to the gateway lost other guests' traffic to the floating IP
+- [missed-change-has-every-table-read](missed-change-has-every-table-read.md): After all chassis controllers restarted beside a large tenant, other tenants' changes passed 10 s
 - [missed-prefix-stays-preferred](missed-prefix-stays-preferred.md): A prefix that changes while the agent is away stays preferred
 - [moved-gateway-strands-dhclient](moved-gateway-strands-dhclient.md): A new gateway cuts dhclient guests off for good
 - [moved-onto-old-address](moved-onto-old-address.md): Logical controllers never dialed a moved input controller whose old address another had used
@@ -310,7 +314,9 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [newer-disks-are-doubted](newer-disks-are-doubted.md): Putting the newer disks back stopped the cluster again, which the manual did not say
 - [next-hop-frozen-after-ovs-restart](next-hop-frozen-after-ovs-restart.md): After `ovs-ctl restart`, a gateway never followed its next hop's MAC
 - [next-instance-gets-former-metadata](next-instance-gets-former-metadata.md): A port's next instance gets the former one's metadata
+- [next-instance-inherits-flows](next-instance-inherits-flows.md): A port that was given to another instance kept the former one's open flows
 - [no-failover-while-other-gateway-is-on-probation](no-failover-while-other-gateway-is-on-probation.md): A failover took ten seconds in a rolling restart of the gateways
+- [no-gateway-turns-dhcp-off](no-gateway-turns-dhcp-off.md): On a Neutron subnet with no gateway, Nova told guests not to use DHCP
 - [node-list-is-stale](node-list-is-stale.md): The list of nodes misses acknowledged changes
 - [node-lost-in-upgrade-stops-healing](node-lost-in-upgrade-stops-healing.md): One dead node holds up an upgrade, the healing and its own removal
 - [null-guard-is-no-guard](null-guard-is-no-guard.md): A guard that was null or blank counted as no guard
@@ -318,6 +324,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [null-names-a-tenant](null-names-a-tenant.md): `tenant: null` at the top of a file named a tenant called "null"
 - [old-backup-holds-every-outside-address](old-backup-holds-every-outside-address.md): After the restore of a busy 0.4.0 backup, no outside address can be given back before the adoption
 - [old-change-waits-for-strangers-switch](old-change-waits-for-strangers-switch.md): A wait for an old change was thought to hang on a dead switch that never carried its tenant
+- [old-copies-ignore-later-members](old-copies-ignore-later-members.md): Old copies from before a change of members ignore the receipts of the later members
 - [old-copy-of-a-change-is-proposed](old-copy-of-a-change-is-proposed.md): A member that woke from a long pause proposed changes that had been retried elsewhere long before
 - [old-disks-say-installed](old-disks-say-installed.md): With old copies of the disks, a disabled port was called installed and still got traffic
 - [old-export-with-reserved-mac-is-refused](old-export-with-reserved-mac-is-refused.md): An export of 0.4.0 was refused if a port had a newly reserved MAC
@@ -327,6 +334,8 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-founder-takes-lower-layers-away](old-founder-takes-lower-layers-away.md): After an old image of the first member had led alone, nothing was installed any more
 - [old-installed-changes-lose-their-record](old-installed-changes-lose-their-record.md): Past 1,024 changes that were held up, a tenant's installed changes lost their record
 - [old-restore-makes-dead-switch-hold-all](old-restore-makes-dead-switch-hold-all.md): Long after a restore, one dead switch can hold up every tenant's revocations
+- [old-sole-member-cannot-be-recovered](old-sole-member-cannot-be-recovered.md): A sole member's disk from before the others were removed elects nobody
+- [old-switch-loses-balanced-fragments](old-switch-loses-balanced-fragments.md): In an upgrade, a client whose switch still had the old rules lost a balancer's answers that came in fragments
 - [old-table-hides-tenant-that-left](old-table-hides-tenant-that-left.md): A tenant's leaving counted as installed while its switch was known to have an old table back
 - [old-tier-hides-overload](old-tier-hides-overload.md): In the middle of an upgrade, nothing was refused under overload
 - [older-backup-carries-adoption](older-backup-carries-adoption.md): A backup of 0.4.0 or earlier carried its adoptions into the restored cluster
@@ -340,6 +349,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [open-connection-outlives-retired-authority](open-connection-outlives-retired-authority.md): An open connection under a retired authority kept the switch
 - [orphan-goes-to-stalled-node](orphan-goes-to-stalled-node.md): A shard with no replica goes to a stalled node
 - [outside-address-changes-unseen](outside-address-changes-unseen.md): Public addresses and gateways changed with no revision, event, diff or audit entry
+- [outside-flood-shares-one-allowance](outside-flood-shares-one-allowance.md): A flood from outside costs every tenant of that gateway new flows
 - [outside-fragments-use-a-ports-allowance](outside-fragments-use-a-ports-allowance.md): Fragments from outside used up a port's allowance with the agent
 - [outside-heirs-fragmented-replies-never-arrive](outside-heirs-fragmented-replies-never-arrive.md): Fragmented replies never arrived after a server's address passed from a port to the outside
 - [outside-ignores-static-ipv6-route](outside-ignores-static-ipv6-route.md): The outside did not reach a public IPv6 range behind an appliance
@@ -353,6 +363,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [owner-sheds-quarantine](owner-sheds-quarantine.md): A project lifted a quarantine by changing `device_owner`
 - [packet-too-big-outlives-a-revocation](packet-too-big-outlives-a-revocation.md): A revoked IPv6 client can still send its server Packet Too Big
 - [pair-reads-back-unwritable](pair-reads-back-unwritable.md): An address pair read back as a value that was refused
+- [parallel-edits-lose-a-node](parallel-edits-lose-a-node.md): Two `tern node` commands at once could lose an edit of the cluster file
 - [parts-clash-past-one-change](parts-clash-past-one-change.md): `apply --in-parts` could still give away an outside address or `ofport` that a later part names
 - [parts-give-away-named-prefix](parts-give-away-named-prefix.md): In parts, `cidr6: auto` took prefixes that a later part named
 - [parts-give-away-outside-address](parts-give-away-outside-address.md): `apply --in-parts` gave one tenant an outside address that a later part named
@@ -361,6 +372,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [patience-not-kept-by-long-commands](patience-not-kept-by-long-commands.md): `backup` and `members set` outlasted `--patience`
 - [pause-returns-before-it-holds](pause-returns-before-it-holds.md): `tern chaos pause` returned before the node stood still
 - [paused-leaders-old-map-wins](paused-leaders-old-map-wins.md): A node goes back to a paused leader's map
+- [paused-node-misses-new-sole-input](paused-node-misses-new-sole-input.md): A lower controller that misses the replacement of a sole input controller needs a restart
 - [paused-server-blocks-other-projects](paused-server-blocks-other-projects.md): A Neutron server that hung within a request held up other projects' requests
 - [paused-switch-stalls-others](paused-switch-stalls-others.md): One paused switch got every other tenant refused for 7 s
 - [pipelined-change-outlives-its-key](pipelined-change-outlives-its-key.md): A change that was pipelined behind long polls was applied again after its key had expired
@@ -368,7 +380,9 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [port-stays-up-while-no-chassis-is-heard](port-stays-up-while-no-chassis-is-heard.md): While no chassis controller of its shard was heard, a dead guest's port read as up
 - [port-takes-a-shared-address-mac](port-takes-a-shared-address-mac.md): A port could have a MAC that the rules keep for shared addresses
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): On the kernel datapath, a GRE or ESP flow through a router's address stays dead after its guest gets another address
+- [power-loss-empties-new-keys](power-loss-empties-new-keys.md): A loss of power empties the keys that `tern init` and `tern certs` have just written
 - [power-loss-in-a-replacement-stops-the-cluster](power-loss-in-a-replacement-stops-the-cluster.md): A loss of power in the middle of a replacement stopped the cluster, though all four machines returned
+- [prefix-is-dark-after-a-restore](prefix-is-dark-after-a-restore.md): After a restore, a prefix that passes to another gateway can be dark for half a minute
 - [proxys-answer-called-not-applied](proxys-answer-called-not-applied.md): A command said that nothing was applied, or that all was, on a proxy's word
 - [prune-cannot-repeat-its-key](prune-cannot-repeat-its-key.md): The advised repeat of `--prune` exited with 1, though its change was saved
 - [prune-key-reports-unsent-deletes](prune-key-reports-unsent-deletes.md): `apply --prune` under a used key printed deletes that it never sent
@@ -377,6 +391,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [prune-skips-emptied-tenant](prune-skips-emptied-tenant.md): `--prune` chose the wrong tenants and files
 - [quarantine-is-overwritten](quarantine-is-overwritten.md): The driver enabled a port that had just been put in quarantine
 - [quiet-cluster-keeps-its-answers](quiet-cluster-keeps-its-answers.md): In a quiet cluster a full room for kept answers stayed full for hours
+- [racing-ports-overfill-a-virtual-ip](racing-ports-overfill-a-virtual-ip.md): Two Neutron requests at once could put a 17th port on a virtual IP
 - [racing-requests-pass-the-refusal](racing-requests-pass-the-refusal.md): Two requests together made what Tern cannot hold
 - [reachable-drain-waits-for-dead-switch](reachable-drain-waits-for-dead-switch.md): `drain --wait-reachable` waited for dead switches
 - [reached-on-a-cut-off-replicas-word](reached-on-a-cut-off-replicas-word.md): An input controller that hears only a cut-off chassis replica says reached too early
@@ -397,13 +412,16 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [refused-external-network-is-active](refused-external-network-is-active.md): An external network that Tern refused stayed `ACTIVE`
 - [refused-group-blocks-revocation](refused-group-blocks-revocation.md): One project's oversized group kept another's revocation from Tern
 - [refused-packets-spend-the-allowance](refused-packets-spend-the-allowance.md): On the user-space datapath, SCTP that a port refuses can stop its allowed associations
+- [region-saves-nothing-after-power-loss](region-saves-nothing-after-power-loss.md): After a region lost power, almost nothing was saved for 28 s
 - [rejoined-port-never-stands-by](rejoined-port-never-stands-by.md): A former owner got a shared address's packets beside the new one, for good
 - [relay-ends-while-sender-lags](relay-ends-while-sender-lags.md): A sender that lagged for over a minute after a migration lost all its packets
 - [relay-spoils-http-answers](relay-spoils-http-answers.md): The metadata relay and health checks break small rules of HTTP
 - [removed-certificate-drives-switch](removed-certificate-drives-switch.md): A removed input controller's certificate could read and write any switch
+- [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that missed a removal listens to the removed member
 - [removed-member-keeps-its-say](removed-member-keeps-its-say.md): A removed input controller kept its say in the log until the others restarted
 - [removed-members-flow-resumes](removed-members-flow-resumes.md): A removed member's flow resumed through another balancer
 - [removed-newcomer-stops-power-on](removed-newcomer-stops-power-on.md): A member kept the name of a newcomer that was removed again, and the next loss of power stopped the cluster
+- [removed-node-drives-switches](removed-node-drives-switches.md): Switches take a removed chassis controller's certificate
 - [removed-node-is-still-heard](removed-node-is-still-heard.md): Controllers take a removed node's certificate
 - [removed-nodes-take-the-cluster-back](removed-nodes-take-the-cluster-back.md): Removed nodes took the cluster back
 - [renewed-switch-still-called-expired](renewed-switch-still-called-expired.md): A switch whose certificate was renewed in time was called expired
@@ -411,11 +429,16 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [repeat-says-not-applied](repeat-says-not-applied.md): The repeat after exit 4 said that a saved change was not applied
 - [repeat-skips-former-datapath-with-no-port](repeat-skips-former-datapath-with-no-port.md): A repeated change of `datapath_id` said installed before a former machine with no port had been emptied
 - [repeated-merge-key-drops-rule](repeated-merge-key-drops-rule.md): A forgotten `-` between two `<<` lines saved one mixed rule
+- [repeated-prune-says-installed](repeated-prune-says-installed.md): A repeated `apply --prune --wait` succeeded while its deletions still waited
 - [repeated-revocation-needs-room](repeated-revocation-needs-room.md): With no room for answers, a repeated revocation gets a 429
+- [repeated-sign-names-the-wrong-step](repeated-sign-names-the-wrong-step.md): A repeated `--replace-authority sign` told the operator to run `add`
 - [repeated-switch-write-says-installed](repeated-switch-write-says-installed.md): A repeated write of a switch says installed, while other switches still lack the first one
+- [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
 - [replaced-uplink-is-not-announced](replaced-uplink-is-not-announced.md): Floating IPs stayed dark after the uplink had moved to another NIC
 - [replacing-two-members-hangs](replacing-two-members-hangs.md): Replacing two of three members at once hung for two minutes
+- [replayed-answer-skips-the-witness](replayed-answer-skips-the-witness.md): An answer that is looked up by its idempotency key awaits no witness
 - [replies-through-appliance-dropped](replies-through-appliance-dropped.md): Replies through a one-port appliance were dropped
+- [reported-ipv6-name-does-not-resolve](reported-ipv6-name-does-not-resolve.md): The name that Neutron makes from a port's IPv6 address did not resolve
 - [reported-name-does-not-resolve](reported-name-does-not-resolve.md): The name in a port's `dns_assignment` did not resolve
 - [rerun-says-installed-unheard](rerun-says-installed-unheard.md): A repeated write said installed while its switch was not heard of, or had been registered again
 - [rerun-says-installed](rerun-says-installed.md): After exit 5, the same command said "installed", though the switch still had the pruned port
@@ -444,8 +467,10 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [retry-takes-installed-back](retry-takes-installed-back.md): A retry said `installed: false` after `true`
 - [returning-controller-says-not-installed](returning-controller-says-not-installed.md): An input controller that had been out of touch ended waits with `installed: false`
 - [returning-device-is-up-but-dark](returning-device-is-up-but-dark.md): A device that returned from another namespace read as up, and carried nothing
+- [returning-replica-hides-lag](returning-replica-hides-lag.md): Just after a cut zone returned, the status called a switch almost current that lacked 560 groups
 - [reused-floating-ip-reaches-former-tenant](reused-floating-ip-reaches-former-tenant.md): Connections to a floating IP reached the tenant that had it before
 - [reused-ipv6-address-inherits-flows](reused-ipv6-address-inherits-flows.md): A port that got a public IPv6 address inherited its flows with the outside
+- [reused-port-waits-at-a-balancer](reused-port-waits-at-a-balancer.md): A client outside that called a member directly and then through its balancer, from one port, could wait a minute
 - [revocation-installed-beside-lost-rules](revocation-installed-beside-lost-rules.md): After a restore, a port's deletion was called installed while a switch still held its rules
 - [revocation-skips-left-switch](revocation-skips-left-switch.md): A revocation was `installed` while a switch that its tenant had left still held the rule
 - [revocation-waits-out-retry-after](revocation-waits-out-retry-after.md): A revocation in Neutron could wait out an earlier change's `Retry-After`
@@ -474,11 +499,13 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [sender-two-migrations-behind-loses-packets](sender-two-migrations-behind-loses-packets.md): A sender that lags past the end of a second migration loses packets
 - [server-reaches-its-clients-heir](server-reaches-its-clients-heir.md): A server with no egress rule reached whoever got its client's address
 - [servers-not-told-of-mtu](servers-not-told-of-mtu.md): Servers were not told that their answers were too large
+- [services-hang-at-their-start-unreported](services-hang-at-their-start-unreported.md): Services that hang at their start are not reported
 - [settling-misses-a-switch-that-changed-shards](settling-misses-a-switch-that-changed-shards.md): Keys could be freed while a switch of an absent shard still had their rules
 - [shared-address-dark-after-migrating-back](shared-address-dark-after-migrating-back.md): A shared address went dark after its owner migrated away and back
 - [shared-address-misses-migrated-holder](shared-address-misses-migrated-holder.md): A shared address did not follow its first announcements if the agent missed them
 - [shared-fragments-come-in-part](shared-fragments-come-in-part.md): Fragments for a shared address on the gateway can come only in part
 - [shared-name-misses-near-hosts](shared-name-misses-near-hosts.md): A name of over 256 ports gave another network's addresses in place of the asker's own
+- [shared-register-bits-are-unproved](shared-register-bits-are-unproved.md): Nothing showed that the writers of shared register bits are harmless
 - [sharers-own-packet-spoils-its-connection](sharers-own-packet-spoils-its-connection.md): A port that listed a shared address could lose its own connection to it
 - [short-audit-fails-its-own-check](short-audit-fails-its-own-check.md): A short audit failed when no wait had run out
 - [short-patience-backup-asks-one-member](short-patience-backup-asks-one-member.md): `tern backup --patience 15s` never left a hung member
@@ -490,6 +517,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [slow-link-never-catches-up](slow-link-never-catches-up.md): A member on a slow link never caught up
 - [slow-sender-is-taken-for-starved](slow-sender-is-taken-for-starved.md): A chassis controller on a very narrow line can be left out of admission
 - [slow-switches-keep-sound-one-empty](slow-switches-keep-sound-one-empty.md): Four slow switches kept a sound one empty for 14 s
+- [slow-switches-unseen-in-mid-upgrade](slow-switches-unseen-in-mid-upgrade.md): In the middle of an upgrade, admission did not see that the switches were slow
 - [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes outran one switch, with no 429
 - [small-export-half-applied](small-export-half-applied.md): A refused export of seven resources was saved in part
 - [snapshot-hides-the-loss](snapshot-hides-the-loss.md): A snapshot past a lost entry hides its receipt
@@ -519,6 +547,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [status-says-refused-changes-are-saved](status-says-refused-changes-are-saved.md): Beside a dead logical shard, the status said that changes were saved, while nearly all got a 429
 - [status-wrong-after-replacing-input](status-wrong-after-replacing-input.md): After an input controller was replaced, the status advised starting the removed one
 - [stopped-cluster-is-reported-as-a-crash](stopped-cluster-is-reported-as-a-crash.md): `upgrade` and `resize` report a stopped local cluster as a crash
+- [stranded-claim-is-not-followed](stranded-claim-is-not-followed.md): A shared address forgets its owner if no agent can repeat the claim
 - [strangers-get-revocation-refused](strangers-get-revocation-refused.md): Four tenants within their limits kept another from revoking for ten minutes
 - [stray-external-ip-is-refused-only-when-repeated](stray-external-ip-is-refused-only-when-repeated.md): An outside address that a put named was dropped or replaced, and the repeat got a 400
 - [stray-in-version-table-blocks-changes](stray-in-version-table-blocks-changes.md): A rule in the version's table that no dump can spell kept its switch from getting changes
@@ -543,6 +572,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [tenants-return-to-gateway-without-uplink](tenants-return-to-gateway-without-uplink.md): Tenants were moved back to a gateway that had no uplink
 - [thousands-dot-shrinks-limit](thousands-dot-shrinks-limit.md): `egress_kbps: 500.000` was saved as 500
 - [three-clocks-expire-keys](three-clocks-expire-keys.md): Three leaders whose clocks differed made idempotency keys expire early
+- [tiny-fragments-exhaust-the-agent](tiny-fragments-exhaust-the-agent.md): One guest's tiny fragments run its hypervisor's agent out of memory
 - [token-key-is-reusable](token-key-is-reusable.md): The idempotency key of a call for a token was accepted again for another request
 - [torn-append-revokes-every-token](torn-append-revokes-every-token.md): A loss of power in the middle of an append revokes every token
 - [trace-calls-a-balancer-not-up](trace-calls-a-balancer-not-up.md): A trace from outside said that a working balancer was not up
@@ -577,6 +607,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [uplink-announced-before-its-link](uplink-announced-before-its-link.md): Outside addresses are announced on a new uplink before it has a link
 - [uplink-in-a-namespace-counts-as-dead](uplink-in-a-namespace-counts-as-dead.md): A working uplink in another namespace counted as having no link
 - [variables-outrank-dir](variables-outrank-dir.md): A delete with `--dir` hit the cluster that the environment named
+- [virtual-ip-at-the-gateway-is-dark](virtual-ip-at-the-gateway-is-dark.md): Neutron took a virtual IP at the gateway's address, which got no packets
 - [vlan-tags-reach-the-uplink](vlan-tags-reach-the-uplink.md): A guest's tagged frames reached other guests and any VLAN of the uplink
 - [wait-to-be-parsed-is-not-counted](wait-to-be-parsed-is-not-counted.md): A long change's wait to be parsed did not count toward its deadline
 - [waiting-prefix-reads-as-exhausted](waiting-prefix-reads-as-exhausted.md): `cidr6: auto` said `exhausted` while a prefix was only waiting
