@@ -6,9 +6,11 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 ## Open
 
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
+- [audit-gap-misses-a-wrong-clocks-change](audit-gap-misses-a-wrong-clocks-change.md): A change that the audit trail lacks can lie outside its gaps, if a leader's clock was wrong
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
 - [cold-cluster-passes-the-bound](cold-cluster-passes-the-bound.md): A fresh cluster that is offered 20,000 changes a second can refuse some for over 10 s
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
+- [copy-that-grows-hides-the-loss](copy-that-grows-hides-the-loss.md): An old copy whose members are changed before a witness is in reach can hide its loss
 - [cut-zone-gets-many-refused](cut-zone-gets-many-refused.md): In a region, a zone that is cut off costs 7 s and many 429s
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [emptied-cache-loses-a-ping-in-a-flood](emptied-cache-loses-a-ping-in-a-flood.md): On the kernel datapath, a flood can cost another tenant a packet if the cache is emptied by hand
@@ -203,6 +205,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [given-up-newcomer-stops-power-on](given-up-newcomer-stops-power-on.md): A newcomer that never joined stopped the cluster at a later loss of power
 - [gone-heir-holds-up-changes](gone-heir-holds-up-changes.md): A gone switch held up older changes for good, if it had been registered again
 - [group-is-read-without-barrier](group-is-read-without-barrier.md): A member with no majority told how a group stands from its old state
+- [growth-leaves-no-receipt](growth-leaves-no-receipt.md): A change of members leaves no receipt
 - [guarded-comparison-deletes](guarded-comparison-deletes.md): A comparison that said it deleted nothing deleted a router and a group
 - [hairpin-from-service-port-goes-dark](hairpin-from-service-port-goes-dark.md): A member that called its UDP balancer from the service's port went dark
 - [half-cut-shard-gets-all-refused](half-cut-shard-gets-all-refused.md): A chassis shard whose only logical controller is cut off gets every tenant refused
@@ -518,6 +521,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [slow-sender-is-taken-for-starved](slow-sender-is-taken-for-starved.md): A chassis controller on a very narrow line can be left out of admission
 - [slow-switches-keep-sound-one-empty](slow-switches-keep-sound-one-empty.md): Four slow switches kept a sound one empty for 14 s
 - [slow-switches-unseen-in-mid-upgrade](slow-switches-unseen-in-mid-upgrade.md): In the middle of an upgrade, admission did not see that the switches were slow
+- [slow-vote-fails-waiting-changes](slow-vote-fails-waiting-changes.md): A vote that is slow to be saved makes another member give up its changes
 - [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes outran one switch, with no 429
 - [small-export-half-applied](small-export-half-applied.md): A refused export of seven resources was saved in part
 - [snapshot-hides-the-loss](snapshot-hides-the-loss.md): A snapshot past a lost entry hides its receipt
