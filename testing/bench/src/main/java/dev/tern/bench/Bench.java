@@ -95,7 +95,9 @@ public record Bench(
       check.absences =
           List.of(
               new Absence(
-                  Set.copyOf(lost.nodes()), new Period(lost.timeUs(), events.get(1).timeUs())));
+                  Set.copyOf(lost.nodes()),
+                  new Period(lost.timeUs(), events.get(1).timeUs()),
+                  false));
     }
     if (disturbance.scenario() == Scenario.BACKLOG) {
       check.outages = List.of(new Period(events.getFirst().timeUs(), events.get(1).timeUs()));
