@@ -7,7 +7,7 @@ Status: open
 **How it showed.** `./tern bench --rate 20000 --duration 60s` took 12 and 18 s from a first sending, in two runs of 0.6.0.
 On four cores, `--scale 0.05 --rate 1500` had 789 late changes. Each had been refused, and all were installed within 10 s of the sending that was accepted. That is what [the guarantee](../../docs/guarantees.md#time) asks above the capacity.
 
-**Cause.** Until their code is compiled, the controllers have a fraction of their capacity. In that small run they read requests late for the first 8 s, and refused nearly all unparsed.
+**Cause.** Until their code is compiled, the controllers have a fraction of their capacity. In that small run they read requests late for the first 8 s, and refused nearly all unparsed. So they did at 500 a second, which they bear once they are warm.
 A backlog that was left after that also fell on the heaviest payers alone, since lighter ones always went first.
 
 **Fix.** Only the second cause is mended. Changes that have been refused for 2 to 10 s get up to half of the room, the oldest first. At full size, on a busy host, 79 changes were then late in one run, against 6,045 and 10,040 with 0.6.0.

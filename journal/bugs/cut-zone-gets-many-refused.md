@@ -6,8 +6,8 @@ Status: open
 
 **How it showed.** A cut zone took 7.3 s, with 29,452 answers of 429, where earlier code took 2.8 s. A member that was cut off took requests for 9 s.
 
-**Cause.** Not known.
+**Cause.** Not known. The new leader had started 41 s before, and saved hardly more than was offered, so it may have been [cold](cold-cluster-passes-the-bound.md).
 
-**Fix.** Not tried. Bisect from `d7bb6038`.
+**Tried.** `tern bench --scenario zone --fault cut --scale 0.05 --hold 12s` ran on four cores, at 200 changes a second, and at 500 with `--wait-reachable`. After the warm-up neither drew a 429, and the slowest change took 0.6 and 2.0 s. So there was nothing to bisect.
 
 **Test.** None. It has shown only on 87 machines.
