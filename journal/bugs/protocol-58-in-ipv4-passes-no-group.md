@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Both trackers choose their code by the protocol's number alone, and call these invalid ICMPv6. In Open vSwitch that is `l4_protos` in `lib/conntrack.c`.
 
-**Fix.** Between guests, whole packets now go to the agent, which remembers their flows as it does for SCTP. A gateway needs its tracker to translate, and fragments need it to be joined, so those are still lost.
+**Fix.** Between guests, whole packets now go to the agent, which remembers their flows as it does for SCTP. A router's address needs the tracker to translate, and fragments need it to be joined. A floating IP could do without, which was not built.
 
 **Test.** `OddPacketTest.ipv4WithTheNumberOfIcmpv6PassesJustIfBothGroupsAllowIt` fails without the fix. `GatewayTest.ipv4WithTheNumberOfIcmpv6LeavesByAFloatingIp` is expected to fail.

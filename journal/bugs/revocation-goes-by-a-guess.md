@@ -30,8 +30,12 @@ So revoking either direction stops it, [even the one that it never needed](conne
 The first form of that fix had two faults at appliances. A forwarded segment with no claim got its connection contested, which then refused the opener; the same seed found that. And a contested appliance vouched for what it passed on.
 `tcpThatIsPickedUpThroughAnApplianceNeedsItsServersRuleAndGoesOn` guards against both. Its conversation 146160 then showed that a contested connection's ICMP errors were judged in one part only. They now need both.
 
-Conversations 3083 and 5077 of that seed were replayed too, and are what is left. The egress rule went first. Then a new gateway heard the server, and the client migrated, so its packets left as replies under its ingress rule.
-To refuse every segment that nobody knows would end this for TCP, but also every connection between two guests of one hypervisor whose switch restarts. The model's `KnownFaults` ends such a conversation.
+Conversations 3083 and 5077 of that seed were replayed too. The egress rule went first. Then a new gateway heard the server, and the client migrated, so its packets left as replies under its ingress rule.
+A gateway now refuses those, [at a cost](server-waits-after-failover-and-migration.md): `OpenersTest.aRevokedClientSendsNoRepliesThroughAGatewayThatHeardItsServerFirst` fails without that.
+The server's next segment still opens the connection in reverse, if the client's ingress rules allow it.
+
+Two ways to cut the rest were weighed, and not built. To refuse every segment that nobody knows would also end each connection between two guests of one hypervisor whose switch restarts.
+To contest every datagram that nobody knows would make each new flow need the rules of its reverse, with no fault at all.
 
 **Remedy.** Revoke the reverse too, or disable the port.
 

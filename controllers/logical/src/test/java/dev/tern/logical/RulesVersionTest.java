@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("621c89b2399bad68", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("251c504e71e2aab2"),
+    CONNECTIONS("7ef69120ab7df808"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

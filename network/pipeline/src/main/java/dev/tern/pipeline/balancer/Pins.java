@@ -104,7 +104,8 @@ final class Pins {
             Packets.TCP_SYN.and(ENTERING).with(flagOf(IN_MARK), 1),
             Tracking.note(Action.set(IN_MARK, 0))),
         // Its SYN has had an answer.
-        Table.FORGET.rule(1, Packets.TCP_SYN_ACK.and(INBOUND.is(1)).and(pinned)));
+        Table.FORGET.rule(1, Packets.TCP_SYN_ACK.and(INBOUND.is(1)).and(pinned)),
+        Table.FORGET.rule(2, Packets.TCP_SYN_ACK.and(TRANSLATING.is(1)).with(flagOf(IN_MARK), 1)));
   }
 
   private static List<Rule> atAPort() {

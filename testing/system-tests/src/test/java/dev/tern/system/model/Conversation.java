@@ -293,7 +293,8 @@ final class Conversation {
       if (made.isPresent()) {
         List<Way> ways =
             made.get().equals(plain) ? plainWays : Way.of(world, sender, made.get(), asker, first);
-        Optional<String> fault = KnownFaults.met(ways, reply, dialogue, memory);
+        Optional<String> fault =
+            KnownFaults.met(ways, reply, dialogue, memory, verdicts.pickedUp());
         fault.ifPresent(name -> world.note("ended before " + name));
         over = fault.isPresent();
         return over ? Optional.empty() : Optional.of(turn(sender, made.get(), ways, reply, move));

@@ -16,25 +16,48 @@ final class KnownFaults {
   private static final boolean DRAWN = Boolean.getBoolean("tern.known.faults");
 
   /** A packet that is about to be sent. */
-  record Case(Way way, boolean reply, Dialogue dialogue, Memory memory) {}
+  record Case(Way way, boolean reply, Dialogue dialogue, Memory memory, boolean pickedUp) {}
 
   private static final Map<String, Predicate<Case>> FAULTS =
       Map.of(
           "openers-fragments-teach-no-gateway",
           KnownFaults::fragmentsCorrectAGateway,
+          "server-waits-after-failover-and-migration",
+          KnownFaults::onlyALateGatewayKnows,
+          "connection-stalls-when-both-ends-forget",
+          packet ->
+              packet.pickedUp
+                  && packet.reply
+                  && packet.way.fromATarget
+                  && !packet.way.balanced()
+                  && !packet.memory.serverIsSure()
+                  && Groups.allow(packet.way, true, packet.dialogue.service(false)),
           "filtering-stalls-tcp-that-had-fragments",
           packet -> Rack.KERNEL && packet.memory.filtersAstray());
 
   private KnownFaults() {}
 
-  static Optional<String> met(List<Way> ways, boolean reply, Dialogue dialogue, Memory memory) {
+  static Optional<String> met(
+      List<Way> ways, boolean reply, Dialogue dialogue, Memory memory, boolean pickedUp) {
     return FAULTS.keySet().stream()
         .filter(_ -> !DRAWN)
         .filter(
             name ->
                 ways.stream()
-                    .anyMatch(way -> FAULTS.get(name).test(new Case(way, reply, dialogue, memory))))
+                    .anyMatch(
+                        way ->
+                            FAULTS
+                                .get(name)
+                                .test(new Case(way, reply, dialogue, memory, pickedUp))))
         .findAny();
+  }
+
+  private static boolean onlyALateGatewayKnows(Case packet) {
+    return packet.reply
+        && packet.memory.restsOnALatecomer()
+        && (packet.way.balanced()
+            || packet.way.fromATarget
+            || !Groups.letOut(packet.way, false, packet.dialogue.service(true)));
   }
 
   private static boolean fragmentsCorrectAGateway(Case packet) {

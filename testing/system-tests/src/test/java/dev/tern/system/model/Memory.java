@@ -202,16 +202,14 @@ final class Memory {
 
   /**
    * Whether one of each pair can vouch for a reply, and each router's address knows whose it is.
-   *
-   * @param mayOpen whether the server could also send it as a first packet
    */
-  boolean vouchedFor(boolean mayOpen) {
-    return every(
-        i ->
-            holds(i)
-                || (holds(i ^ 1)
-                    && !is(i, Kind.MASQUERADE)
-                    && (mayOpen || !latecomers.contains(keys.get(i ^ 1)))));
+  boolean vouchedFor() {
+    return every(i -> holds(i) || (holds(i ^ 1) && !is(i, Kind.MASQUERADE)));
+  }
+
+  /** Whether the server has forgotten, and its gateway has met the sequence only in its middle. */
+  boolean restsOnALatecomer() {
+    return callerHolds() && !serverHolds() && latecomers.contains(keys.get(keys.size() - 2));
   }
 
   /** Whether every station that cares has the connection. */

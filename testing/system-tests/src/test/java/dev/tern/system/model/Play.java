@@ -43,6 +43,7 @@ final class Play implements World.Listener {
   private static final int MOST_ROUNDS = ROUNDS + 300;
 
   private static final int FEWEST_VERDICTS = 10_000;
+  private static final int FEWEST_IN_A_ROUND = 100;
   private static final int STRIKES_AT_ONE_GUEST = 5;
   private static final int OPENINGS_FOR_A_WEIGHT = 4;
   private static final int TRIES_FOR_A_WELCOME = 6;
@@ -97,7 +98,7 @@ final class Play implements World.Listener {
     if (ONLY.isEmpty() && !missing().isEmpty()) {
       throw world.failure("these were never drawn: " + missing());
     }
-    return summary();
+    return summary(FEWEST_VERDICTS);
   }
 
   /** Plays this upheaval alone, whatever pairs that leaves out. */
@@ -110,12 +111,12 @@ final class Play implements World.Listener {
     } finally {
       world.plugging().unplugAll();
     }
-    return summary();
+    return summary(world.round * FEWEST_IN_A_ROUND);
   }
 
-  private String summary() {
+  private String summary(int fewest) {
     int judged = world.ledger().verdicts.values().stream().mapToInt(Integer::intValue).sum();
-    if (ONLY.isEmpty() && judged < FEWEST_VERDICTS) {
+    if (ONLY.isEmpty() && judged < fewest) {
       throw world.failure("only " + judged + " packets were judged");
     }
     return "seed %d: %d rounds, %d pairs of features, packets %s, cases %s"

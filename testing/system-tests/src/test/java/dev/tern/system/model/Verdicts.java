@@ -75,6 +75,10 @@ final class Verdicts {
     inherited = true;
   }
 
+  boolean pickedUp() {
+    return pickedUp;
+  }
+
   boolean inDoubt() {
     return turned || muddled;
   }
@@ -255,10 +259,7 @@ final class Verdicts {
     if (!body.opens()) {
       return memory.heldByAll(dialogue.owed().isPresent());
     }
-    return !reply
-        || (way.inPieces()
-            ? memory.heldByAll(false)
-            : memory.vouchedFor(leaves(way, true, true) && !way.fromATarget));
+    return !reply || (way.inPieces() ? memory.heldByAll(false) : memory.vouchedFor());
   }
 
   private boolean rolesHold(Way back) {

@@ -400,6 +400,17 @@ class BalancerTest extends AtAGateway {
     }
   }
 
+  @Test
+  @KnownBug("connection-stalls-when-both-ends-forget")
+  void aMemberThatForgetsAPickedUpDirectConnectionSpeaksFirst() {
+    Vm member = members.getFirst();
+    List.of(client, member).forEach(each -> silenced(each).port().allow(ALL_IN, ALL_OUT));
+    RawFlow answers = RawFlow.routed(TCP, member, 8080, client, client.port().ip(), 5000);
+    new Talk(RawFlow.routed(TCP, client, 5000, member, member.port().ip(), 8080), answers).isOpen();
+    forget("hv-2");
+    KnownBugs.demand(() -> assertThat(answers.passes()).isTrue());
+  }
+
   /** A member that holds the ports in TIME_WAIT answers a SYN with the old connection's ACK. */
   @Test
   void aClientOutsideResetsWhatItsMemberHasLeftOfAnEarlierConnection() {

@@ -77,16 +77,17 @@ public final class PastLeaks implements Feature.Upheaval {
   }
 
   /**
-   * A datagram has more fragments than a tracker hands on at once, and its receiver lets nothing
-   * in.
+   * A datagram has more fragments than a tracker hands on at once. Only its sender's switch tracks
+   * them, since they are for an unfiltered port on a narrower network.
    */
   private static void leaveFragmentsOver(World world, String tenant) {
-    List<Machine> guests = Estates.guests(world, tenant).toList();
+    Machine sender = world.intent().named(tenant, "a2").orElseThrow();
+    Machine receiver = world.intent().named(tenant, "b1").orElseThrow();
     Family family = world.feature(Ipv4.class);
-    world.patch(guests.getFirst(), "'filtered':false");
-    allow(world, _ -> OUT);
-    Opening opening = Opening.of(world, guests.getFirst(), family, guests.get(1).address(family));
-    world.feature(Bursts.class).send(world, opening, 1, 40_000);
+    world.patch(receiver, "'filtered':false");
+    world
+        .feature(Bursts.class)
+        .send(world, Opening.of(world, sender, family, receiver.address(family)), 1, 40_000);
   }
 
   private static void patchAll(World world, String fields) {
