@@ -67,6 +67,7 @@ final class Memory {
 
   private int upsets;
   private Instant refreshed = Instant.now();
+  private boolean refreshedByReply;
   private List<Station> stations = List.of();
   private List<Key> keys = List.of();
 
@@ -239,8 +240,10 @@ final class Memory {
    * its guest has spoken.
    */
   void learn(boolean reply, Packet.Body body, boolean inPieces, boolean sequenced) {
-    if (!inPieces) {
+    // One side's segments do not renew a sequence that the user-space tracker has picked up.
+    if (!inPieces && (!sequenced || body.starts() || sawAll() || reply != refreshedByReply)) {
       refreshed = Instant.now();
+      refreshedByReply = reply;
     }
     passed.get(reply).clear();
     if (body.starts()) {
