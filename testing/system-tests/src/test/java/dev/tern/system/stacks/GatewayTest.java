@@ -165,7 +165,7 @@ class GatewayTest extends AtAGateway {
     Vm second = silent("second", "10.0.1.3", "hv-2", ALL_OUT);
     assertThat(RawFlow.outward(50, first, 1, outside, 1).arrives(1)).isTrue();
     assertThat(RawFlow.outward(17, second, 500, outside, 500).arrives(1)).isTrue();
-    boolean strayed = RawFlow.inward(50, outside, 2, first, Outside.router(2)).passes();
+    boolean strayed = RawFlow.inward(50, outside, 2, first, Outside.router(2)).arrives(1);
     KnownBugs.demand(() -> assertThat(strayed).isFalse());
   }
 

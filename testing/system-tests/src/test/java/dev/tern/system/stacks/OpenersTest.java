@@ -337,7 +337,7 @@ class OpenersTest extends AtAGateway {
     talk.isOpen();
     vm.port().patch("'instance_id':'next'").awaitUp();
     Talk.between(UDP, vm, 10, peer).isOpen();
-    KnownBugs.demand(() -> assertThat(talk.answers().passes()).isFalse());
+    KnownBugs.demand(() -> assertThat(talk.answers().arrives(1)).isFalse());
   }
 
   @Test
