@@ -37,7 +37,7 @@ These misses are of 0.4.0, and have not been measured since:
 
 ## The packet model's runs
 
-All of these draw both families and balancers. The rules changed twice after `96c44d15`, and the kernel's filter for floods came later too. **No fresh seed has passed with balancers.**
+All of these draw both families and balancers. The rules changed twice after `96c44d15`, and the kernel's filter for floods came later too. **Only one fresh seed has passed with balancers, and none on the kernel.**
 
 | Datapath | Rules | Seed | Result |
 | --- | --- | --- | --- |
@@ -48,8 +48,13 @@ All of these draw both families and balancers. The rules changed twice after `96
 | user space | the same | 101, and part of 102 | five wrong verdicts, since corrected. Not played again |
 | user space | `32cabed2` | 201 | **failed:** 15 packets in 174 rounds, of the kinds below |
 | user space | `32cabed2` | 202 | stopped after 64 rounds, with no finding |
+| user space | `1206c64d` | 0 | passed |
+| user space | just before those | 9101 | passed: 108 rounds. Before that, one wrong verdict was corrected, and [one bug](bugs/connection-stalls-when-both-ends-forget.md) went into `KnownFaults` |
+| user space | `1206c64d` | 9102 | **failed** in round 8: [a lost error](bugs/contested-connection-loses-errors.md) |
+| user space | the same | 201 | **failed** in round 13: a permitted datagram came from another source port. A former gateway's entry had probably expired |
+| kernel | `27f240f5` | 9103 | **failed** twice on overloaded cores, each time with one lost packet: in round 7, and in round 12. The cause is not known |
 
-- Five conversations outlived a revoked rule. All were replayed: [three were leaks that are mended, and two remain](bugs/revocation-goes-by-a-guess.md).
+- Five conversations outlived a revoked rule. All were replayed: [all five were leaks](bugs/revocation-goes-by-a-guess.md).
 - Ten in rounds 147 to 150, of which two were read. A sender is told of the MTU, though no switch delivers to the port at that moment. The model's `Way.deliver` forgot that the packet was measured, and is mended.
 
 ## The suite on the kernel datapath

@@ -28,7 +28,7 @@ On the kernel datapath:
 
 - [A SYN against a gateway's turned entry is lost](bugs/syn-against-a-turned-entry-is-lost.md).
 - [TCP that had fragments stalls when its port becomes filtered](bugs/filtering-stalls-tcp-that-had-fragments.md).
-- An early run lost seven packets of UDP-Lite that were required. Whether those packets or the rules are at fault is not known, and the model now sends none there.
+- An early run lost seven packets of UDP-Lite that were required. [The kernel's tracker is at fault](bugs/kernel-loses-udp-lite.md).
 
 In the balancers' rules, before they were merged:
 
@@ -59,6 +59,7 @@ Each of these was the model's fault, or the manual's silence.
 - **An error about the MTU always finds its sender.** It returns through the port's first switch, which relays nothing while it has yet to hear of a migration. That looked like a fault of GRE on the kernel datapath, where a seed draws other packets. With the same packets, user space lost it too.
 - **A SYN-ACK needs a switch that saw the SYN.** A migrating guest may hear that at its source.
 - **Metadata fails on the kernel datapath.** The model's hypervisors have no `--metadata`, so their services start at the first served port. Emulated, that took 100 s, and the model asked for 60. With the option, `tern-attach` waits for them.
+- **Every segment renews an entry.** One side's do not, where the user-space tracker has picked a connection up. On a busy machine such an entry expired, and the gateway gave the next another port.
 - **A balancer opens nothing.** Whoever gets a client's address may get its answers as first packets, if its own ingress rules allow them. So it is with any server.
 
 ## What it does not draw
@@ -90,7 +91,16 @@ Each finding's story was read. It found 13 of the 16 that were tried.
 | [fragment-bursts-pass-closed-groups](bugs/fragment-bursts-pass-closed-groups.md) | **missed** | The same. So nothing shows yet that the model's bursts bite |
 | [unanswered-flow-outlives-its-rule](bugs/unanswered-flow-outlives-its-rule.md) | **missed** | The same |
 
-The command has eleven more, which were not played to the end. Most need several upheavals in one order, so they may take more seeds. `replies-through-appliance-dropped` cannot be found, since no appliance passes anything on.
+`PastLeaks` then played such upheavals in a fixed order, for 12 rounds, with each fix undone once:
+
+| Result | Bugs |
+| --- | --- |
+| leaked | `flow-outlives-its-floating-ip`, `next-instance-inherits-flows`, `server-reaches-its-clients-heir` |
+| **missed** | `fragment-bursts-pass-closed-groups`, `unanswered-flow-outlives-its-rule`, `removed-members-flow-resumes`, `reused-ipv6-address-inherits-flows`, `idle-connection-turns-round` |
+
+Whether the missed edits still bring their bugs back under today's rules was not checked.
+
+The command has more, which were not played to the end. Most need several upheavals in one order, so they may take more seeds. `replies-through-appliance-dropped` cannot be found, since no appliance passes anything on.
 
 ## Cost
 
