@@ -319,11 +319,11 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     orStop(() -> folder.saveLives(known));
   }
 
-  private static void orStop(IORunnable write) {
+  private void orStop(IORunnable write) {
     try {
       write.run();
     } catch (IOException e) {
-      Fatal.stop(e);
+      Fatal.stop(folder.unusable(e));
     }
   }
 

@@ -88,7 +88,7 @@ final class Newcomers {
     try {
       folder.saveGrowth(growth);
     } catch (IOException e) {
-      Fatal.stop(e);
+      Fatal.stop(folder.unusable(e));
     }
     peers.expect(folder.growth());
   }

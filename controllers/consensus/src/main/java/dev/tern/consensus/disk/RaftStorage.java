@@ -57,9 +57,7 @@ final class RaftStorage implements JRaftServiceFactory {
 
   private void fail(Exception cause) {
     broken = true;
-    failed.accept(
-        new IllegalStateException(
-            "cannot use the data folder " + folder.path() + ": " + cause.getMessage(), cause));
+    failed.accept(folder.unusable(cause));
   }
 
   @Override
