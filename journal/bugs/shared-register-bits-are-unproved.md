@@ -22,6 +22,8 @@ Status: fixed
 | `LABEL_MARK` | `DHCP`, `OUTSIDE`, `PREFIXES`, `ENTRANCE` | What enters meets them before any comparison, or has the mark on the stack. For what leaves, `TRANSLATED` sets it just before it measures |
 | `LEFT` | `ALLOW` | Only rules for IPv6 read it, and `GROUP` loads it as it sets their bit. Other look-ups clear `GROUP` first, or come before the port's turn clears `ALLOWED` |
 
+This is an argument, and no proof. A second reader followed `REMOTE_GROUP`, `MEASURED_IN` and `SERVICE_PORT`, and agreed. `TALLIES` is missing here and in the test, though `ALLOW` reads it for port ranges. Spot checks found no wrong path for it.
+
 A walk that also followed eleven bits of flags was tried. It still listed writers, and took about ten times as long, so it was dropped.
 
 **Test.** `RegisterLifetimesTest` fails on a writer that is not listed. `GatewayTest.aRuleForThePortThatEqualsTheMtuAllowsNoOther` tries the one value that does reach the groups unloaded.
