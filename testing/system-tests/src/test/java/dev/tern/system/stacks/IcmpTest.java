@@ -10,11 +10,14 @@ import static dev.tern.system.stacks.Rules.in;
 import static dev.tern.system.stacks.Site.PATIENCE_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -91,6 +94,31 @@ class IcmpTest extends AtAGateway {
     client.port().allow(out);
     server.port().allow(in("udp", 4_000), ALL_OUT);
     assertThat(told.get()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("contested-connection-loses-errors")
+  void errorsPassBothWaysForTcpThatBothSwitchesHaveForgotten() {
+    String[] tcp = {
+      "{'direction':'ingress','protocol':'tcp'}", "{'direction':'egress','protocol':'tcp'}"
+    };
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", tcp);
+    Vm server = site.vm("red", "server", "10.0.1.3", "hv-2", tcp);
+    Connection open = client.connect("tcp", 4_000, server, 53);
+    Datagram ask = packet(Kind.ACK, client.port().end(4_000), server.port().end(53));
+    BooleanSupplier bothAreTold =
+        () -> {
+          List.of(client, server).forEach(Vm::overheard);
+          client.inject(packet(Kind.ACK, ask.to(), ask.from()).refusal());
+          server.inject(ask.refusal());
+          return Stream.of(client, server)
+              .allMatch(vm -> vm.overheard().stream().anyMatch(it -> Frames.hasProtocol(it, 1)));
+        };
+    Site.await("errors pass at first", bothAreTold);
+    forget("hv-0", "hv-2");
+    assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
+    boolean told = bothAreTold.getAsBoolean();
+    KnownBugs.demand(() -> assertThat(told).isTrue());
   }
 
   private static Connection.Way answersWithTooMuch(String rule, int service) {
