@@ -194,8 +194,9 @@ class Run(Drill):
         for tenant in self.tenants:
             self.found(rng, tenant)
         followers = [self.loop(self.follow_groups, n, n) for n in range(len(self.api))] + [
-            self.loop(self.follow_events, *[feed] * 2, *rest)
-            for feed, *rest in [
+            # The token is fetched here, before any writer can delete its tenant.
+            self.loop(self.follow_events, feed, feed, tenant, tenant and self.tenant_token(rng, tenant), resources)
+            for feed, tenant, resources in [
                 ("all", None, False),
                 ("copy", None, True),
                 ("probe", "probe", True),

@@ -458,9 +458,8 @@ class Traffic(Client):
                 at = int(answer["detail"].split()[-1])
             time.sleep(0.1)
 
-    def follow_events(self, rng, feed, tenant, resources):
+    def follow_events(self, rng, feed, tenant, token, resources):
         cursor, quiet = "from=%d" % self.first, 0
-        token = tenant and self.tenant_token(rng, tenant)
         while quiet < 3 and not self.done.is_set():
             node, late = rng.randrange(len(self.api)), self.final_group
             status, answer, _ = self.call(
