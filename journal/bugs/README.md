@@ -545,6 +545,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [stale-replica-reopens-saved-rules](stale-replica-reopens-saved-rules.md): A replica that lacked a revocation reopened a switch's saved rules
 - [stale-switch-write-undoes-change](stale-switch-write-undoes-change.md): A stale write-back of a switch undid its new `datapath_id`
 - [stale-write-revives-deleted-port](stale-write-revives-deleted-port.md): A stale write-back made a deleted resource again
+- [stalled-heir-takes-a-working-place](stalled-heir-takes-a-working-place.md): A logical node that is still cut off takes a working replica's place
 - [stalled-replica-hides-dead-switch](stalled-replica-hides-dead-switch.md): A stalled replica hid the death of a switch that it had never heard of
 - [stalled-shard-counts-as-installing](stalled-shard-counts-as-installing.md): With the logical layer cut off from the chassis layer, the status said that changes were being installed
 - [stalled-twins-are-never-replaced](stalled-twins-are-never-replaced.md): Nodes that are heard but do no work keep their shards

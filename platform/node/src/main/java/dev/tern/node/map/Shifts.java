@@ -51,10 +51,11 @@ final class Shifts {
   private Copies advanced(int shard, Copies copies, Move move, long ageNanos) {
     Hand heir = board.hand(move.heir());
     Hand leaver = board.at(shard, move.first());
+    boolean drains = leaver != null && leaver.node.draining();
     Copies done = copies.with(move.first(), move.heir());
     if (heir.seen.gone() || heir.node.draining()) {
       return copies.with(null);
-    } else if (!board.loaded(heir, shard)) {
+    } else if (!board.loaded(heir, shard) || (heir.stalled() && !drains)) {
       return heir.stalledNanos >= Healing.RETURNING_NANOS ? copies.with(null) : copies;
     } else if (leaver == null || leaver.seen.gone()) {
       return done;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,9 @@ class PlannerTest {
 
       /** How long it takes to say that it has a new map. */
       long lateNanos;
+
+      /** Since when one of two input controllers has not heard it, or -1. */
+      long halfHeardSince = -1;
     }
 
     final Map<String, Life> lives = new HashMap<>();
@@ -88,13 +92,27 @@ class PlannerTest {
       map = map.with(map.node(name).orElseThrow().draining(true));
     }
 
+    /** Either of the two input controllers may be the one that plans. */
+    private Attendance merged(String name) {
+      Attendance whole = attendance(name);
+      if (life(name).halfHeardSince < 0) {
+        return whole;
+      }
+      long silent = Math.max(whole.silentNanos(), now - life(name).halfHeardSince);
+      var half = new Attendance(silent, 0, silent, whole.absences() + 1, Readiness.COLD, 0);
+      return now / STEP_NANOS % 2 == 0 ? half.and(whole) : whole.and(half);
+    }
+
     private Attendance attendance(String name) {
       Life life = life(name);
       Layer layer = map.node(name).orElseThrow().layer();
       Set<Integer> wanted = map.wanted(layer, name);
-      Work says = wanted.isEmpty() ? Work.UNKNOWN : life.work;
+      // A chassis node dials no switch for a shard that it only loads.
+      boolean untried =
+          layer == Layer.CHASSIS && life.work == Work.BLOCKED && map.held(layer, name).isEmpty();
+      Work says = wanted.isEmpty() || untried ? Work.UNKNOWN : life.work;
       if (life.up && says != life.said) {
-        if (wanted.isEmpty() && life.said != Work.DELIVERING) {
+        if (says == Work.UNKNOWN && life.said != Work.DELIVERING) {
           life.absences++;
           life.since = now - 1;
         }
@@ -120,7 +138,7 @@ class PlannerTest {
     void run(double seconds) {
       for (long end = now + (long) (seconds * 1e9); now < end; ) {
         now += STEP_NANOS;
-        ShardMap next = Planner.next(map, now - changedAt, this::attendance, costs);
+        ShardMap next = Planner.next(map, now - changedAt, this::merged, costs);
         if (!next.equals(map)) {
           judge(next);
           map = next;
@@ -182,6 +200,17 @@ class PlannerTest {
           .filter(it -> !it.draining() && life(it.name()).up)
           .map(ShardMap.Node::name)
           .toList();
+    }
+
+    /** Whether the others that work have room for two replicas of each shard. */
+    boolean canSpare(Layer layer, String name) {
+      long others = staying(layer).stream().filter(it -> works(it) && !it.equals(name)).count();
+      return others >= 2 && Healing.MOST_FOR_TWINS * others > map.nodes(layer).size();
+    }
+
+    boolean hasFullNode(Layer layer) {
+      var board = new Board(map, layer, this::merged, costs);
+      return !board.hands().stream().allMatch(board::hasRoom);
     }
 
     int unevenness(Layer layer) {
@@ -534,5 +563,72 @@ class PlannerTest {
             any.run(1);
           }
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void besideStuckFullAndHalfHeardNodesItComesToRestWithTwoWorkingReplicasOfEachShard(Layer layer) {
+    var withFullNodes = new AtomicInteger();
+    Seeds.play(
+        12,
+        seed -> {
+          var random = new Random(seed * 7919);
+          String zones = "abc".substring(0, 2 + random.nextInt(2)).repeat(2 + random.nextInt(3));
+          var any = layer == Layer.LOGICAL ? new Farm(zones, "ab") : new Farm("ab", zones);
+          for (ShardMap.Node node : any.map.nodes(layer)) {
+            String name = node.name();
+            any.life(name).halfHeardSince = random.nextInt(3) == 0 ? any.now : -1;
+            // Most faults hit one zone, so that its last node fills up.
+            int odds = any.zoneOf(name).equals("a") ? 8 : 2;
+            if (random.nextInt(10) < odds && any.canSpare(layer, name)) {
+              switch (random.nextInt(3)) {
+                case 0 -> any.set(false, name);
+                case 1 -> any.life(name).work = Work.STARVED;
+                default -> any.life(name).work = Work.BLOCKED;
+              }
+            }
+            any.run(random.nextInt(20) / 2.0);
+          }
+          any.run(90);
+          long longestRest = 0;
+          // Only a holder can show that it is still cut from the switches.
+          boolean triesHolders =
+              any.staying(Layer.CHASSIS).stream().anyMatch(it -> any.life(it).work == Work.BLOCKED);
+          for (int second = 0; second < 400; second++) {
+            int least = triesHolders && any.now - any.changedAt < 20 * STEP_NANOS ? 1 : 2;
+            assertThat(any.living())
+                .as("%d s into %s", second, any.map)
+                .allMatch(pair -> pair.size() >= least);
+            any.run(1);
+            longestRest = Math.max(longestRest, any.now - any.changedAt);
+          }
+          assertThat(longestRest)
+              .as("stuck nodes are tried seldom")
+              .isGreaterThan(120 * STEP_NANOS);
+          withFullNodes.addAndGet(any.hasFullNode(layer) ? 1 : 0);
+        });
+    assertThat(withFullNodes).as("runs with a full node").hasPositiveValue();
+  }
+
+  @Test
+  void nodesThatOnlyOneInputControllerHearsKeepTheirShards() {
+    farm.map.nodes().forEach(node -> farm.life(node.name()).halfHeardSince = 0);
+    Stream.of(farm.zone("a")).forEach(name -> farm.life(name).halfHeardSince = -1);
+    farm.run(100);
+    assertThat(farm.map.number()).isZero();
+  }
+
+  @Test
+  void aLogicalNodeThatNoChassisNodeReachesTakesNoWorkingReplicasPlace() {
+    var three = new Farm("abc", "ab");
+    three.life("logical-0").work = Work.BLOCKED;
+    three.run(35);
+    for (int second = 0; second < 100; second++) {
+      three.assertWhole();
+      three.run(1);
+    }
+    three.life("logical-0").work = Work.DELIVERING;
+    three.run(200);
+    assertThat(three.unevenness(Layer.LOGICAL)).isZero();
   }
 }
