@@ -67,6 +67,10 @@ public record Interface(
   }
 
   public boolean isFeeder() {
+    return namesFeeder(name);
+  }
+
+  public static boolean namesFeeder(String name) {
     return name.matches(FEEDER + "\\d+");
   }
 

@@ -3,7 +3,6 @@ package dev.tern.agent.upkeep;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +40,9 @@ public final class Feeders implements Runnable {
 
   private static final int NUMBERS = 16_000;
 
+  /** Above the device groups that people choose. */
+  private static final int FIRST_GROUP = 1 << 30;
+
   /** A filter loses a device that has been in another namespace, though that keeps its index. */
   private static final long REVIEW_NANOS = SECONDS.toNanos(5);
 
@@ -53,9 +54,6 @@ public final class Feeders implements Runnable {
   private final Zones zones;
   private final Complaints complaints;
 
-  /** The feeders that were begun. One has no row if its guest or the agent left meanwhile. */
-  private final Bequest begun;
-
   private final Map<String, Long> unwantedSince = new HashMap<>();
   private Set<Interface> aimedAt = Set.of();
   private long reviewAt = System.nanoTime();
@@ -64,7 +62,6 @@ public final class Feeders implements Runnable {
     this.ovs = ovs;
     this.database = database;
     this.zones = zones;
-    this.begun = new Bequest(ovs.ownFile("feeder-names"));
     this.complaints = complaints;
   }
 
@@ -107,11 +104,14 @@ public final class Feeders implements Runnable {
               && (wanted.contains(row.name()) || (!off && bridge.onKernel() && lingers(row)));
       (stays ? present : spare).add(row.name());
     }
-    begun.lines().stream()
-        .filter(name -> devices.contains(name) && !wanted.contains(name) && !present.contains(name))
-        .forEach(spare::add);
+    spare.addAll(
+        madeHere(
+            devices.stream()
+                .filter(Interface::namesFeeder)
+                .filter(name -> !wanted.contains(name) && !present.contains(name))
+                .filter(name -> !spare.contains(name))
+                .toList()));
     remove(spare, devices);
-    begun.keep(Stream.concat(wanted.stream(), present.stream()).collect(Collectors.toSet()));
     if (System.nanoTime() - reviewAt >= 0) {
       reviewAt = System.nanoTime() + REVIEW_NANOS;
       aimedAt = Set.of();
@@ -125,6 +125,21 @@ public final class Feeders implements Runnable {
     aim(old.stream().filter(guest -> !aimedAt.contains(guest)).toList());
     aimedAt = Set.copyOf(old);
     return null;
+  }
+
+  /** A feeder has no row if its guest or the agent left as it was made, or it is another's. */
+  private List<String> madeHere(List<String> rowless) throws IOException {
+    if (rowless.isEmpty()) {
+      return rowless;
+    }
+    String own = Program.run(List.of("ip", "-oneline", "link", "show", "group", group()));
+    return rowless.stream().filter(name -> own.contains(": " + name + ": ")).toList();
+  }
+
+  /** The device group of this bridge's feeders. Each has it from its making, unlike a note. */
+  private String group() throws IOException {
+    int hash = ovs.folder().toRealPath().resolve(ovs.bridge()).toString().hashCode();
+    return Integer.toString((hash & Integer.MAX_VALUE) | FIRST_GROUP);
   }
 
   private boolean lingers(Interface feeder) {
@@ -160,11 +175,12 @@ public final class Feeders implements Runnable {
       return;
     }
     List<String> names = guests.stream().map(Interface::feeder).toList();
+    String kind = " group " + group() + " mtu 65535 type ifb";
     batch(
         "ip",
         names.stream()
             .filter(name -> !devices.contains(name))
-            .map(name -> "link add " + name + " mtu 65535 type ifb")
+            .map(name -> "link add " + name + kind)
             .toList());
     for (String name : names) {
       Path ipv6 = Path.of("/proc/sys/net/ipv6/conf", name, "disable_ipv6");
@@ -172,8 +188,8 @@ public final class Feeders implements Runnable {
         Files.writeString(ipv6, "1"); // Or the host's own frames would reach the guest.
       }
     }
+    aim(guests); // First, since the switch may still have an earlier feeder's row.
     batch("ip", names.stream().map(name -> "link set " + name + " up").toList());
-    aim(guests);
     Set<Integer> taken = new HashSet<>(numbersOfUnlabelledPorts());
     bridge.interfaces().forEach(row -> taken.addAll(List.of(row.ofport(), row.request())));
     List<String> words = new ArrayList<>();

@@ -497,6 +497,27 @@ class PluggingTest {
     }
   }
 
+  /** Some systems empty Open vSwitch's run folder whenever its service stops. */
+  @Test
+  void anAgentWithNoNotesRemovesAHalfMadeFeederButNotAnotherBridges() {
+    Vm vm = runningUnderLibvirt();
+    String feeder = awaitFeeder(vm);
+    site.shell("hv-1", "ip link add tern_0 type ifb");
+    try {
+      site.withoutAgent(
+          "hv-1",
+          () -> {
+            site.shell("hv-1", "ovs-vsctl del-port " + feeder);
+            site.shell("hv-1", "rm \"$OVS_RUNDIR\"/tern-agent-br-int.*");
+            vm.unplug();
+          });
+      Site.await("it is gone", () -> !site.shell("hv-1", "ip link").contains(feeder + ":"));
+      assertThat(site.shell("hv-1", "ip link")).contains("tern_0:");
+    } finally {
+      site.shell("hv-1", "ip link delete tern_0");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"fe:00:00:00:00:01,false", "36:00:00:00:00:01,false", "fe:00:00:00:00:01,true"})
   void anotherGuestsTapGetsNothingEvenIfItIsSetUpBeforeItIsLabelled(String mac, boolean newAgent) {
