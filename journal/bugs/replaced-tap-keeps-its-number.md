@@ -34,6 +34,6 @@ The full suite found a fourth: a feeder that never became a port was never delet
 
 **Cost.** A second device and port for each guest, and about 0.4 µs for each frame that it gets. With 300 nearly idle guests, a user-space switch took twice the CPU, in one run. Hardware offload needs feeders turned off.
 A user-space switch without `--disable-system-route` [drops tunnel traffic](device-change-drops-tunnel-traffic.md) as a feeder comes or goes, as it does for the tap.
-A device that root takes off the bridge [is fed](unplugged-device-is-still-fed.md) until the agent or a controller strikes it out.
+At first, a device that root took off the bridge [was still fed](unplugged-device-is-still-fed.md).
 
 **Test.** `PluggingTest.aTapThatIsReplacedBeforeTheSwitchHasMissedItGetsNothing` pauses the switch meanwhile, and holds back the agent and the controllers. It failed without the fix.

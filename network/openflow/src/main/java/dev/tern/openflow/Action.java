@@ -229,6 +229,17 @@ public sealed interface Action {
     }
   }
 
+  /**
+   * Fills 16 bits with a port's number if the switch has such a port with a link, and with ones if
+   * not. It is Open vSwitch's {@code bundle_load}, over that one port.
+   */
+  record LoadIfLive(int port, Slice to) implements Action {
+    public LoadIfLive {
+      require(port > 0 && port < 0xff00, "no such port", port);
+      require(to.bits() == 16, "a port's width must be", 16);
+    }
+  }
+
   /** Meets one clause, counted from 1, of the conjunctive match with this CONJ_ID. */
   record Conjunction(int id, int clause, int clauses) implements Action {
     public Conjunction {

@@ -25,6 +25,7 @@ final class ActionCodec {
 
   static final int NOTE = 8;
   private static final int MULTIPATH = 10;
+  private static final int BUNDLE_LOAD = 13;
   static final int RESUBMIT = 14;
   private static final int OUTPUT_FIELD = 15;
   private static final int PUSH = 27;
@@ -51,6 +52,9 @@ final class ActionCodec {
 
   /** Its fields and its algorithm: the source MAC, modulo the links. */
   private static final int PLAIN_HASH = 0;
+
+  /** The kind of a bundle's members, which are ports, and their count. */
+  private static final long ONE_PORT = 0x0000_0002_0001L;
 
   private static final int COMMIT = 1;
   private static final int FORCE = 2;
@@ -109,6 +113,10 @@ final class ActionCodec {
         extension(out, MULTIPATH).writeShort(PLAIN_HASH).writeShort(hash.seed()).writeShort(0);
         out.writeShort(PLAIN_HASH).writeShort(hash.links() - 1).writeZero(6);
         out.writeShort(packed(hash.to())).writeInt(Oxm.header(hash.to().field()));
+      }
+      case Action.LoadIfLive(int port, Slice to) -> {
+        extension(out, BUNDLE_LOAD).writeInt(0).writeLong(ONE_PORT);
+        out.writeShort(packed(to)).writeInt(Oxm.header(to.field())).writeInt(0).writeShort(port);
       }
       case Action.Note note -> extension(out, NOTE).writeBytes(note.bytes());
       case Action.DecTtl _ -> begin(out, DEC_TTL);
@@ -204,6 +212,12 @@ final class ActionCodec {
       case NOTE -> new Action.Note(ByteBufUtil.hexDump(in));
       case NAT -> readNat(in);
       case MULTIPATH -> readHash(in);
+      case BUNDLE_LOAD -> {
+        unless(in.readInt() == 0 && in.readLong() == ONE_PORT, "bundle_load has unknown options");
+        int packed = in.readUnsignedShort();
+        Slice to = unpacked(in.readInt(), packed);
+        yield new Action.LoadIfLive(in.skipBytes(4).readUnsignedShort(), to);
+      }
       case CHECK_LENGTH -> {
         int bytes = in.readUnsignedShort();
         int offset = in.readUnsignedShort();

@@ -68,6 +68,11 @@ final class RuleText {
                       "multipath(eth_src,%d,modulo_n,%d,0,".formatted(hash.seed(), hash.links())),
                   hash.to())
               .append(')');
+      case Action.LoadIfLive(int port, Slice to) ->
+          slice(out.append("bundle_load(eth_src,0,active_backup,ofport,"), to)
+              .append(",members:")
+              .append(port)
+              .append(')');
       case Action.CheckLength(int bytes, Slice larger) ->
           slice(out.append("check_pkt_larger(").append(bytes).append(")->"), larger);
       case Action.Controller(int id, String note) ->

@@ -98,14 +98,21 @@ public final class InterfaceMap {
 
     /**
      * Rules that send its packets by way of another port, whose device passes them on. None goes
-     * back where it came from, as with a plain output.
+     * back where it came from, as with a plain output, and none to a device that has left the
+     * bridge: then the number that they go to has bits above the 16 of any port.
      *
      * @param which the packets that are meant
      */
     public List<EncodedRule> detour(int port, Match which) {
       Match to = which.with(MARK, mark);
+      MatchField out = MatchField.REG0;
+      List<Action> send =
+          List.of(
+              new Action.LoadIfLive(number, out.slice(Short.SIZE, Short.SIZE)),
+              new Action.SetField(out, port, (long) number << Short.SIZE | 0xffff),
+              new Action.OutputField(out.all()));
       return List.of(
-          Rule.of(TO, 1, to, Action.Note.of(new byte[1]), Action.output(port)).encode(),
+          Rule.of(TO, 1, to, new Action.Clone(send)).encode(),
           Rule.of(TO, 2, to.with(MatchField.IN_PORT, Integer.toUnsignedLong(number))).encode());
     }
 

@@ -437,8 +437,11 @@ class PluggingTest {
   }
 
   private static boolean sendsTo(String feeder) {
-    return site.shell("hv-1", "ovs-ofctl -O OpenFlow15 --names dump-flows br-int table=241")
-        .contains(feeder + '"');
+    String number =
+        site.shell("hv-1", "ovs-vsctl --if-exists get interface " + feeder + " ofport").strip();
+    return number.matches("\\d+")
+        && site.shell("hv-1", "ovs-ofctl -O OpenFlow15 dump-flows br-int table=241")
+            .contains("set_field:0x%x/".formatted(Integer.parseInt(number)));
   }
 
   @Test
@@ -465,7 +468,6 @@ class PluggingTest {
   }
 
   @Test
-  @KnownBug("unplugged-device-is-still-fed")
   void withNeitherAgentNorControllerADeviceThatLeavesTheBridgeIsFedNoMore() {
     Vm vm = runningUnderLibvirt();
     awaitFeeder(vm);
@@ -476,7 +478,7 @@ class PluggingTest {
         () -> {
           vm.unplug();
           boolean fed = Waiting.until(Duration.ofSeconds(10), () -> getsTheDatabasesPackets(vm));
-          KnownBugs.demand(() -> assertThat(fed).isFalse());
+          assertThat(fed).isFalse();
         });
   }
 

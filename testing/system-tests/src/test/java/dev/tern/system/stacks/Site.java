@@ -157,11 +157,22 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
     List<String> before = rules(switchName);
     rack.appctl(switchName, "dpctl/flush-conntrack");
     rack.restart(switchName);
-    Waiting.until(Duration.ofMinutes(1), () -> rules(switchName).equals(before));
-    assertThat(rules(switchName))
+    Waiting.until(
+        Duration.ofMinutes(1), () -> rulesButNewFeeders(switchName, before).equals(before));
+    assertThat(rulesButNewFeeders(switchName, before))
         .as("%s has its rules again", switchName)
         .containsExactlyElementsOf(before);
     forgetCachedVerdicts();
+  }
+
+  /** A guest's feeder comes some time after the guest is up, so its rules may be new. */
+  private List<String> rulesButNewFeeders(String switchName, List<String> before) {
+    return rules(switchName).stream()
+        .filter(
+            line ->
+                !line.matches("table_id=241, .*(bundle_load|priority=2,).*")
+                    || before.contains(line))
+        .toList();
   }
 
   /** Restarts a user-space switch. At first none takes routes from its host, as the manual says. */
@@ -182,8 +193,6 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
     return rack.appctl(switchName, "bridge/dump-flows", "br-int")
         .lines()
         .filter(line -> !line.matches("(cookie=\\w+, )?table_id=(24[2-9]|25[04]),.*"))
-        // A guest's feeder comes some time after the guest is up.
-        .filter(line -> !line.matches("table_id=241, .*(note:.*output:|priority=2,).*"))
         .map(line -> line.replaceAll("(duration|n_packets|n_bytes)=\\w+, ", ""))
         .sorted()
         .toList();
