@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,7 +150,6 @@ class NoisyNeighbourTest {
   }
 
   @Test
-  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
   void aFloodOfNewFlowsStopsNoOtherTenant() {
     assertQuietTenantOutlasts(newFlows());
   }
@@ -162,10 +160,9 @@ class NoisyNeighbourTest {
   void onTheKernelAFloodOfNewFlowsStopsNoOtherTenantThoughTheCacheIsEmptied() {
     assertQuietTenantOutlasts(
         newFlows(),
-        () -> {
-          IntStream.range(91, 96).forEach(this::assertQuietTenantCalls);
-          KnownBugs.demand(this::assertQuietTenantWorksWithNothingCached);
-        });
+        () ->
+            KnownBugs.demand(
+                () -> assertQuietTenantCallsAfter(NoisyNeighbourTest::emptyKernelsCaches)));
   }
 
   private List<byte[]> newFlows() {
@@ -323,7 +320,9 @@ class NoisyNeighbourTest {
   }
 
   private void assertQuietTenantOutlasts(List<byte[]> frames) {
-    assertQuietTenantOutlasts(frames, this::assertQuietTenantWorksWithNothingCached);
+    // Open vSwitch 3.1 can die if it purges the kernel's cache in a flood.
+    Runnable purge = Rack.KERNEL ? () -> {} : site::forgetCachedVerdicts;
+    assertQuietTenantOutlasts(frames, () -> assertQuietTenantCallsAfter(purge));
   }
 
   private void assertQuietTenantOutlasts(List<byte[]> frames, Runnable newFlows) {
@@ -340,17 +339,14 @@ class NoisyNeighbourTest {
     assertQuietTenantWorks();
   }
 
-  /**
-   * Open vSwitch 3.1 can die if it purges the kernel's cache in a flood, so another program does.
-   */
-  private void assertQuietTenantWorksWithNothingCached() {
+  private void assertQuietTenantCallsAfter(Runnable emptyCaches) {
     for (int i = 0; i < 5; i++) {
-      if (Rack.KERNEL) {
-        Rack.SWITCHES.forEach(name -> site.shell(name, "ovs-dpctl del-flows " + Rack.DATAPATH));
-      } else {
-        site.forgetCachedVerdicts();
-      }
+      emptyCaches.run();
       assertQuietTenantCalls(81 + i);
     }
+  }
+
+  private static void emptyKernelsCaches() {
+    Rack.SWITCHES.forEach(name -> site.shell(name, "ovs-dpctl del-flows " + Rack.DATAPATH));
   }
 }

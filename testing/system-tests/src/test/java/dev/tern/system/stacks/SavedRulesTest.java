@@ -157,6 +157,23 @@ class SavedRulesTest {
   @Test
   void aGuestThatTakesAnothersNumberWhileTheAgentIsAwayGetsNothing() {
     Vm bystander = site.vm("t", "bystander", "10.0.1.5", "hv-1", ALL_IN);
+    Vm stranger = swapAndRestartWithNobodyThere();
+    site.startControllers();
+    near.connect("tcp", bystander, 22);
+    assertThat(reached(stranger)).isZero();
+  }
+
+  @Test
+  @KnownBug("unwitnessed-restart-needs-a-controller")
+  void aGuestThatTakesAnothersNumberWhileTheAgentIsAwayGetsNothingAndTheRestNeedNoController() {
+    Vm bystander = site.vm("t", "bystander", "10.0.1.5", "hv-1", ALL_IN);
+    Vm stranger = swapAndRestartWithNobodyThere();
+    KnownBugs.demand(() -> near.connect("tcp", bystander, 22));
+    assertThat(reached(stranger)).isZero();
+  }
+
+  /** Returns the guest that has the server's number now. */
+  private Vm swapAndRestartWithNobodyThere() {
     restore = site.shell("hv-1", "/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
     Vm stranger = site.unplugged(server.port(), "hv-1");
     int number = Integer.parseInt(server.onHypervisor("ovs-vsctl get interface %s ofport").strip());
@@ -169,9 +186,7 @@ class SavedRulesTest {
           restart();
           assertThat(reached(stranger)).isZero();
         });
-    site.startControllers();
-    near.connect("tcp", bystander, 22);
-    assertThat(reached(stranger)).isZero();
+    return stranger;
   }
 
   @Test

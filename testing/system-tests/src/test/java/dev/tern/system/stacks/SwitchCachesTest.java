@@ -306,6 +306,16 @@ class SwitchCachesTest {
   @KnownBug(value = "device-change-drops-tunnel-traffic", sometimes = true)
   void aTunnelLosesNothingWhileDevicesOfItsHostComeAndGo() {
     site.takeHostsRoutes("hv-1", true);
+    boolean lost;
+    try {
+      lost = losesAPingWhileDevicesChange();
+    } finally {
+      site.takeHostsRoutes("hv-1", false);
+    }
+    KnownBugs.demand(() -> assertThat(lost).isFalse());
+  }
+
+  private boolean losesAPingWhileDevicesChange() {
     Vm far = site.vm("blue", "far", "10.0.1.4", "hv-1", ALL_IN);
     assertThat(client.pings(far)).isTrue();
     Runnable changes =
@@ -315,12 +325,9 @@ class SwitchCachesTest {
             far.onHypervisor("ip link delete x%s");
           }
         };
-    boolean lost =
-        Waiting.until(
-            Duration.ofMinutes(2),
-            () -> !client.pingDuring(far.port().ip(), 1, changes).get("lost").isEmpty());
-    site.takeHostsRoutes("hv-1", false);
-    KnownBugs.demand(() -> assertThat(lost).isFalse());
+    return Waiting.until(
+        Duration.ofMinutes(2),
+        () -> !client.pingDuring(far.port().ip(), 1, changes).get("lost").isEmpty());
   }
 
   @ParameterizedTest(name = "on {0}")
