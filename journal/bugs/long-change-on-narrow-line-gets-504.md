@@ -11,10 +11,24 @@ Status: open
 **Failed fix.** Counting the leader's pings as heartbeats while a follower's long frame is on its way. A client that stayed then got its 200 after 52 s, and one that tried another controller after 10.3 s.
 But a tester narrowed the lines into the leader, and sent a long change to both followers. They kept that leader, and nothing was saved for 22 s, where it had been 0.7 s. So it was undone.
 
-**Partial fix.** The retry of a change of over 64 KiB is answered from the kept answers, once its first try has been applied (`SubmitterTest.theRetryOfALongChangeDoesNotCrossTheLogAgain`).
-With every member's line for the log at 5 Mbit/s, a change of 7.7 MB got nine 504s in 76 s before, and now gets its 200 after 26 s, at the third try. That was one run of each.
-One crossing takes 12 s there, so 10 s cannot be kept. The second try still crosses too, and a follower can still lose its leader.
+**Fix,** for all but random text.
 
-**Left to try.** Let a retry wait for a first try that is still on its way.
+- From feature level 8, a command of 64 KiB or more is deflated. Every bound of the log counts its plain length.
+- If it is still that long, it goes to the leader on a link of its own, from a proposer of its own. So pings and short changes pass it.
+- A retry is answered from the kept answers once its first try has been applied. While that may still be on its way, the retry waits for it, and gets a 504 after 4 s.
 
-**Test.** `NarrowLeaderTest.aFollowerKeepsItsLeaderWhileItSendsALongChange`, which is expected to fail. It shows the lost leader.
+On real processes, `tc` held the log's traffic to 10 Mbit/s. One client sent 7,000 tenants with 1,000 characters each, and stayed with its controller. Another sent short changes there, and moved on if refused. Each figure is one run, on busy cores.
+
+| Narrow | Sent to | Text | The long change, s | The slowest short one, s | 0.6.0 |
+| --- | --- | --- | --- | --- | --- |
+| all | a follower | ids and repeated words | 3.6 | 2.0 | no 200 in 50; 10.5 |
+| the leader | it | ids and repeated words | 1.9 | 1.2 | |
+| a follower | it | random | 6.1 | 0.5 | 14.8; 6.4 |
+| the leader | it | random | 10.1 | 7.9 | |
+| all | a follower | random | 12.2, after one 504 | 6.0 | |
+
+**Why it stays open.** Those random characters hold 5.2 MB, which must reach a second disk before the change is saved. Below 4 Mbit/s no protocol does that in 10 s. Up to about three times that, Tern's fails, since the leader gets it and sends it to both followers.
+
+**Cost.** Two more connections between each two input controllers. Each member inflates a long change before it applies it.
+
+**Test.** Three cases of `NarrowLeaderTest`, and `SubmitterTest.aRetryWaitsForAFirstTryThatIsStillOnItsWay`. `NarrowLeaderTest.soDoesOneThatIsRandom` is expected to fail.

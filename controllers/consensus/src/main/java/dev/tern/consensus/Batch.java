@@ -51,6 +51,15 @@ record Batch(long timeMillis, long offeredId, List<ProposedCommand> commands, in
         in.isReadable() ? Wire.readVarInt(in) : 0);
   }
 
+  /** How much longer it would be with no command {@link Deflated}. */
+  int savedBytes() {
+    int saved = 0;
+    for (ProposedCommand command : commands) {
+      saved += Deflated.plainLength(command.bytes()) - command.bytes().length;
+    }
+    return saved;
+  }
+
   /** As a receipt has it. */
   static long digest(ByteBuffer entry) {
     return Digests.of(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(entry)));

@@ -22,8 +22,8 @@ record ProposedCommand(long process, long number, byte[] bytes) {
     return new ProposedCommand(in.readLong(), Wire.readVarLong(in), Wire.readBytes(in));
   }
 
-  /** At least as many bytes as {@link #write} takes. */
+  /** At least as many bytes as {@link #write} takes, or as the command does once it is plain. */
   int size() {
-    return bytes.length + 24;
+    return Deflated.plainLength(bytes) + 24;
   }
 }

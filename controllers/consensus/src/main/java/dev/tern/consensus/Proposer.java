@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -47,6 +48,8 @@ final class Proposer<R> {
   private static final int LEAST_WINDOW = 1024;
   private static final long WINDOW_NANOS = 500_000_000L;
 
+  private static final long STRAGGLING_NANOS = 60_000_000_000L;
+
   private static final Rejection FULL =
       new Rejection(Kind.OVERLOADED, "too many changes are waiting to be saved");
 
@@ -66,6 +69,9 @@ final class Proposer<R> {
       this.deadlineNanos = deadlineNanos;
     }
   }
+
+  /** The last long command that was given up while it was on its way. */
+  private record Straggler(long number, long lostAtNanos, CompletableFuture<Void> arrived) {}
 
   private final Loop loop;
   private final LongSupplier clockNanos;
@@ -92,6 +98,7 @@ final class Proposer<R> {
   private long appliedTerm;
   private long lastNumber;
   private long lastSent;
+  private volatile @Nullable Straggler straggler;
 
   Proposer(Loop loop, LongSupplier clockNanos, long process, int maxPending, Route route) {
     this.loop = loop;
@@ -107,7 +114,7 @@ final class Proposer<R> {
     var proposal =
         new Proposal<>(bytes, urgent, done, clockNanos.getAsLong() + Settings.DEADLINE_NANOS);
     int count = pendingCount.incrementAndGet();
-    if (pendingBytes.addAndGet(bytes.length) > MAX_PENDING_BYTES
+    if (pendingBytes.addAndGet(Deflated.plainLength(bytes)) > MAX_PENDING_BYTES
         || count > maxPending
         || (count > SHORT_QUEUE && oldestWaitedLong(proposal))) {
       finish(proposal, new Outcome.Refused<>(FULL));
@@ -135,12 +142,35 @@ final class Proposer<R> {
       return;
     }
     Proposal<R> proposal = pending.get(command.number());
-    if (proposal == null || !Arrays.equals(proposal.bytes, command.bytes())) {
-      // This machine may have been rolled back with its memory, and have forgotten the number.
-      loop.execute(() -> lastNumber = Math.max(lastNumber, command.number()));
-    } else if (remove(command.number()) != null) {
+    if (proposal != null
+        && Arrays.equals(proposal.bytes, command.bytes())
+        && remove(command.number()) != null) {
       appliedLately.incrementAndGet();
       finish(proposal, new Outcome.Applied<>(result));
+    } else {
+      loop.execute(() -> appliedUnawaited(command.number()));
+    }
+  }
+
+  private void appliedUnawaited(long number) {
+    // This machine may have been rolled back with its memory, and have forgotten the number.
+    lastNumber = Math.max(lastNumber, number);
+    if (straggler != null && number >= straggler.number) {
+      forgetStraggler();
+    }
+  }
+
+  /** See {@link ReplicatedLog#stragglersArrived}. May be called from any thread. */
+  CompletableFuture<Void> stragglersArrived() {
+    Straggler last = straggler;
+    return last == null ? CompletableFuture.completedFuture(null) : last.arrived;
+  }
+
+  private void forgetStraggler() {
+    Straggler last = straggler;
+    straggler = null;
+    if (last != null) {
+      last.arrived.complete(null);
     }
   }
 
@@ -155,7 +185,7 @@ final class Proposer<R> {
 
   private void finish(Proposal<R> proposal, Outcome<R> outcome) {
     pendingCount.decrementAndGet();
-    pendingBytes.addAndGet(-proposal.bytes.length);
+    pendingBytes.addAndGet(-Deflated.plainLength(proposal.bytes));
     proposal.done.accept(outcome);
   }
 
@@ -188,6 +218,7 @@ final class Proposer<R> {
     followedNanos = clockNanos.getAsLong();
     lastSent = 0;
     expire(followedNanos);
+    forgetStraggler();
     send();
   }
 
@@ -208,6 +239,7 @@ final class Proposer<R> {
             giveUp(number, "this input controller fell behind the others");
           }
         });
+    forgetStraggler();
   }
 
   private void send() {
@@ -250,6 +282,9 @@ final class Proposer<R> {
         && nowNanos - oldest.getValue().deadlineNanos > 0) {
       giveUp(oldest.getKey(), NO_MAJORITY);
     }
+    if (straggler != null && nowNanos - straggler.lostAtNanos > 0) {
+      forgetStraggler();
+    }
   }
 
   void giveUpAll(String reason) {
@@ -262,6 +297,14 @@ final class Proposer<R> {
   private void giveUp(long number, String reason) {
     Proposal<R> proposal = remove(number);
     if (proposal != null) {
+      if (proposal.inDoubt
+          && Deflated.plainLength(proposal.bytes) >= ReplicatedLog.LONG_COMMAND_BYTES) {
+        straggler =
+            new Straggler(
+                number,
+                proposal.deadlineNanos + STRAGGLING_NANOS,
+                straggler == null ? new CompletableFuture<>() : straggler.arrived);
+      }
       finish(
           proposal,
           proposal.inDoubt

@@ -47,6 +47,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,7 +79,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final Laggards laggards;
   private final Applier<R> applier;
   private final Peers peers;
-  private final Proposer<R> proposer;
+  private final Proposers<R> proposers;
   private final ReadBarriers barriers;
   private final Newcomers newcomers;
   private final Membership membership;
@@ -147,9 +148,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       applyThread = task -> tasks.execute(() -> applier.inTurn(task));
       peers = new Peers(loop, member, process, () -> folder.promises().cluster(), new Arrivals());
       narrowLeader = new NarrowLeader(self, peers, settings.tickNanos(), loop::nanoTime);
-      proposer =
-          new Proposer<>(
-              loop, loop::nanoTime, process, settings.maxPendingCommands(), this::forward);
+      proposers =
+          new Proposers<>(
+              proposer(process, peers::link), proposer(UniqueIds.next(), peers::sideLink));
       barriers = new ReadBarriers(loop, node, applyThread, this::historyStarted);
       newcomers = new Newcomers(node, folder, peers);
       membership = new Membership(loop, self, node, peers, newcomers, () -> leader, this::handOver);
@@ -207,6 +208,15 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           scrutiny.start();
           loop.every(settings.tickNanos(), this::tick);
         });
+  }
+
+  private Proposer<R> proposer(long id, Function<String, @Nullable PeerLink> links) {
+    return new Proposer<>(
+        loop,
+        loop::nanoTime,
+        id,
+        settings.maxPendingCommands(),
+        (to, commands, urgent) -> forward(to, links.apply(to.name()), commands, urgent));
   }
 
   private void refuseIfGrown(Endpoint own) throws IOException {
@@ -271,17 +281,17 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     doorkeeper.tick();
     catchUp.tick(applier.applied().index());
     lag.tick(applier.applied().index(), loop.nanoTime());
-    proposer.trails(lag.nanos());
+    proposers.each(it -> it.trails(lag.nanos()));
     if (calls.installing()) {
       catchUp.fellBehind();
     }
     String reason = availability.tick(leader);
     if (reason != null) {
-      proposer.giveUpAll(reason);
+      proposers.each(it -> it.giveUpAll(reason));
       barriers.refuseAll(reason);
       scrutiny.barriers.refuseAll(reason);
     }
-    proposer.expire(loop.nanoTime());
+    proposers.each(it -> it.expire(loop.nanoTime()));
     barriers.tick(loop.nanoTime());
     handOverIfSlow();
     handOverIfStalled(members);
@@ -390,15 +400,15 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       }
     }
     availability.update(next);
-    proposer.follow(next);
+    proposers.each(it -> it.follow(next));
     barriers.leaderChanged();
   }
 
-  private boolean forward(Leader to, List<ProposedCommand> commands, boolean urgent) {
+  private boolean forward(
+      Leader to, @Nullable PeerLink link, List<ProposedCommand> commands, boolean urgent) {
     if (to.name().equals(self)) {
       return accept(to.term(), commands, urgent);
     }
-    PeerLink link = peers.link(to.name());
     if (link != null) {
       link.send(
           FrameType.COMMANDS,
@@ -426,8 +436,13 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     } else if (reason != null) {
       done.accept(new Outcome.Refused<>(new Rejection(Kind.UNAVAILABLE, reason)));
     } else {
-      proposer.propose(command, urgent, done);
+      proposers.propose(command, urgent, done);
     }
+  }
+
+  @Override
+  public CompletableFuture<Void> stragglersArrived() {
+    return proposers.stragglersArrived();
   }
 
   @Override
@@ -553,7 +568,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     closed = true;
     String reason = availability.stop();
     follow(null, null);
-    proposer.giveUpAll(reason);
+    proposers.each(it -> it.giveUpAll(reason));
     barriers.refuseAll(reason);
     node.shutdown();
   }
@@ -665,6 +680,14 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
 
     @Override
+    public void sideRelinked(String peer) {
+      Leader current = leader;
+      if (current != null && current.name().equals(peer)) {
+        proposers.ofLong().follow(current);
+      }
+    }
+
+    @Override
     public void relinked(String peer) {
       electionTimeout.forget(peer);
       PeerLink link = peers.link(peer);
@@ -673,7 +696,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       }
       Leader current = leader;
       if (current != null && current.name().equals(peer)) {
-        proposer.follow(current);
+        proposers.each(it -> it.follow(current));
         if (link == null) {
           // A crash closes the links long before its silence would be noticed.
           Internals.forgetLeaderWasHeard(node);
@@ -701,12 +724,12 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
     @Override
     public void reached(long term) {
-      onLoop(() -> proposer.reached(term));
+      onLoop(() -> proposers.each(it -> it.reached(term)));
     }
 
     @Override
     public void applied(ProposedCommand command, R result) {
-      proposer.applied(command, result);
+      proposers.applied(command, result);
     }
 
     @Override
@@ -716,7 +739,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
     @Override
     public void skippedEntries() {
-      onLoop(proposer::skippedEntries);
+      onLoop(() -> proposers.each(Proposer::skippedEntries));
     }
   }
 }

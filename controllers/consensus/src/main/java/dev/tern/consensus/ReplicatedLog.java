@@ -21,6 +21,9 @@ import java.util.function.Consumer;
 public interface ReplicatedLog<R> extends AutoCloseable {
   int MAX_COMMAND_BYTES = 8 << 20;
 
+  /** From this size on, a command may be slow to cross a narrow line. Shorter ones pass it. */
+  int LONG_COMMAND_BYTES = 64 << 10;
+
   /**
    * Opens the data folder and joins the other input controllers, without waiting for them.
    *
@@ -51,6 +54,12 @@ public interface ReplicatedLog<R> extends AutoCloseable {
    * @param urgent whether the leader should cut short its wait for more commands
    */
   void propose(byte[] command, boolean urgent, Consumer<Outcome<R>> done);
+
+  /**
+   * Completes once no long command of this member is still on its way after its outcome was given
+   * as unknown. It has then been applied here, or may be lost.
+   */
+  CompletableFuture<Void> stragglersArrived();
 
   /**
    * Completes, on the apply thread, once this member has applied everything that any member had

@@ -7,6 +7,8 @@ import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -15,6 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The leader's lines carry 2 Mbit/s, and the line between the other two is quick. */
 class NarrowLeaderTest {
+  /** So that no stall of a busy machine causes an election. */
+  private static final Map<String, Long> PATIENT = Map.of("election_timeout_ms", 1000L);
+
   @TempDir Path root;
 
   @Test
@@ -48,9 +53,8 @@ class NarrowLeaderTest {
 
   /** So it is with a leader that was deposed, and must pass on its client's long change. */
   @Test
-  @KnownBug(value = "long-change-on-narrow-line-gets-504", sometimes = true)
   void aFollowerKeepsItsLeaderWhileItSendsALongChange() throws Exception {
-    try (var members = new Members(root, Map.of(), "a", "b", "c")) {
+    try (var members = new Members(root, PATIENT, "a", "b", "c")) {
       var narrow = new AtomicReference<>("");
       members.slowDown(name -> name.equals(narrow.get()) ? 2_000_000 : SlowLine.QUICK);
       members.dialOneWay();
@@ -72,7 +76,56 @@ class NarrowLeaderTest {
             return true;
           });
       narrow.set("");
-      KnownBugs.demand(() -> assertThat(kept).isTrue());
+      assertThat(kept).isTrue();
+    }
+  }
+
+  @Test
+  void aShortChangePassesALongOneOnAFollowersNarrowLine() throws Exception {
+    try (var members = new Members(root, PATIENT, "a", "b", "c")) {
+      var narrow = new AtomicReference<>("");
+      members.slowDown(name -> name.equals(narrow.get()) ? 500_000 : SlowLine.QUICK);
+      members.found();
+      members.awaitReady();
+      String follower = members.others(members.leader()).getFirst();
+      narrow.set(follower);
+      var _ = members.propose(follower, "x".repeat(7 << 20));
+      members.save(follower, "short");
+      assertThat(members.read(follower)).map(String::length).containsExactly(5);
+      narrow.set("");
+    }
+  }
+
+  @Test
+  void aDeflatedChangeCrossesNarrowLinesInTime() throws Exception {
+    assertThat(outcomeOnNarrowLines(new byte[7 << 20])).isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  @KnownBug("long-change-on-narrow-line-gets-504")
+  void soDoesOneThatIsRandom() throws Exception {
+    var change = new byte[3 << 20];
+    new Random(1).nextBytes(change);
+    var outcome = outcomeOnNarrowLines(change);
+    KnownBugs.demand(() -> assertThat(outcome).isInstanceOf(Outcome.Applied.class));
+  }
+
+  private Outcome<Integer> outcomeOnNarrowLines(byte[] change) throws Exception {
+    try (var members = new Members(root, PATIENT, "a", "b", "c")) {
+      members.slowDown(2_000_000);
+      members.found();
+      String follower = members.others(members.leader()).getFirst();
+      byte[] deflated = Deflated.ifWorthIt(change);
+      var last = new AtomicReference<Outcome<Integer>>();
+      members.await(
+          "the change to be taken",
+          () -> {
+            var outcome = new CompletableFuture<Outcome<Integer>>();
+            members.log(follower).propose(deflated, false, outcome::complete);
+            last.set(outcome.join());
+            return !(last.get() instanceof Outcome.Refused);
+          });
+      return last.get();
     }
   }
 }

@@ -65,6 +65,27 @@ class ProposerTest {
   }
 
   @Test
+  void aLongCommandThatWasGivenUpStragglesUntilItIsAppliedOrMayBeLost() {
+    var bytes = new byte[ReplicatedLog.LONG_COMMAND_BYTES];
+    for (Runnable end :
+        List.<Runnable>of(
+            () -> proposer.applied(new ProposedCommand(PROCESS, 2, bytes), "saved"),
+            () -> proposer.follow(new Leader("a", 1)),
+            proposer::skippedEntries,
+            () -> proposer.expire(nowNanos + 61_000_000_000L))) {
+      proposer.propose(bytes, false, outcomes::add);
+      assertThat(proposer.stragglersArrived()).isDone();
+      nowNanos += Settings.DEADLINE_NANOS + 1;
+      proposer.expire(nowNanos);
+      var arrived = proposer.stragglersArrived();
+      proposer.applied(new ProposedCommand(PROCESS, 1, new byte[1]), "saved");
+      assertThat(arrived).isNotDone();
+      end.run();
+      assertThat(arrived).isDone();
+    }
+  }
+
+  @Test
   void aLongQueueRefusesMoreOnceItsOldestHasWaitedTwoSeconds() {
     var slow = new Proposer<String>(new AtOnce(), () -> nowNanos, PROCESS, 4096, this::send);
     for (int i = 0; i < 300; i++) {

@@ -12,16 +12,23 @@ import java.util.Map;
  * @param lives those that it knows
  * @param succeeds the life whose place it means to take
  * @param log its log's end, if that log makes it a voter
+ * @param side whether the link is a {@link Peers#sideLink}. Earlier releases end before it
  */
 record Hello(
-    String name, long process, long cluster, Map<String, Long> lives, long succeeds, LogEnd log) {
+    String name,
+    long process,
+    long cluster,
+    Map<String, Long> lives,
+    long succeeds,
+    LogEnd log,
+    boolean side) {
   private static final int VERSION = 1;
 
   void write(ByteBuf out) {
     Wire.writeString(out.writeByte(VERSION), name);
     out.writeLong(process).writeLong(cluster).writeBoolean(true); // That it answers pings.
     Wire.writeNumbersByName(out, lives);
-    out.writeLong(succeeds).writeLong(log.term()).writeLong(log.index());
+    out.writeLong(succeeds).writeLong(log.term()).writeLong(log.index()).writeBoolean(side);
   }
 
   static Hello read(ByteBuf in) {
@@ -35,6 +42,7 @@ record Hello(
         in.readLong(),
         Wire.readNumbersByName(in.skipBytes(1)),
         in.readLong(),
-        new LogEnd(in.readLong(), in.readLong()));
+        new LogEnd(in.readLong(), in.readLong()),
+        in.isReadable() && in.readBoolean());
   }
 }

@@ -78,6 +78,9 @@ public final class PeerLink implements LinkHandler {
 
   long process;
 
+  /** Whether either end has made it a {@link Peers#sideLink}. */
+  boolean side;
+
   /** Null without TLS, and until the peer has said hello. */
   @Nullable Identity certificate;
 
@@ -99,6 +102,12 @@ public final class PeerLink implements LinkHandler {
     this.peers = peers;
     this.dialed = dialed;
     congestedUntilNanos = votingUntilNanos = fetchedNanos = peers.loop.nanoTime();
+  }
+
+  static PeerLink dialedAsSide(Peers peers) {
+    var link = new PeerLink(peers, true);
+    link.side = true;
+    return link;
   }
 
   public String name() {
@@ -247,7 +256,8 @@ public final class PeerLink implements LinkHandler {
             peers.clusterId.getAsLong(),
             toldLives,
             peers.lives().succeeds(),
-            peers.logAsVoter);
+            peers.logAsVoter,
+            side);
     send(FrameType.HELLO, hello::write);
   }
 
@@ -363,6 +373,7 @@ public final class PeerLink implements LinkHandler {
     certificate = holder;
     name = hello.name();
     process = hello.process();
+    side |= hello.side();
     if (!peers.sameCluster(this, hello.cluster())) {
       return;
     }

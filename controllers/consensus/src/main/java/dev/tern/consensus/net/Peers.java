@@ -57,6 +57,9 @@ public final class Peers {
 
     /** {@link #link} now gives another answer for this peer. */
     void relinked(String peer);
+
+    /** The same for {@link #sideLink} alone. */
+    default void sideRelinked(String peer) {}
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
@@ -83,6 +86,7 @@ public final class Peers {
 
   private final List<PeerLink> open = new ArrayList<>();
   private final Map<String, PeerLink> chosen = new ConcurrentHashMap<>();
+  private final Map<String, PeerLink> chosenSides = new HashMap<>();
   private final List<Loop.Handle> handles = new ArrayList<>();
   private final Set<String> strangers = new TreeSet<>();
 
@@ -145,8 +149,9 @@ public final class Peers {
             () -> new PeerLink(this, false)));
     for (Member peer : cluster.inputs()) {
       if (!peer.equals(self)) {
-        handles.add(
-            Links.dial(loop, cluster.endpoint(peer, Service.RAFT), () -> new PeerLink(this, true)));
+        var endpoint = cluster.endpoint(peer, Service.RAFT);
+        handles.add(Links.dial(loop, endpoint, () -> new PeerLink(this, true)));
+        handles.add(Links.dial(loop, endpoint, () -> PeerLink.dialedAsSide(this)));
       }
     }
   }
@@ -422,6 +427,12 @@ public final class Peers {
     return chosen.get(peer);
   }
 
+  /** The link for long commands, on which they hold up no ping; or else the usual one. */
+  public @Nullable PeerLink sideLink(String peer) {
+    PeerLink side = chosenSides.get(peer);
+    return side == null ? link(peer) : side;
+  }
+
   /** One link to each peer that has any. */
   public Collection<PeerLink> links() {
     return chosen.values();
@@ -527,20 +538,32 @@ public final class Peers {
         other.close("the peer has restarted");
       }
     }
-    PeerLink current = chosen.get(link.name());
+    PeerLink current = chosenLike(link).get(link.name());
     if (current == null || current.process != link.process) {
-      chosen.put(link.name(), link);
-      listener.relinked(link.name());
+      chosenLike(link).put(link.name(), link);
+      relinked(link);
     }
   }
 
   void closed(PeerLink link) {
     open.remove(link);
-    if (chosen.remove(link.name(), link)) {
+    if (chosenLike(link).remove(link.name(), link)) {
       open.stream()
-          .filter(other -> other.name().equals(link.name()))
+          .filter(other -> other.name().equals(link.name()) && other.side == link.side)
           .findFirst()
-          .ifPresent(other -> chosen.put(other.name(), other));
+          .ifPresent(other -> chosenLike(link).put(other.name(), other));
+      relinked(link);
+    }
+  }
+
+  private Map<String, PeerLink> chosenLike(PeerLink link) {
+    return link.side ? chosenSides : chosen;
+  }
+
+  private void relinked(PeerLink link) {
+    if (link.side) {
+      listener.sideRelinked(link.name());
+    } else {
       listener.relinked(link.name());
     }
   }

@@ -17,11 +17,13 @@ import dev.tern.config.schema.View;
 import dev.tern.config.state.HistoryStarts;
 import dev.tern.config.store.Catalog;
 import dev.tern.confirm.log.InstalledChanges;
+import dev.tern.consensus.Deflated;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RejectedException;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
+import dev.tern.input.http.Deadlines;
 import dev.tern.input.http.Etags;
 import dev.tern.input.http.Workers;
 import dev.tern.model.Resource;
@@ -182,10 +184,26 @@ public final class Configuration {
   }
 
   /**
-   * The answer that an earlier try of the call's change got, if this node has applied that. The
-   * barrier is for a token that may have been revoked.
+   * The answer that an earlier try of the call's change got, if this node has applied that. A long
+   * change that is still on its way may be that try, and is awaited for a while.
    */
   public CompletableFuture<Optional<Result>> keptAnswer(
+      Call call, String key, byte[] command, Executor worker) {
+    CompletableFuture<Void> arrived = log.stragglersArrived();
+    if (arrived.isDone() || machine.hasAnswer(call.access(), key)) {
+      return keptAnswerNow(call, key, command, worker);
+    }
+    return arrived
+        .orTimeout(Deadlines.WAIT, TimeUnit.NANOSECONDS)
+        .exceptionally(
+            _ -> {
+              throw unknown("a long change is still on its way to the other input controllers");
+            })
+        .thenComposeAsync(_ -> keptAnswerNow(call, key, command, worker), worker);
+  }
+
+  /** The barrier is for a token that may have been revoked. */
+  private CompletableFuture<Optional<Result>> keptAnswerNow(
       Call call, String key, byte[] command, Executor worker) {
     return machine.hasAnswer(call.access(), key)
         ? caughtUp().thenApplyAsync(_ -> Optional.ofNullable(machine.keptAnswer(command)), worker)
@@ -257,11 +275,13 @@ public final class Configuration {
    */
   public LongFunction<CompletableFuture<Result>> prepare(
       Command command, byte[] encoded, boolean urgent) {
+    byte[] sent = levels().current() < FeatureLevel.SOUND ? encoded : Deflated.ifWorthIt(encoded);
     LongFunction<CompletableFuture<Result>> save =
         ticket ->
             ticket == 0
-                ? propose(encoded, urgent)
-                : propose(Command.Resubmit.encode(ticket, encoded), true);
+                ? propose(sent, urgent)
+                : propose(
+                    Deflated.prefixed(Command.Resubmit.encode(ticket, new byte[0]), sent), true);
     try {
       command.require(levels());
     } catch (Refusal _) {
@@ -272,7 +292,7 @@ public final class Configuration {
   }
 
   private CompletableFuture<Result> propose(byte[] encoded, boolean urgent) {
-    if (encoded.length > ReplicatedLog.MAX_COMMAND_BYTES) {
+    if (Deflated.plainLength(encoded) > ReplicatedLog.MAX_COMMAND_BYTES) {
       throw new ApiException(413, "the change is too large to save; split it");
     }
     var result = new CompletableFuture<Result>();

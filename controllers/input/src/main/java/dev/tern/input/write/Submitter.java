@@ -6,6 +6,7 @@ import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
 import dev.tern.config.field.Problem;
+import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.health.Settler;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
@@ -31,12 +32,6 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
   /** Longer than a slow upload takes, and shorter than an idempotency key is kept. */
   private static final long OLDEST_NANOS = TimeUnit.MINUTES.toNanos(8);
 
-  /**
-   * A change of this size may take longer to cross a narrow line than a proposal is awaited. So its
-   * retry is not sent again if the first try has been applied.
-   */
-  private static final int LONG_BYTES = 64 << 10;
-
   /** Runs a try in its turn. */
   interface Gate {
     CompletableFuture<Result> pass(LongFunction<CompletableFuture<Result>> save);
@@ -55,9 +50,10 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
     byte[] bytes = command.encode();
     var save = configuration.prepare(command, bytes, wide);
     String key = change.idempotencyKey();
-    if (key == null || bytes.length < LONG_BYTES) {
+    if (key == null || bytes.length < ReplicatedLog.LONG_COMMAND_BYTES) {
       return log(call, bytes, save);
     }
+    // It may take longer to cross a narrow line than a proposal is awaited, and is to cross once.
     return configuration
         .keptAnswer(call, key, bytes, workers.bulk(call))
         .thenCompose(

@@ -13,6 +13,7 @@ import dev.tern.config.command.Result;
 import dev.tern.config.field.Problem;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.confirm.tier.Settled;
+import dev.tern.consensus.Deflated;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.api.CheckedApi;
@@ -54,6 +55,9 @@ class SubmitterTest {
   private long timeMillis;
   private int logged;
   private boolean refuted;
+  private boolean lineIsNarrow;
+  private byte[] sent = {};
+  private CompletableFuture<Void> stragglers = CompletableFuture.completedFuture(null);
   private List<Integer> lagging = List.of();
   private final Settler settler =
       new Settler(
@@ -78,6 +82,9 @@ class SubmitterTest {
               if (method.getName().equals("applyThread")) {
                 return (Executor) Runnable::run;
               }
+              if (method.getName().equals("stragglersArrived")) {
+                return stragglers.copy();
+              }
               if (refuted && method.getName().equals("witnessBarrier")) {
                 return CompletableFuture.failedFuture(
                     new IllegalStateException("it lacks changes"));
@@ -86,14 +93,18 @@ class SubmitterTest {
                 return CompletableFuture.completedFuture(null);
               }
               var done = (Consumer<Outcome<Result>>) arguments[2];
-              done.accept(new Outcome.Applied<>(apply((byte[]) arguments[0])));
+              sent = (byte[]) arguments[0];
+              done.accept(
+                  lineIsNarrow
+                      ? new Outcome.Unknown<>("late")
+                      : new Outcome.Applied<>(apply(sent)));
               return null;
             });
   }
 
   private Result apply(byte[] command) {
     logged++;
-    return machine.apply(timeMillis, List.of(command)).results().getFirst();
+    return machine.apply(timeMillis, List.of(Deflated.plain(command))).results().getFirst();
   }
 
   private Change change(String key, String... ops) {
@@ -121,9 +132,12 @@ class SubmitterTest {
   }
 
   private Result send(String key, String... ops) {
+    return begin(key, ops).join();
+  }
+
+  private CompletableFuture<Result> begin(String key, String... ops) {
     return new Submitter(configuration, settler, workers, save -> save.apply(0))
-        .submit(call(), change(key, ops), false)
-        .join();
+        .submit(call(), change(key, ops), false);
   }
 
   private static String group(String verb, String more) {
@@ -145,13 +159,38 @@ class SubmitterTest {
     assertKeyReused(send("key", put("network", "t/other", "'revision': 1")));
   }
 
+  private static String[] longChange() {
+    return IntStream.range(0, 400)
+        .mapToObj(i -> put("tenant", "t" + i, "'description': '" + "d".repeat(200) + "'"))
+        .toArray(String[]::new);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, false", "8, true"})
+  void aLongChangeIsDeflatedOnceEveryMemberCanReadThat(int level, boolean deflated) {
+    machine.takeId(1);
+    var _ = machine.begin(level);
+    assertThat(((Result.Accepted) send(null, longChange())).resources()).hasSize(400);
+    assertThat(sent.length < 8000).isEqualTo(deflated);
+  }
+
+  @Test
+  void aRetryWaitsForAFirstTryThatIsStillOnItsWay() {
+    machine.found(1);
+    lineIsNarrow = true;
+    assertThat(Responses.failure(catchThrowable(() -> send("key", longChange()))).status())
+        .isEqualTo(504);
+    stragglers = new CompletableFuture<>();
+    var retry = begin("key", longChange());
+    var first = (Result.Accepted) apply(sent);
+    stragglers.complete(null);
+    assertThat(((Result.Accepted) retry.join()).group()).isEqualTo(first.group());
+  }
+
   @Test
   void theRetryOfALongChangeDoesNotCrossTheLogAgain() {
     machine.found(1);
-    String[] ops =
-        IntStream.range(0, 400)
-            .mapToObj(i -> put("tenant", "t" + i, "'description': '" + "d".repeat(200) + "'"))
-            .toArray(String[]::new);
+    String[] ops = longChange();
     var first = (Result.Accepted) send("key", ops);
     var retried = (Result.Accepted) send("key", ops);
     assertThat(logged).isEqualTo(1);
