@@ -9,7 +9,8 @@ import picocli.CommandLine.ITypeConverter;
  * the others. These must get it within the bound of their return, and no answer may call it
  * installed before they have.
  *
- * @param excusesWaits whether any {@code wait=installed} may last until their return too
+ * @param excusesWaits whether a {@code wait=installed} that needs one of them may last until their
+ *     return too
  */
 public record Absence(Set<String> switches, Period period, boolean excusesWaits) {
   /** Reads names with commas between, an equals sign and a period. */

@@ -1,5 +1,6 @@
 package dev.tern.check;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,6 +15,7 @@ final class Effect {
   volatile boolean bullying;
 
   private List<Reached> claims = List.of();
+  private final BitSet absencesNeeded = new BitSet(0);
   private boolean metBully;
   private int switches;
   private long rules;
@@ -42,6 +44,15 @@ final class Effect {
     switchesDone++;
     lastInstallUs = Math.max(lastInstallUs, timeUs);
     lastDueUs = excused ? lastDueUs : Math.max(lastDueUs, timeUs);
+  }
+
+  /** The tenant is on a switch of the {@link Absence} with this index. */
+  synchronized void needsAbsence(int index) {
+    absencesNeeded.set(index);
+  }
+
+  synchronized BitSet absencesNeeded() {
+    return absencesNeeded;
   }
 
   synchronized boolean metBully() {

@@ -4,4 +4,7 @@ package dev.tern.check;
 interface Expecting {
   /** Any thread may call this, in any order. */
   void expect(Effect effect, long digestChange, int sizeChange);
+
+  /** The switch carries the tenant just before the group or after it. Any thread may call this. */
+  default void carries(Effect effect) {}
 }

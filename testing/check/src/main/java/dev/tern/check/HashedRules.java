@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * One tenant's rules at one group, as hashes of their text. A switch in the span holds the common
@@ -40,6 +41,10 @@ final class HashedRules {
 
   void addCommon(long rule) {
     commonDigest += common.add(rule) ? rule : 0;
+  }
+
+  void forEachInSpan(IntConsumer switchKeys) {
+    span.keySet().forEach(switchKeys);
   }
 
   boolean hasSpan() {

@@ -55,6 +55,15 @@ final class SwitchAudit implements Expecting {
     unsorted.add(new Step(effect, digestChange, sizeChange));
   }
 
+  @Override
+  public void carries(Effect effect) {
+    for (int i = 0; i < options.absences.size(); i++) {
+      if (options.absences.get(i).switches().contains(name)) {
+        effect.needsAbsence(i);
+      }
+    }
+  }
+
   /** Judges the bundles up to a group, all of whose steps must have been given. */
   synchronized void readThrough(long group) {
     unsorted.sort(Comparator.comparingLong(step -> step.effect().group));

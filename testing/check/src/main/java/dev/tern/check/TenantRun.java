@@ -125,6 +125,9 @@ final class TenantRun implements Runnable {
   }
 
   private void tell(Effect effect, HashedRules before, HashedRules after) {
+    for (HashedRules rules : List.of(before, after)) {
+      rules.forEachInSpan(key -> Objects.requireNonNull(audits.get(key)).carries(effect));
+    }
     after.compareWith(
         before,
         (switchKey, digestChange, added, deleted) -> {

@@ -228,6 +228,24 @@ class CheckTest {
     assertThat(broken()).as("another was away").containsExactly(Promise.BOUNDED_DELAY);
   }
 
+  @ParameterizedTest
+  @CsvSource({"hv-0, 6, true", "hv-2, 6, true", "hv-1, 4, true", "hv-1, 6, false"})
+  void anAbsenceExcusesOnlyTheWaitsThatNeedItsSwitches(String name, long second, boolean needed)
+      throws IOException {
+    Exchange sent = run.exchanges.removeLast();
+    run.exchanges.add(
+        new Exchange(
+            sent.path() + "?wait=installed",
+            sent.key(),
+            sent.body(),
+            "t",
+            sent.scheduledUs(),
+            sent.attempts()));
+    answer(a -> withAnswer(a, 15_000_000, "\"installed\":false", "\"installed\":true"));
+    away(name, second * 1_000_000, 15);
+    assertThat(broken().contains(Promise.BOUNDED_DELAY)).isEqualTo(!needed);
+  }
+
   private void away(String name, long fromUs, long seconds) {
     String option = name + "=" + fromUs / 1e6 + ":" + (fromUs / 1e6 + seconds + 0.001);
     run.options.absences = List.of(new Absence.Converter().convert(option));
