@@ -196,7 +196,7 @@ final class Story {
   void withEachZoneLost() {
     for (String zone : List.of("a", "b", "c")) {
       expectInstalled(ofSeconds(20));
-      world.run(ofSeconds(1));
+      world.run(ofSeconds(3));
       trickle(5);
       takeAwayZone(zone);
       trickle(8);
@@ -213,11 +213,11 @@ final class Story {
   void withLogicalShardsRestarted() {
     expectInstalled(ofSeconds(5));
     world.run(ofSeconds(1));
-    forbidReloads();
+    world.afterEachStep(this::forbidReloads);
     if (random.nextBoolean()) {
       takeAway(List.of(pick(cluster.file.inputs()).name()));
     }
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < 4; round++) {
       List<Member> dead =
           random.nextInt(4) == 0
               ? cluster.file.logical()
@@ -239,18 +239,17 @@ final class Story {
       world.run(ofMillis(random.nextInt(500)));
       late.resume();
       expectInstalled(ofSeconds(5));
-      world.run(ofSeconds(1));
+      world.run(ofSeconds(3));
     }
   }
 
-  /** A reload takes longer than this waits, since it dials again. */
   private void forbidReloads() {
     cluster.chassis.forEach(
-        (name, node) ->
-            assertThat(node.status().shards().getFirst().loaded())
-                .as("%s is loaded", name)
-                .isTrue());
-    world.after(ofMillis(20), this::forbidReloads);
+        (name, node) -> {
+          if (!node.status().shards().getFirst().loaded()) {
+            throw new AssertionError(name + " loads again");
+          }
+        });
   }
 
   void trickle(int groups) {
