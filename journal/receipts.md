@@ -19,8 +19,8 @@ The proof that nothing could be done compared B and C in two runs. It left out t
 
 ## The design
 
-A **receipt** says that an entry is committed: cluster, term (and so era), index, the entry's digest, who gave it, whether that was the only voter, its lineage, and a
-hash over all this. A member makes one for each entry that it applies and that forms a group, or follows a change of members. Budgets and other empty entries get none, so
+A **receipt** says that an entry is committed: cluster, term (and so era), index, the entry's digest, who gave it, whether that was the only voter, its leader's opening, and a
+hash over all this. A member makes one for each entry that it applies and that forms a group, or follows a change of members or a loaded snapshot. Budgets and other empty entries get none, so
 losing only those stops nobody.
 
 Each logical and chassis controller is a **witness**. On its fourth port, which only an input controller's certificate opens, it keeps, [also on disk](bugs/restart-erases-receipts.md), the highest receipt of each
@@ -30,8 +30,7 @@ A leader gives its newest receipt at once to two witnesses of each layer, then r
 A witness shows what it has on each new link. A member that follows no leader also asks one witness every 100 ms, in turn.
 
 A receipt **refutes** a member that follows no leader, if it is of the member's cluster and of its present era or a later one, and the log lacks that very entry.
-Below the snapshot, it goes by [the term, its leader's opening and a short digest](bugs/cold-copies-hide-the-loss.md). It must come from one of the member's voters, and not from a sole one: old images of a founder or of removed members
-must not stop the real ones. A sole voter takes anyone's, and any member takes that of a giver [whose members are later than its own](bugs/old-copies-ignore-later-members.md). A member remembers receipts for as long as it runs.
+Below the snapshot, it goes by [the term, its leader's opening and a short digest](bugs/cold-copies-hide-the-loss.md). It counts [whoever gave it](bugs/copy-that-grows-hides-the-loss.md). One without an opening, as from a witness of 0.6.0 or a removed certificate, must come from one of the member's voters, and not from a sole one; a sole voter takes any. A member remembers receipts for as long as it runs.
 
 A **hearing** dials every witness anew. It ends when each has answered or refused, or after 500 ms; a process's first has 2 s, for its cold TLS.
 
@@ -66,14 +65,14 @@ With the leader, a logical and a chassis controller paused at once, the next cha
 Let W keep a receipt for a lost change, and answer within a hearing's time. Each step below was once a bug, and has a test in `WitnessedTest`.
 
 1. **W is asked.** A member dials the nodes of its map and its file, and [any that calls it](bugs/added-node-is-no-witness.md). It does so before it counts a vote. [Each answer](bugs/answer-precedes-its-receipt.md) also waits for a witness.
-2. **W still has the receipt.** It is [on disk](bugs/restart-erases-receipts.md). Only a later one from the same giver replaces it, and a member [gives none](bugs/followers-cover-the-evidence.md) on a link until its log has all that W showed there.
-3. **The receipt counts.** Either the members are the same as when the copy was taken, and the giver is one of them, or they [have changed since](bugs/old-copies-ignore-later-members.md).
-4. **The log is seen to lack it,** by the entry's digest, also [below a snapshot](bugs/cold-copies-hide-the-loss.md).
+2. **W still has the receipt.** It is [on disk](bugs/restart-erases-receipts.md), which may be [slow](bugs/slow-witness-disk-hides-the-loss.md). Only a later one from the same giver replaces it, and a member [gives none](bugs/followers-cover-the-evidence.md) on a link until its log has all that W showed there.
+3. **The receipt counts,** however the members have changed, in [the true log](bugs/old-copies-ignore-later-members.md) or in [the copies](bugs/copy-that-grows-hides-the-loss.md).
+4. **The log is seen to lack it,** by the entry's digest, also [below a snapshot](bugs/cold-copies-hide-the-loss.md), and [whatever took its place](bugs/change-of-members-hides-the-loss.md).
 
 So the copies elect nobody, or stop when W comes within reach. The limits are these:
 
 - Copies from before a restore are another cluster, and a new history has given its losses up.
-- Step 3 can fail if the copies' own members [were changed while W was away](bugs/copy-that-grows-hides-the-loss.md). With a witness of 0.6.0, only its first half holds.
+- With a witness of 0.6.0, step 3 holds only if the giver is one of the copies' voters, and was not alone.
 - Step 4 reaches back 4,096 terms. Within one leader's term it reaches 16 million entries, at members that applied them.
 
 ## Checks

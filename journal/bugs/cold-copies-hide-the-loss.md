@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The copies elect the very term of the lost entries. Below a snapshot, a receipt is checked only by its term and index.
 
-**Fix.** Each leader already opened its term with a random number. A receipt now carries that (`LogLineage`), and a snapshot keeps it for each of its last 4,096 terms. Copies that elect the same term draw another.
+**Fix.** Each leader already opened its term with a random number. A receipt now carries that, and a snapshot keeps it for each of its last 4,096 terms. Copies that elect the same term draw another.
 
 A leader that resumes with its memory keeps its term and its number. So each member also keeps a short digest of each of the last 16 million entries that it has applied (`DigestFile`). At first only changes had one, and the tester hid a loss behind a refused request. That script, with witnesses of 0.6.0, then saw the loss reported in four runs of five. The fifth left no log. In one of the four the only witness died while it was paused, which would explain it.
 Marking where a leader lost its witnesses was weighed instead, and leaves the entries before it notices unchecked.

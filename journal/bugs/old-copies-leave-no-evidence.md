@@ -18,4 +18,6 @@ every member after a reboot, so one input controller's disk that still has the c
 
 Where a switch has evidence, it [is now kept](evidence-of-old-disks-is-forgotten.md), but for two cases. A switch that 0.4.0 wrote last has no mark. And marks are kept for 16 million groups.
 
+**Checked** by a fixer who did not write it. With no evidence left, the argument holds. Reading for evidence that is left but unused found [a slow disk](slow-witness-disk-hides-the-loss.md) and [copies that grow](copy-that-grows-hides-the-loss.md), and [one case](snapshot-leaves-no-receipt.md) in which none was made. All are mended.
+
 **Test.** `NewHistoryTest.oldCopiesOfAllDisksReviveNoToken`. `DataFolderTest.aDiskThatHasDroppedAllItsLastWritesIsDamaged` has no witness, and is expected to fail.

@@ -14,8 +14,11 @@ A lower controller [keeps its receipts](restart-erases-receipts.md) across a res
 A cluster that shrank to one member has the former names in its folder, and one that is being founded or restored does not ask. The price: a sole member that reboots together with lower layers whose files name machines that never joined waits until those files are corrected.
 
 If the lower layers are down too, or have both the old files and no later receipt, no fix is possible. It has the same bytes, and hears the same, as the only member of a cluster that never grew, which must come back from a reboot. Once it hears the
-switches' evidence it stops, and the others go on without it. A cluster that has never had only one member has no such image.
+switches' evidence it stops. The others go on without it, unless it has left a receipt. A cluster that has never had only one member has no such image.
 
 Nothing that the growth writes can help, since the image is older. Asking for the operator's word after each reboot of a sole member would prove nothing more, and would stop every such cluster on an ordinary fault.
+
+**Checked** by a fixer who did not write it, by listing all that the image can hear. The argument holds for the image. Two things around it did not: the growth's own 200 [could precede its receipt](growth-leaves-no-receipt.md), and the real members [ignored the image's receipts](copy-that-grows-hides-the-loss.md), so what it had saved vanished unreported. Both are mended.
+A witness with only the new file counts just at the image's start: later, it looks like one that is prepared for a growth.
 
 **Test.** `OldFounderTest.itAnswersNobodyWhileAWitnessRuns` and `itAnswersNobodyIfAWitnessHasRestartedWithTheNewFile`. `itSavesNothingWhileTheOthersAreAway` has no witness, and is expected to fail.

@@ -22,5 +22,7 @@ If input-0 was only cut off, it [stops the others](resumed-leader-appends-to-its
 Only the machine's host could tell the runs apart. Where both it and the kernel are new enough, `/dev/vmclock0` has a `vm_generation_counter` that
 changes at a restore. That was not built: the test machine has no such device.
 
+**Checked** by a fixer who did not write it, by following a receipt through the code from the 200 to the vote. The two runs cannot be told apart. But a witness in reach could fail to refute in [three ways](../receipts.md#a-loss-needs-every-witness-away), which are mended.
+
 **Test.** `WitnessedTest` and `NewHistoryTest.aMachineThatIsRolledBackWithItsMemoryLosesNothing`. `aRolledBackMachineLosesNothingThoughTheLowerLayersAreWiped` is expected to fail at the lost port.
 `NewHistoriesTest.aLogInDoubtDoesNotReplaceTheOneThatHasTheLostChanges` recovers the change.

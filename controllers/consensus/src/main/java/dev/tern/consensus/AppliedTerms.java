@@ -5,7 +5,6 @@ import com.google.protobuf.UnknownFieldSet;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.node.Digests;
-import dev.tern.node.receipt.LogLineage;
 import dev.tern.node.receipt.Receipt;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +15,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where each of the latest terms ends among the applied entries, and their {@link LogLineage}.
+ * Where each of the latest terms ends among the applied entries, and its leader's opening.
  * Snapshots carry it on, so that a lost entry's receipt still refutes a log whose snapshot has
  * passed its index. Thread-safe.
  */
@@ -62,13 +61,13 @@ final class AppliedTerms {
   }
 
   /** Of the last applied entry. */
-  synchronized LogLineage lineage() {
-    return new LogLineage(byLastIndex.lastEntry().getValue().opening, membersSince);
+  synchronized long opening() {
+    return byLastIndex.lastEntry().getValue().opening;
   }
 
-  /** No applied entry after this one has changed the members. */
-  synchronized long membersSettledAt() {
-    return membersSince == 0 ? byLastIndex.firstKey() : membersSince;
+  /** The index at which the members last changed, or 0. */
+  synchronized long membersSince() {
+    return membersSince;
   }
 
   /** Whether the receipt's entry may be among those applied. */
@@ -79,7 +78,7 @@ final class AppliedTerms {
     var end = byLastIndex.ceilingEntry(shown.index());
     return end != null
         && end.getValue().number == shown.term()
-        && !LogMarks.differ(end.getValue().opening, shown.lineage().opening());
+        && !LogMarks.differ(end.getValue().opening, shown.opening());
   }
 
   /** For the note of a snapshot. JRaft's list has no checksum, so a hash follows. */

@@ -62,6 +62,7 @@ final class Membership {
   private final Newcomers newcomers;
   private final Supplier<@Nullable Leader> leader;
   private final Consumer<String> handOver;
+  private final Supplier<CompletableFuture<Void>> receiptLeft;
   private final Moves moves = new Moves();
   private final Map<String, Long> heardNanos = new HashMap<>();
   private boolean changing;
@@ -88,7 +89,8 @@ final class Membership {
       Peers peers,
       Newcomers newcomers,
       Supplier<@Nullable Leader> leader,
-      Consumer<String> handOver) {
+      Consumer<String> handOver,
+      Supplier<CompletableFuture<Void>> receiptLeft) {
     this.loop = loop;
     this.self = self;
     this.node = node;
@@ -96,6 +98,7 @@ final class Membership {
     this.newcomers = newcomers;
     this.leader = leader;
     this.handOver = handOver;
+    this.receiptLeft = receiptLeft;
     nextHandOverNanos = awakeNanos = lastStepNanos = loop.nanoTime();
   }
 
@@ -309,10 +312,21 @@ final class Membership {
           if (status.isOk() && !finished) {
             LOG.info("the input controllers are now {}", next);
             done.run(new Status(RaftError.EAGAIN, "more steps are left"));
+          } else if (status.isOk()) {
+            answerOnceWitnessed(done);
           } else {
             done.run(status);
           }
         });
+  }
+
+  /** Or an image from before the change could lead beside every witness. */
+  private void answerOnceWitnessed(Closure done) {
+    var early = new Status(RaftError.EAGAIN, "the lower layers have yet to get a receipt");
+    var _ =
+        receiptLeft
+            .get()
+            .whenComplete((_, failure) -> done.run(failure == null ? Status.OK() : early));
   }
 
   private void handOverToOneOf(List<String> heirs) {

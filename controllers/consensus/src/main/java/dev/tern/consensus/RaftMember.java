@@ -153,7 +153,16 @@ final class RaftMember<R> implements ReplicatedLog<R> {
               proposer(process, peers::link), proposer(UniqueIds.next(), peers::sideLink));
       barriers = new ReadBarriers(loop, node, applyThread, this::historyStarted);
       newcomers = new Newcomers(node, folder, peers);
-      membership = new Membership(loop, self, node, peers, newcomers, () -> leader, this::handOver);
+      membership =
+          new Membership(
+              loop,
+              self,
+              node,
+              peers,
+              newcomers,
+              () -> leader,
+              this::handOver,
+              this::witnessMembers);
       scrutiny =
           new Scrutiny(
               self,
@@ -315,6 +324,12 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       followedIndex = index;
       leading.appendEmpty();
     }
+  }
+
+  private CompletableFuture<Void> witnessMembers() {
+    return Internals.membersIndex(node) < applier.applied().index()
+        ? witnessBarrier()
+        : RejectedException.future(Kind.UNAVAILABLE, "no batch follows the change of members yet");
   }
 
   private void writeSnapshot() {

@@ -63,7 +63,7 @@ final class Scrutiny {
   private final StateMachine<?> machine;
   private final List<Runnable> awaitingCallers = new ArrayList<>();
   private List<Endpoint> dialed;
-  private final Alibi alibi = new Alibi(this::has, this::membersSettledAt);
+  private final Alibi alibi = new Alibi(this::has);
   private final Set<PeerLink> cleared = new HashSet<>();
 
   /** The input controllers that this member's folder or cluster file names. */
@@ -144,8 +144,7 @@ final class Scrutiny {
     List<String> inputs = shown.inputs();
     Set<String> removed = removed().keySet();
     shown.receipts().stream()
-        .filter(
-            it -> !removed.contains(it.giver()) || it.lineage().membersSince() > membersSettledAt())
+        .filter(it -> !removed.contains(it.giver()) || it.hasOpening())
         .forEach(alibi::shown);
     long cluster = folder.promises().cluster();
     if (awaitsFirstHearing()
@@ -196,7 +195,7 @@ final class Scrutiny {
     Receipt made =
         Receipt.of(
             folder.promises().cluster(), self, alone, entry.term(), entry.index(), digest, group);
-    receipt = made.in(applier.terms.lineage());
+    receipt = made.withOpening(applier.terms.opening());
     if (leading) {
       witnesses.giveSoon();
     }
@@ -220,11 +219,6 @@ final class Scrutiny {
     return entry.getId().getTerm() == shown.term()
         && entry.getData() != null
         && Batch.digest(entry.getData()) == shown.content();
-  }
-
-  private long membersSettledAt() {
-    long lastSet = Internals.membersIndex(node);
-    return lastSet > applier.applied().index() ? lastSet : applier.terms.membersSettledAt();
   }
 
   /** Call at each tick. */

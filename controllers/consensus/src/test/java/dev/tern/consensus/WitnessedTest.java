@@ -3,15 +3,14 @@ package dev.tern.consensus;
 import static dev.tern.consensus.ListMachine.BREAK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.NoteFile;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
+import dev.tern.consensus.jraft.Internals;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Pause;
-import dev.tern.node.receipt.LogLineage;
 import dev.tern.node.receipt.Receipt;
 import dev.tern.node.receipt.ShownReceipts;
 import dev.tern.node.receipt.WitnessLinks;
@@ -39,6 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Real members that have gone back unawares, and one lower controller that knows better. */
 class WitnessedTest {
   private static final String LOST = "has lost saved changes: the lower layers hold a receipt";
+  private static final Map<String, Long> EAGER_SNAPSHOTS =
+      Map.of("snapshot_after_bytes", 1024L, "log_segment_bytes", 1024L);
 
   @TempDir Path root;
   private Members members;
@@ -55,13 +56,25 @@ class WitnessedTest {
     List.of(names).forEach(members::read);
   }
 
-  private void copy(String name) throws IOException {
-    PathUtils.copyDirectory(members.data(name), root.resolve(name + "-old"));
+  private void copy(String... names) throws IOException {
+    for (String name : names) {
+      PathUtils.copyDirectory(members.data(name), root.resolve(name + "-old"));
+    }
   }
 
   private void putBack(String name) throws IOException {
     members.wipe(name);
     Files.move(root.resolve(name + "-old"), members.data(name));
+  }
+
+  /** Only the witness knows of the change afterwards, and no member runs. */
+  private void saveAndGoBack(String... names) throws IOException {
+    members.save("a", "saved");
+    members.awaitReceipt("a");
+    members.losePower();
+    for (String name : names) {
+      putBack(name);
+    }
   }
 
   /** Only a's disk has the change afterwards, and none runs. */
@@ -77,6 +90,17 @@ class WitnessedTest {
     members.stop("a", "b");
     putBack("b");
     Files.write(note, memory);
+  }
+
+  private void snapshotPast(long index) {
+    DataFolder folder = members.part("a", "folder", DataFolder.class);
+    members.await(
+        "a snapshot past the entry",
+        () -> {
+          members.save("a", "x".repeat(500));
+          return folder.promises().log().index() > index
+              && Uncheck.get(() -> folder.entry(index)) == null;
+        });
   }
 
   private void assertStopped(String... names) {
@@ -166,12 +190,7 @@ class WitnessedTest {
     members.stop("a", "b");
     copy("a");
     members.start("a", "b", "c");
-    members.save("a", "saved");
-    members.awaitReceipt("a");
-    members.losePower();
-    for (String name : List.of("a", "b", "c")) {
-      putBack(name);
-    }
+    saveAndGoBack("a", "b", "c");
     members.start("a", "b", "c");
     assertStopped("a", "b", "c");
     assertThat(members.machine("a").terms).as("terms that it has applied").hasValue(0);
@@ -184,18 +203,11 @@ class WitnessedTest {
   void theSameOldCopiesCanBeTrustedTwice() throws IOException {
     found("a", "b", "c");
     members.losePower();
-    for (String name : List.of("a", "b", "c")) {
-      copy(name);
-    }
+    copy("a", "b", "c");
     members.start("a", "b", "c");
     for (int round = 0; round < 2; round++) {
-      members.save("a", "given up");
-      members.awaitReceipt("a");
-      members.losePower();
-      for (String name : List.of("a", "b", "c")) {
-        putBack(name);
-        copy(name);
-      }
+      saveAndGoBack("a", "b", "c");
+      copy("a", "b", "c");
       members.start("a", "b", "c");
       assertStopped("a", "b", "c");
       members.log("b").trustDisk().join();
@@ -206,9 +218,7 @@ class WitnessedTest {
   /** Only a snapshot has the entry of the stopped member's receipt. */
   @Test
   void anOldReceiptRefutesNoSoundMember() {
-    members =
-        new Members(
-            root, Map.of("snapshot_after_bytes", 1024L, "log_segment_bytes", 1024L), "a", "b", "c");
+    members = new Members(root, EAGER_SNAPSHOTS, "a", "b", "c");
     members.startWitness("logical");
     members.found().save("a", "before");
     members.awaitReceipt("a");
@@ -228,16 +238,17 @@ class WitnessedTest {
     assertThat(members.read("b")).startsWith("before");
   }
 
-  @Test
-  void anOldCopyOfTheOnlyDiskAnswersNobody() throws IOException {
+  private void loseAChangeOfTheOnlyMember() throws IOException {
     found("a");
     members.stop("a");
     copy("a");
     members.start("a");
-    members.save("a", "saved");
-    members.awaitReceipt("a");
-    members.losePower();
-    putBack("a");
+    saveAndGoBack("a");
+  }
+
+  @Test
+  void anOldCopyOfTheOnlyDiskAnswersNobody() throws IOException {
+    loseAChangeOfTheOnlyMember();
     members.start("a");
     members.await(
         "the evidence",
@@ -335,8 +346,7 @@ class WitnessedTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSnapshotPastTheLostEntryHidesNothing(boolean inTheSameTerm) throws IOException {
-    members =
-        new Members(root, Map.of("snapshot_after_bytes", 1024L, "log_segment_bytes", 1024L), "a");
+    members = new Members(root, EAGER_SNAPSHOTS, "a");
     members.startWitness("logical");
     members.found().save("a", "before");
     members.stop("a");
@@ -358,14 +368,7 @@ class WitnessedTest {
       members.stop("a");
       members.start("a");
     }
-    DataFolder folder = members.part("a", "folder", DataFolder.class);
-    members.await(
-        "a snapshot past the entry",
-        () -> {
-          members.save("a", "x".repeat(500));
-          return folder.promises().log().index() > index
-              && Uncheck.get(() -> folder.entry(index)) == null;
-        });
+    snapshotPast(index);
     members.stop("a");
     Files.delete(members.data("a").resolve("digests")); // As if it had been sent the snapshot.
     members.showWitness();
@@ -378,19 +381,12 @@ class WitnessedTest {
   void oldCopiesFromBeforeAChangeOfMembersElectNobody() throws IOException {
     found("a", "b", "c");
     members.losePower();
-    for (String name : List.of("a", "b", "c")) {
-      copy(name);
-    }
+    copy("a", "b", "c");
     members.start("a", "b", "c");
     members.awaitReady();
     members.log("a").changeMembers(Set.of("a")).join();
     members.read("a");
-    members.save("a", "saved");
-    members.awaitReceipt("a");
-    members.losePower();
-    for (String name : List.of("a", "b", "c")) {
-      putBack(name);
-    }
+    saveAndGoBack("a", "b", "c");
 
     members.start("a", "b", "c");
     assertStopped("a", "b", "c");
@@ -400,8 +396,7 @@ class WitnessedTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 1})
   void aSnapshotHidesNoEntryThatTheSameLeaderWroteTwice(long difference) throws IOException {
-    members =
-        new Members(root, Map.of("snapshot_after_bytes", 1024L, "log_segment_bytes", 1024L), "a");
+    members = new Members(root, EAGER_SNAPSHOTS, "a");
     members.found().save("a", "written again");
     DataFolder folder = members.part("a", "folder", DataFolder.class);
     // One that changes nothing, and so gets no receipt of its own.
@@ -413,12 +408,7 @@ class WitnessedTest {
     var disk = folder.promises();
     long index = disk.log().index();
     long content = Batch.digest(folder.entry(index).getData());
-    members.await(
-        "a snapshot past the entry",
-        () -> {
-          members.save("a", "x".repeat(500));
-          return Uncheck.get(() -> folder.entry(index)) == null;
-        });
+    snapshotPast(index);
     members.stop("a");
     members.startWitness("logical");
     members.leaveWithWitness(
@@ -433,6 +423,26 @@ class WitnessedTest {
   }
 
   @Test
+  void aSnapshotHidesNoEntryWhosePlaceAChangeOfMembersTook() throws IOException {
+    members = new Members(root, EAGER_SNAPSHOTS, "a").found();
+    members.describe("a", "b");
+    members.start("b");
+    members.log("a").changeMembers(Set.of("a", "b")).join();
+    long index = Internals.membersIndex(members.part("a", "node", NodeImpl.class));
+    DataFolder folder = members.part("a", "folder", DataFolder.class);
+    long term = folder.entry(index).getId().getTerm();
+    var lost = Receipt.of(folder.promises().cluster(), "a", true, term, index, 7, 1);
+    members.log("a").changeMembers(Set.of("a")).join();
+    snapshotPast(index);
+    members.stop("a", "b");
+    members.startWitness("logical");
+    members.leaveWithWitness(lost);
+
+    members.start("a");
+    assertStopped("a");
+  }
+
+  @Test
   void aRemovedMemberThatWasAddedAgainRefutesACopyFromBetween() throws IOException {
     found("a");
     var disk = members.part("a", "folder", DataFolder.class).promises();
@@ -442,35 +452,29 @@ class WitnessedTest {
       folder.saveCertificates(Map.of("b", 1L));
     }
     members.leaveWithWitness(
-        Receipt.of(disk.cluster(), "b", true, disk.term(), 1000, 7, 1000)
-            .in(new LogLineage(9, 900)));
+        Receipt.of(disk.cluster(), "b", true, disk.term(), 1000, 7, 1000).withOpening(9));
 
     members.start("a");
     assertStopped("a");
   }
 
-  @Test
-  @KnownBug("copy-that-grows-hides-the-loss")
-  void aCopyThatHasGrownUnwitnessedIsStillRefuted() {
-    members = new Members(root, Map.of(), "a").found();
-    var disk = members.part("a", "folder", DataFolder.class).promises();
+  @ParameterizedTest
+  @ValueSource(strings = {"a b c", "b c"})
+  void aCopyWhoseMembersChangedUnwitnessedIsStillRefuted(String names) throws IOException {
+    loseAChangeOfTheOnlyMember();
+    members.hideWitness();
+    members.start("a");
     members.describe("a", "b", "c");
     members.start("b", "c");
-    members.log("a").changeMembers(Set.of("a", "b", "c")).join();
+    members.read("a");
+    members.log("a").changeMembers(Set.of(names.split(" "))).join();
+    members.save("b", "unwitnessed");
+    members.read("c");
     members.stop("a", "b", "c");
-    members.startWitness("logical");
-    members.leaveWithWitness(Receipt.of(disk.cluster(), "a", true, disk.term(), 1000, 7, 1000));
 
-    members.start("a", "b", "c");
-    var served = new AtomicBoolean();
-    members.await(
-        "a verdict",
-        () -> {
-          served.set(members.log("a").ready());
-          return served.get()
-              || String.valueOf(members.log("a").status().waitingFor()).contains(LOST);
-        });
-    KnownBugs.demand(() -> assertThat(served).isFalse());
+    members.showWitness();
+    members.start(names.split(" "));
+    assertStopped("b", "c");
   }
 
   @Test
@@ -483,12 +487,26 @@ class WitnessedTest {
     members.describe("a", "b");
     members.start("b");
     members.log("a").changeMembers(Set.of("a", "b")).join();
-    members.awaitShown(all -> all.stream().anyMatch(it -> it.lineage().membersSince() > 0));
     members.losePower();
     putBack("a");
 
     members.describe("a");
     members.start("a");
     assertStopped("a");
+  }
+
+  @Test
+  void aChangeThatOnlyASnapshotHasGetsAReceiptOnceAWitnessReturns() {
+    members = new Members(root, Map.of(), "a").found();
+    members.save("a", "unwitnessed");
+    var written = new CompletableFuture<Boolean>();
+    members.part("a", "node", NodeImpl.class).snapshot(status -> written.complete(status.isOk()));
+    assertThat(written.join()).isTrue();
+    members.stop("a");
+
+    members.start("a");
+    members.read("a");
+    members.startWitness("logical");
+    members.awaitReceipt("a");
   }
 }

@@ -1,8 +1,7 @@
 package dev.tern.launcher;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Disk;
 import dev.tern.node.Member;
 import dev.tern.node.Tls;
 import java.io.IOException;
@@ -48,12 +47,17 @@ public final class Authority {
   private final Path folder;
   private final Path key;
   private final Path nextKey;
+
+  /** Only its own key can have the old authority exclude a node, for as long as that is trusted. */
+  private final Path formerKey;
+
   private boolean extended;
 
   private Authority(Path folder) {
     this.folder = folder;
     this.key = folder.resolve(NAME + ".key");
     this.nextKey = folder.resolve(NAME + ".key.next");
+    this.formerKey = folder.resolve(NAME + ".key.former");
   }
 
   /** The folder's authority, made now if it has none. */
@@ -194,7 +198,7 @@ public final class Authority {
     }
     List<X509CertificateHolder> trusted = trusted();
     List<Signer> signers =
-        Stream.of(key, nextKey)
+        Stream.of(key, Files.exists(nextKey) ? nextKey : formerKey)
             .limit(trusted.size())
             .filter(Files::exists)
             .map(each -> Signer.of(each, trusted))
@@ -281,7 +285,8 @@ public final class Authority {
     }
     List<String> signed = signAgain(signer(nextKey), controllers);
     try {
-      Files.move(nextKey, key, ATOMIC_MOVE);
+      Folders.writePrivate(formerKey, Files.readString(key));
+      Disk.rename(nextKey, key);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -293,6 +298,7 @@ public final class Authority {
     if (trusted().size() == 1 || Files.exists(nextKey)) {
       throw new IllegalArgumentException("no old authority is left over by the step 'sign'");
     }
+    Folders.delete(formerKey);
     trust(List.of(trusted().getLast()));
   }
 

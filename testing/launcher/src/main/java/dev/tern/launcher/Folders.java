@@ -1,11 +1,9 @@
 package dev.tern.launcher;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
+import dev.tern.node.Disk;
 import dev.tern.node.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -42,21 +40,11 @@ public final class Folders {
   public static void writePrivate(Path file, String text) {
     try {
       Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".tern", ".tmp");
-      moveDurably(Files.writeString(draft, text), file);
+      // A key that a loss of power empties cannot be made again.
+      Disk.sync(Files.writeString(draft, text));
+      Disk.rename(draft, file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  /** A key that a loss of power empties cannot be made again. */
-  private static void moveDurably(Path from, Path to) throws IOException {
-    sync(from);
-    sync(Files.move(from, to, ATOMIC_MOVE).toAbsolutePath().resolve("..").normalize());
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (var channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 

@@ -72,7 +72,8 @@ public final class Revoked {
               .orElse(own));
     }
     Pem.write(file, next);
-    return !signers.isEmpty() && valid.size() <= MOST;
+    return valid.size() <= MOST
+        && authorities.stream().allMatch(own -> signers.stream().anyMatch(it -> it.signed(own)));
   }
 
   private static List<X509CertificateHolder> in(Path pem) {

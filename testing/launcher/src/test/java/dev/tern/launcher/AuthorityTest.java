@@ -137,6 +137,28 @@ class AuthorityTest {
   }
 
   @Test
+  void aNodeRemovedInMidReplacementLosesTheCertificatesOfBothAuthorities(@TempDir Path thief)
+      throws Exception {
+    Tls own = files("by-address");
+    authority.addSuccessor();
+    Path older = Files.copy(own.certificate(), thief.resolve("older"));
+    authority.handOver(List.of("by-address"));
+    Path newer = Files.copy(own.certificate(), thief.resolve("newer"));
+
+    List<Runnable> steps =
+        List.of(() -> Authority.revoke(dir, "by-address"), authority::retirePredecessor);
+    for (Runnable step : steps) {
+      step.run();
+      for (Path stolen : List.of(newer, older)) {
+        assertThat(openSslLetsIn(revoking(new Tls(own.authority(), stolen, own.key()))))
+            .as("%s", stolen)
+            .isFalse();
+      }
+    }
+    assertThat(dir.resolve("ca.key.former")).doesNotExist();
+  }
+
+  @Test
   void aRetiredTierIsRevokedButNoSwitch() {
     assertThat(authority.revokeExcept(List.of("by-name"))).containsExactly("by-address");
     assertThat(Authority.hasOnlyRevoked(dir, "by-address")).isTrue();

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import dev.tern.consensus.UniqueIds;
 import dev.tern.consensus.net.PeerNames;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Disk;
 import dev.tern.node.Member;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,7 +32,7 @@ public final class Backups {
         out.write(download);
       }
       SnapshotFile checked = SnapshotFile.check(draft);
-      Durable.rename(draft, file);
+      Disk.rename(draft, file);
       return checked.movedTo(file);
     } finally {
       Files.deleteIfExists(draft);

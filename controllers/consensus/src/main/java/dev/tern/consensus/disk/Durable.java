@@ -1,13 +1,11 @@
 package dev.tern.consensus.disk;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
+import dev.tern.node.Disk;
 import java.io.ByteArrayInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.IOUtils;
@@ -42,25 +40,14 @@ final class Durable {
       Files.deleteIfExists(draft);
       throw e;
     }
-    rename(draft, file);
-  }
-
-  static void rename(Path from, Path to) throws IOException {
-    Files.move(from, to, ATOMIC_MOVE);
-    syncParent(to);
+    Disk.rename(draft, file);
   }
 
   static void createFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       createFolder(folder.resolve("..").normalize());
       Files.createDirectories(folder);
-      syncParent(folder);
-    }
-  }
-
-  static void syncParent(Path path) throws IOException {
-    try (var folder = FileChannel.open(path.toAbsolutePath().getParent())) {
-      folder.force(true);
+      Disk.syncParent(folder);
     }
   }
 

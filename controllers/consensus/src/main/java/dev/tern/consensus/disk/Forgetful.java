@@ -1,5 +1,6 @@
 package dev.tern.consensus.disk;
 
+import dev.tern.node.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,6 @@ final class Forgetful {
 
   static void unmark(Path folder) throws IOException {
     Files.delete(folder.resolve(FILE));
-    Durable.syncParent(folder.resolve(FILE));
+    Disk.syncParent(folder.resolve(FILE));
   }
 }

@@ -3,6 +3,7 @@ package dev.tern.consensus.disk;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import dev.tern.consensus.gate.LogEnd;
+import dev.tern.node.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,7 +122,7 @@ final class LogScan {
     for (Path file : damaged.reversed()) {
       if (segments.isEmpty() || !file.equals(segments.getLast().path)) {
         Files.delete(file);
-        Durable.syncParent(file);
+        Disk.syncParent(file);
       }
     }
     if (torn) {
@@ -133,7 +134,7 @@ final class LogScan {
     }
     for (Path file : superseded) {
       Files.delete(file);
-      Durable.syncParent(file);
+      Disk.syncParent(file);
     }
   }
 }

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import dev.tern.consensus.net.Doubt;
 import dev.tern.consensus.net.Enlargement;
 import dev.tern.consensus.net.PeerNames;
+import dev.tern.node.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +67,7 @@ record Recovery(
               DoubtFile.FILE,
               GrowthFile.FILE)) {
         if (Files.exists(folder.resolve(part))) {
-          Durable.rename(folder.resolve(part), aside.resolve(part));
+          Disk.rename(folder.resolve(part), aside.resolve(part));
         }
       }
       found = read(folder, member);
@@ -93,10 +94,10 @@ record Recovery(
     if (!segments.isEmpty()) {
       Durable.rewrite(segments.getLast());
     }
-    Durable.syncParent(folder.resolve(Vote.FILE));
+    Disk.syncParent(folder.resolve(Vote.FILE));
     Path snapshot = newestSnapshot(folder.resolve(SNAPSHOT_FOLDER));
     if (snapshot != null) {
-      Durable.syncParent(snapshot);
+      Disk.syncParent(snapshot);
     }
   }
 

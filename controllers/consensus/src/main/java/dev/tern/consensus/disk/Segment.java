@@ -3,6 +3,7 @@ package dev.tern.consensus.disk;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
+import dev.tern.node.Disk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -66,7 +67,7 @@ final class Segment implements Closeable {
       file.getFD().sync();
     }
     Path path = pathOf(blank, firstIndex);
-    Durable.rename(blank, path);
+    Disk.rename(blank, path);
     return new Segment(path, firstIndex);
   }
 

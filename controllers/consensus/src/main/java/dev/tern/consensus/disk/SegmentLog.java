@@ -2,6 +2,7 @@ package dev.tern.consensus.disk;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
 import dev.tern.consensus.gate.LogEnd;
+import dev.tern.node.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -168,7 +169,7 @@ final class SegmentLog implements Closeable {
       if (segment.firstIndex > index) {
         segments.remove(segment.firstIndex);
         segment.delete();
-        Durable.syncParent(segment.path);
+        Disk.syncParent(segment.path);
       } else if (segment.nextIndex() > index + 1) {
         segment.cutAt(index + 1);
       }

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import dev.tern.consensus.StateMachine.Image;
 import dev.tern.consensus.StateMachine.Part;
 import dev.tern.node.Digests;
+import dev.tern.node.Disk;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -86,7 +87,7 @@ public record SnapshotFile(Path path, Header header, long imageBytes, List<Snaps
     try (OutputStream out = Durable.create(file)) {
       write(out, header, parts, image);
     }
-    Durable.syncParent(file);
+    Disk.syncParent(file);
     return new SnapshotFile(
         file, header, Files.size(file) - imageOffset(parts) - Integer.BYTES, parts);
   }

@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,6 @@ public final class Alibi {
   private static final int MOST_UNFOUND = 128;
 
   private final Log log;
-  private final LongSupplier membersSettledAt;
   private final Receipts shown = new Receipts();
 
   /** Kept beside each giver's latest, which another witness may have from after the loss. */
@@ -36,11 +34,7 @@ public final class Alibi {
   /** A committed entry stays, so it is read once. */
   private final Set<Receipt> found = new HashSet<>();
 
-  /**
-   * @param membersSettledAt gives an index after which the log has no change of members
-   */
-  public Alibi(Log log, LongSupplier membersSettledAt) {
-    this.membersSettledAt = membersSettledAt;
+  public Alibi(Log log) {
     this.log = log;
   }
 
@@ -91,13 +85,13 @@ public final class Alibi {
   }
 
   /**
-   * Old images of a sole voter, or of removed members, may have led by themselves. That must not
-   * stop the real members. A sole voter may be such an image, so it takes anyone's word. And a
-   * giver whose members changed after this log's did is no old image.
+   * Whoever gave it has saved an entry, and nothing says which of two logs is the old copy. But a
+   * receipt without an opening may be from a removed member's key, so then its giver must be a
+   * voter here too. A sole voter may be an old image, and takes anyone's word.
    */
-  private boolean counts(Receipt receipt, List<String> voters) {
-    return voters.size() == 1
-        || (!receipt.alone() && voters.contains(receipt.giver()))
-        || receipt.lineage().membersSince() > membersSettledAt.getAsLong();
+  private static boolean counts(Receipt receipt, List<String> voters) {
+    return receipt.hasOpening()
+        || voters.size() == 1
+        || (!receipt.alone() && voters.contains(receipt.giver()));
   }
 }

@@ -2,7 +2,6 @@ package dev.tern.consensus.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.receipt.LogLineage;
 import dev.tern.node.receipt.Receipt;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,7 +29,7 @@ class AlibiTest {
       boolean alone,
       String voters,
       boolean counts) {
-    var alibi = new Alibi(_ -> false, () -> 0);
+    var alibi = new Alibi(_ -> false);
     alibi.shown(Receipt.of(cluster, giver, alone, term, 5, 7, 3));
     var disk = new Promises(1, 1_000_001, "", new LogEnd(1_000_001, 4));
     assertThat(alibi.refutation(disk, List.of(voters.split(" "))) != null)
@@ -40,7 +39,7 @@ class AlibiTest {
 
   @Test
   void aGiversLaterReceiptAtAnotherWitnessHidesNoLostOne() {
-    var alibi = new Alibi(receipt -> receipt.term() == 3, () -> 0);
+    var alibi = new Alibi(receipt -> receipt.term() == 3);
     var disk = new Promises(1, 3, "", new LogEnd(3, 9));
     List<String> voters = List.of("a", "b", "c");
     var lost = Receipt.of(1, "b", false, 2, 5, 7, 5);
@@ -50,10 +49,10 @@ class AlibiTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "2, false", "3, false", "4, true"})
-  void aStrangersReceiptCountsIfItsMembersAreLaterThanTheLogs(long since, boolean counts) {
-    var alibi = new Alibi(_ -> false, () -> 3);
-    alibi.shown(Receipt.of(1, "d", true, 2, 5, 7, 3).in(new LogLineage(9, since)));
+  @CsvSource({"0, false", "9, true"})
+  void aStrangersReceiptCountsIfTheWitnessKeptItsOpening(long opening, boolean counts) {
+    var alibi = new Alibi(_ -> false);
+    alibi.shown(Receipt.of(1, "d", true, 2, 5, 7, 3).withOpening(opening));
     var disk = new Promises(1, 1, "", new LogEnd(1, 3));
     assertThat(alibi.lacked(disk, List.of("a", "b", "c"))).hasSize(counts ? 1 : 0);
   }

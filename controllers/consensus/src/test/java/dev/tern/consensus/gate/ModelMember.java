@@ -35,7 +35,7 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
   private final Map<String, Integer> acknowledged = new HashMap<>();
   private final Map<String, Report> reports = new TreeMap<>();
   private final int drawnAtStart;
-  private final Alibi alibi = new Alibi(this::has, () -> 0);
+  private final Alibi alibi = new Alibi(this::has);
 
   /** The processes to which it had a link when its last hearing began. */
   private Set<ModelMember> cleared = Set.of();

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.SavedChange;
+import dev.tern.node.Disk;
 import dev.tern.node.Fatal;
 import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
@@ -95,8 +96,8 @@ public final class AuditTrail implements AutoCloseable {
     try {
       append();
       if (sync && open != null) {
-        force(open.path());
-        force(folder);
+        Disk.sync(open.path());
+        Disk.sync(folder);
       }
       failing = false;
     } catch (IOException e) {
@@ -105,12 +106,6 @@ public final class AuditTrail implements AutoCloseable {
       }
       failing = true;
       loaded = false;
-    }
-  }
-
-  private static void force(Path path) throws IOException {
-    try (var channel = FileChannel.open(path)) {
-      channel.force(false);
     }
   }
 
@@ -144,7 +139,7 @@ public final class AuditTrail implements AutoCloseable {
         || openBytes >= Math.min(FILE_BYTES, mostBytes / 4)
         || block.latest() - open.firstMillis() > DAY_MILLIS) {
       if (open != null) {
-        force(open.path());
+        Disk.sync(open.path());
       }
       Files.createDirectories(folder);
       expire();

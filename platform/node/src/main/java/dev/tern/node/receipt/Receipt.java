@@ -12,6 +12,8 @@ import io.netty.buffer.ByteBuf;
  * @param alone whether the giver was the only voter
  * @param content a digest of the entry
  * @param group the group that the entry formed, for the operator
+ * @param opening the number that the leader drew as it opened the term, or 0. Release 0.6.0 neither
+ *     gives nor keeps one, and a witness drops it if the giver's certificate was removed
  */
 public record Receipt(
     long cluster,
@@ -22,25 +24,27 @@ public record Receipt(
     long content,
     long group,
     long seal,
-    LogLineage lineage) {
+    long opening) {
   public static Receipt of(
       long cluster, String giver, boolean alone, long term, long index, long content, long group) {
-    var open =
-        new Receipt(cluster, giver, alone, term, index, content, group, 0, LogLineage.UNKNOWN);
+    var open = new Receipt(cluster, giver, alone, term, index, content, group, 0, 0);
     long seal = Digests.of(Wire.toBytes(open::write));
-    return new Receipt(
-        cluster, giver, alone, term, index, content, group, seal, LogLineage.UNKNOWN);
+    return new Receipt(cluster, giver, alone, term, index, content, group, seal, 0);
   }
 
-  public Receipt in(LogLineage known) {
+  public Receipt withOpening(long known) {
     return new Receipt(cluster, giver, alone, term, index, content, group, seal, known);
+  }
+
+  public boolean hasOpening() {
+    return opening != 0;
   }
 
   boolean follows(Receipt other) {
     return term > other.term || (term == other.term && index > other.index);
   }
 
-  /** Without the lineage, which goes where an older release skips it. */
+  /** Without the opening, which goes where an older release skips it. */
   void write(ByteBuf out) {
     Wire.writeString(out.writeLong(cluster), giver);
     out.writeBoolean(alone).writeLong(term).writeLong(index);
@@ -63,31 +67,31 @@ public record Receipt(
     return receipt;
   }
 
-  void writeLineage(ByteBuf out) {
-    out.writeLong(lineage.opening()).writeLong(lineage.membersSince()).writeLong(lineageSeal());
+  void writeOpening(ByteBuf out) {
+    out.writeLong(opening).writeLong(openingSeal());
   }
 
-  Receipt readLineage(ByteBuf in) {
+  Receipt readOpening(ByteBuf in) {
     if (!in.isReadable()) {
       return this;
     }
-    Receipt whole = in(new LogLineage(in.readLong(), in.readLong()));
-    if (in.readLong() != whole.lineageSeal()) {
-      throw new ProtocolException("a receipt's lineage is damaged");
+    Receipt whole = withOpening(in.readLong());
+    if (in.readLong() != whole.openingSeal()) {
+      throw new ProtocolException("a receipt's opening is damaged");
     }
     return whole;
   }
 
   void writeWhole(ByteBuf out) {
     write(out);
-    writeLineage(out);
+    writeOpening(out);
   }
 
   static Receipt readWhole(ByteBuf in) {
-    return read(in).readLineage(in);
+    return read(in).readOpening(in);
   }
 
-  private long lineageSeal() {
-    return Digests.HASH.hashLongLongLongToLong(seal, lineage.opening(), lineage.membersSince());
+  private long openingSeal() {
+    return Digests.HASH.hashLongLongToLong(seal, opening);
   }
 }

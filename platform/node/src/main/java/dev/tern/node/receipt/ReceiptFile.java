@@ -1,5 +1,6 @@
 package dev.tern.node.receipt;
 
+import dev.tern.node.Disk;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -10,11 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +37,10 @@ final class ReceiptFile {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("receipt-file").daemon().factory());
   private final AtomicBoolean writeQueued = new AtomicBoolean();
+
+  /** Read only after their givers had left later ones, which may be of another log. */
+  private final Receipts overtaken = new Receipts();
+
   private boolean syncQueued;
   private boolean loaded;
   private boolean failing;
@@ -53,6 +60,10 @@ final class ReceiptFile {
     return CompletableFuture.runAsync(() -> attempt(this::read), thread);
   }
 
+  List<Receipt> all() {
+    return Stream.concat(overtaken.all().stream(), kept.all().stream()).distinct().toList();
+  }
+
   void saveSoon() {
     if (!writeQueued.getAndSet(true)) {
       thread.execute(() -> attempt(this::write));
@@ -63,20 +74,26 @@ final class ReceiptFile {
     if (!Files.exists(path)) {
       Path folder = Files.createDirectories(path.resolveSibling(""));
       Files.write(path, new byte[2 * HALF_BYTES]);
-      force(folder);
+      Disk.sync(folder);
     }
     ByteBuf file = Unpooled.wrappedBuffer(Arrays.copyOf(Files.readAllBytes(path), 2 * HALF_BYTES));
-    readHalf(file.readSlice(HALF_BYTES));
-    half = readHalf(file) ? 0 : 1;
+    var saved = new Receipts();
+    readHalf(file.readSlice(HALF_BYTES), saved);
+    half = readHalf(file, saved) ? 0 : 1;
+    for (Receipt receipt : saved.all()) {
+      if (!kept.add(receipt)) {
+        overtaken.add(receipt);
+      }
+    }
     loaded = true;
   }
 
   /** Says whether it had any news. */
-  private boolean readHalf(ByteBuf in) {
+  private static boolean readHalf(ByteBuf in, Receipts into) {
     boolean news = false;
     try {
       while (in.isReadable()) {
-        news |= kept.add(Receipt.readWhole(in));
+        news |= into.add(Receipt.readWhole(in));
       }
     } catch (RuntimeException _) {
       // Each receipt is sealed, and they end where one is not.
@@ -101,15 +118,9 @@ final class ReceiptFile {
 
   private void sync() throws IOException {
     syncQueued = false;
-    force(path);
+    Disk.sync(path);
     half = 1 - half;
     failing = false;
-  }
-
-  private static void force(Path path) throws IOException {
-    try (var file = FileChannel.open(path)) {
-      file.force(false);
-    }
   }
 
   private void attempt(Step step) {

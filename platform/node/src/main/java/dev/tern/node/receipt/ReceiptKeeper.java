@@ -91,8 +91,8 @@ public final class ReceiptKeeper {
         Receipt receipt = Receipt.readWhole(frame);
         requireCertificateOf(receipt.giver());
         if (lastCard != null && lastCard.disowns(receipt.giver(), holder)) {
-          // Or a removed member's key could claim later members, and stop the real ones.
-          receipt = receipt.in(LogLineage.UNKNOWN);
+          // Or a removed member's key could stop the real ones.
+          receipt = receipt.withOpening(0);
         }
         restarted = false;
         if (kept.add(receipt) && file != null) {
@@ -101,7 +101,10 @@ public final class ReceiptKeeper {
       } else if (type != SHOW) {
         throw new ProtocolException("unknown frame type " + type);
       } else if (link != null && link.writable()) {
-        Wire.send(link, SHOW, new ShownReceipts(kept.all(), inputs, restarted)::write);
+        Wire.send(
+            link,
+            SHOW,
+            new ShownReceipts(file == null ? kept.all() : file.all(), inputs, restarted)::write);
       }
       if (type == SHOW && frame.isReadable()) {
         CallingCard card = CallingCard.read(frame);

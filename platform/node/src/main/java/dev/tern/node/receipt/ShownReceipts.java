@@ -15,7 +15,7 @@ public record ShownReceipts(List<Receipt> receipts, List<String> inputs, boolean
     Wire.writeList(out, receipts, (to, each) -> each.write(to));
     Wire.writeList(out, inputs, Wire::writeString);
     out.writeBoolean(restarted);
-    receipts.forEach(each -> each.writeLineage(out));
+    receipts.forEach(each -> each.writeOpening(out));
   }
 
   static ShownReceipts read(ByteBuf in) {
@@ -23,6 +23,6 @@ public record ShownReceipts(List<Receipt> receipts, List<String> inputs, boolean
     List<String> inputs = Wire.readList(in, Wire::readString);
     boolean restarted = in.isReadable() && in.readBoolean();
     return new ShownReceipts(
-        receipts.stream().map(each -> each.readLineage(in)).toList(), inputs, restarted);
+        receipts.stream().map(each -> each.readOpening(in)).toList(), inputs, restarted);
   }
 }

@@ -57,4 +57,15 @@ class ReceiptFileTest {
     }
     assertThat(afterRestart()).containsExactly(RECEIPT);
   }
+
+  @Test
+  void aReceiptThatASlowDiskYieldsLateIsShownBesideItsGiversLaterOne() throws IOException {
+    Files.write(folder.resolve("receipts"), Wire.toBytes(RECEIPT::writeWhole));
+    var kept = new Receipts();
+    var later = Receipt.of(1, "a", false, 3, 9, 4, 5);
+    kept.add(later);
+    var file = new ReceiptFile(folder, kept);
+    file.load().join();
+    assertThat(file.all()).containsExactly(RECEIPT, later);
+  }
 }

@@ -46,7 +46,7 @@ class WitnessLinksTest {
   }
 
   private static Receipt receipt(String giver, long term, long index) {
-    return Receipt.of(1, giver, false, term, index, 7, index).in(new LogLineage(-term, index));
+    return Receipt.of(1, giver, false, term, index, 7, index).withOpening(-term);
   }
 
   private final class Input {
@@ -146,8 +146,7 @@ class WitnessLinksTest {
   @Test
   void neitherAnEarlierReceiptNorAnothersNorADamagedOneReplacesIt() {
     world.allowBadFrames();
-    var damaged =
-        new Receipt(1, "a", false, 9, 9, 7, 9, receipt("a", 2, 5).seal(), LogLineage.UNKNOWN);
+    var damaged = new Receipt(1, "a", false, 9, 9, 7, 9, receipt("a", 2, 5).seal(), 0);
     for (Receipt each :
         List.of(receipt("a", 2, 5), receipt("a", 1, 8), receipt("c", 3, 1), damaged)) {
       giver.give(each);
