@@ -16,6 +16,7 @@ KINDS = (EXTERNAL_NETWORK, *TENANT_KINDS)
 # A mark may also have one of these kinds, which stand for other resources or for none.
 ADDRESS_GROUP = 'address_group'
 NETWORK_PORTS = 'network_ports'
+PAIR_RANGES = 'pair_ranges'
 QOS_POLICY = 'qos_policy'
 TENANT = 'tenant'
 

@@ -212,6 +212,8 @@ def _deleting(mapper: Any, connection: Any, row: Any) -> None:
     table, changes = mapper.local_table.name, _Changes.of(orm.object_session(row))
     if table in _WATCHED:
         changes.note(connection, table, row, check=table in _CHECKED_DELETIONS)
+    if table == 'ports':  # It may have reserved a virtual IP, and nothing else will lead to its network.
+        changes.former_holders[Key(model.PAIR_RANGES, row.network_id.lower())] = set()
     if table != 'standardattributes':  # Neutron deletes such a row only with its resource.
         changes.note_cascade(connection, mapper.local_table, row)
 

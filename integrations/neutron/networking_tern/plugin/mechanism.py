@@ -8,7 +8,7 @@ from oslo_log import log
 
 from networking_tern import client, config
 from networking_tern.db import schema
-from networking_tern.plugin import address_groups, capture, datapaths, dhcp_port, qos, workers
+from networking_tern.plugin import address_groups, capture, datapaths, dhcp_port, protocols, qos, workers
 from networking_tern.translate import networks
 
 LOG = log.getLogger(__name__)
@@ -25,6 +25,7 @@ class TernMechanism(api.MechanismDriver):
         self._qos = qos.TernQos()
         capture.install()
         address_groups.install()
+        protocols.install()
 
     def get_workers(self) -> list[workers.Worker]:
         return [workers.Worker(workers.sending), workers.Worker(workers.watching)]

@@ -8,7 +8,7 @@ from networking_tern.db import marks
 from networking_tern.db.marks import Stage
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Fields, Key, Unsupported
-from networking_tern.translate import ports, scope
+from networking_tern.translate import pair_ranges, ports, scope
 
 
 @dataclasses.dataclass
@@ -19,6 +19,8 @@ class Pair:
     problem: str = ''
     # Whether what is held has the owner's label, which a write by hand may have dropped.
     labelled: bool = True
+    # A port's address pairs, without those that its ranges imply.
+    listed_pairs: list[Fields] = dataclasses.field(default_factory=list)
 
     @property
     def stray(self) -> bool:
@@ -90,6 +92,9 @@ def _pair(db: Snapshot, key: Key, belongs: bool, held: Fields | None) -> Pair:
         pair = Pair(translate.fields(db, key) if belongs else None, held)
     except Unsupported as problem:
         pair = Pair(problem.remainder, held, str(problem))
+    if key.kind == model.PORT and pair.wanted:  # Not in the translation, where a request would lock the whole subnet.
+        pair.listed_pairs = pair.wanted['allowed_address_pairs']
+        pair.wanted['allowed_address_pairs'] = pair.listed_pairs + pair_ranges.implied(db, key.name, pair.wanted)
     pair.labelled = is_owned(held or {}, db.cloud)
     if pair.stray and not pair.labelled:
         pair.held = None  # It is someone else's.

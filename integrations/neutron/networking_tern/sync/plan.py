@@ -20,6 +20,9 @@ def _steps(kind: str, pair: Pair) -> Iterator[Step]:
         # IPv4 does not wait for IPv6.
         if kind == model.SUBNET and wanted.get('cidr6') and not held.get('cidr6'):
             yield Step('put', {**wanted, 'cidr6': None})
+    if pair.listed_pairs:
+        wanted = {**wanted, 'allowed_address_pairs': pair.listed_pairs}
+        yield Step('put', wanted)
     if wanted.get('ip6') and not held.get('ip6'):
         pairs = [each for each in wanted['allowed_address_pairs'] if addresses.is_ipv4(each['ip'])]
         yield Step('put', {**wanted, 'ip6': None, 'allowed_address_pairs': pairs})

@@ -1,4 +1,5 @@
 """Addresses, ranges and routes, spelt as Tern reads them back."""
+import functools
 import ipaddress
 
 from networking_tern.db.snapshot import Row
@@ -12,6 +13,7 @@ def is_ipv4(text: str) -> bool:
     return ':' not in text
 
 
+@functools.lru_cache(maxsize=4096)
 def prefix(text: str) -> ipaddress.IPv4Network | ipaddress.IPv6Network:
     """Neutron keeps host bits, as in 10.0.0.5/24, and Tern refuses them."""
     try:

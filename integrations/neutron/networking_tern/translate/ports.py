@@ -10,6 +10,7 @@ from networking_tern.translate import addresses, ipv6, networks, policies, servi
 
 _NOT_GUESTS = ('network:router', 'network:floatingip', 'network:dhcp', 'network:distributed')
 _RESERVED_MACS = ('00:00:00:00:00:00', '02:74:72', '0e:74', '0e:8')
+MOST_PAIRS = 10
 DETAILS = ('ipallocations', 'ml2_port_bindings', 'portsecuritybindings', 'securitygroupportbindings',
            'allowedaddresspairs', 'extradhcpopts', 'portdnses', 'qos_port_policy_bindings')
 
@@ -111,5 +112,5 @@ def _pairs(db: Snapshot, row: Row, dual: bool) -> list[Fields]:
         mac = _mac(pair.mac_address)
         if dual or cidr.version == 4:
             pairs.add((ip, mac))
-    require_at_most(10, pairs, 'address pairs')
+    require_at_most(MOST_PAIRS, pairs, 'address pairs')
     return [{'ip': ip} if mac == _mac(row.mac_address) else {'ip': ip, 'mac': mac} for ip, mac in sorted(pairs)]

@@ -7,7 +7,7 @@ from typing import Iterable, Iterator
 from networking_tern import model
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Key
-from networking_tern.translate import ipv6, policies, routers
+from networking_tern.translate import ipv6, pair_ranges, policies, routers
 
 _MEMBERS = ('FROM securitygroupportbindings b JOIN ports p ON p.id = b.port_id '
             'JOIN networks n ON n.id = p.network_id WHERE b.security_group_id = :name')
@@ -69,7 +69,8 @@ def meant_by(db: Snapshot, key: Key) -> set[Key]:
 
 def reached_by(db: Snapshot, marked: Iterable[Key]) -> set[Key]:
     """The marked resources, and those whose translation reads them."""
-    keys = {key for mark in set(marked) for key in meant_by(db, mark)}
+    marked = set(marked)
+    keys = {key for mark in marked for key in meant_by(db, mark)}
 
     def names(kind: str) -> list[str]:
         return [key.name for key in keys if key.kind == kind]
@@ -80,6 +81,9 @@ def reached_by(db: Snapshot, marked: Iterable[Key]) -> set[Key]:
     dual = [row.network_id for row in db.rows_of('subnets', 'id', subnets) if ipv6.subnets(db, row.network_id)]
     subnets += [row.id for row in db.rows_of('subnets', 'network_id', dual)]
     keys |= {Key(model.PORT, port.id) for port in db.rows_of('ports', 'network_id', dual)}
+    around = [port.network_id for port in db.rows_of('ports', 'id', names(model.PORT))]
+    around += [mark.name for mark in marked if mark.kind == model.PAIR_RANGES]
+    keys |= {Key(model.PORT, name) for name in pair_ranges.affected(db, around, names(model.PORT))}
     floating = db.rows_of('floatingips', 'fixed_port_id', names(model.PORT))
     floating += db.rows_of('floatingips', 'router_id', names(model.ROUTER))
     return keys | {Key(model.SUBNET, name) for name in subnets} | {Key(model.FLOATING_IP, row.id) for row in floating}

@@ -64,6 +64,16 @@ class PacketTest(CloudTest):
             project.call('PUT', f"address-groups/{listed['id']}/{action}", {'addresses': [OUTSIDE + '/32']})
             outcome(address)
 
+    def test_a_virtual_ip_in_a_pairs_range(self):
+        project = self.project
+        subnet, group = project.subnet(router=self.router_with_gateway()), project.group()
+        project.allow(group)
+        guest = Guest(project, subnet, 'hv-0', security_groups=[group['id']],
+                      allowed_address_pairs=[{'ip_address': '10.0.0.0/24'}])
+        virtual = project.port(subnet)
+        guest.run('ip', 'address', 'add', ip_of(virtual), 'dev', 'eth0')
+        self.stack.outside.await_answer(self.floating_ip(virtual)['floating_ip_address'])
+
     def test_each_project_keeps_its_groups_on_a_shared_network(self):
         owner, visitor = self.project, Project()
         subnet, group = owner.subnet(), visitor.group()

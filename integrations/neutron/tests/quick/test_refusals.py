@@ -116,6 +116,20 @@ class RefusalTest(CloudTest):
         self.assertEqual(['00:00:5e:00:01:01'] * 4 + [None], [
             pair.get('mac') for pair in self.tern.get(self.project, 'ports', port)['allowed_address_pairs']])
 
+    def test_every_spelling_of_a_protocol_is_one_value(self):
+        project, group = self.project, self.project.group()
+        project.port(project.subnet(), security_groups=[group['id']])
+        self.assertEqual('6', project.allow(group, protocol='006')['protocol'])
+        for spelling in 'TCP', 6, ' 6', '+6', '0_6':
+            self.assertRaisesRegex(Rejected, '^409 .*already exists', project.allow, group, protocol=spelling)
+        for wrong in 6.5, True:
+            self.assertRaisesRegex(Rejected, '^400 ', project.allow, group, protocol=wrong)
+        project.call('POST', 'security-group-rules', {'security_group_rules': [
+            {'security_group_id': group['id'], 'direction': 'ingress', 'ethertype': 'IPv6', 'protocol': '01'}]})
+        self.assert_in_step()
+        self.assertCountEqual([None, None, 'tcp', 'icmp'], [
+            rule.get('protocol') for rule in self.tern.get(project, 'security-groups', group)['rules']])
+
     def test_an_id_in_capitals_is_the_same_id(self):
         project = self.project
         network, group, peers = project.create('network'), project.group(), project.group()

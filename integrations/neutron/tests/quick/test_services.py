@@ -5,6 +5,7 @@ from oslo_config import cfg
 
 from networking_tern.db import snapshot
 from networking_tern.translate import networks
+from tests.cloud.api import ip_of
 from tests.cloud.machines import Guest
 from tests.cloud.processes import until
 from tests.cloud.stack import CloudTest
@@ -33,6 +34,15 @@ class ServiceTest(CloudTest):
         for each in guest.port['dns_assignment']:
             until(lambda: each['ip_address'] in guest.run('timeout', 5, 'busybox', 'nslookup', each['fqdn'], SERVICE_IP,
                                                           check=False).stdout, f"{each['fqdn']} resolves")
+
+    def test_advertisements_lead_to_no_other_address_than_neutrons_in_any_mode(self):
+        for mode in 'slaac', 'dhcpv6-stateless', 'dhcpv6-stateful':
+            six = self.project.subnet6(self.project.subnet(), mode, cidr='fd00::/64', gateway_ip='fd00::1')
+            guest = Guest(self.project, six, 'hv-0')
+            until(lambda: guest.run('ip', '-6', 'route', 'show', six['cidr']).stdout, 'it knows its prefix')
+            drawn = [] if mode == 'dhcpv6-stateful' else [ip_of(guest.port, 6) + '/64']
+            until(lambda: guest.run('ip', '-6', '-br', 'addr', 'show', 'to', six['cidr']).stdout.split()[2:] == drawn,
+                  f'it has drawn {drawn}')
 
     def test_a_subnet_has_a_name_server_though_neutron_keeps_no_names(self):
         subnets = self.project.subnet(), self.project.subnet(dns_nameservers=['0.0.0.0'])

@@ -1,0 +1,79 @@
+"""Virtual IPs that ports list only by a range among their address pairs.
+
+In Tern a range lets a port send, but only a single address draws packets. So a port also gets a pair for each address
+in its ranges that an unbound port with no device reserves.
+"""
+import functools
+from typing import Iterable
+
+from networking_tern.db import virtual_ips
+from networking_tern.db.snapshot import Row, Snapshot
+from networking_tern.model import Fields, Unsupported
+from networking_tern.translate import addresses, ports
+
+# Ports that may send for their whole subnet can forward what nobody claims to each other. Three would multiply it.
+_MOST_FORWARDERS = 2
+
+
+def implied(db: Snapshot, name: str, port: Fields) -> list[Fields]:
+    """The further pairs of a translated port, the oldest first, as far as it has room."""
+    subnet, listed = db.row('subnets', id=port['subnet']), port['allowed_address_pairs']
+    ranges = [pair for pair in listed if '/' in pair['ip'] and _meet(pair['ip'], subnet.cidr)]
+    if not ranges:
+        return []
+    further = [next({**pair, 'ip': ip} for pair in ranges if _meet(pair['ip'], ip))
+               for ip, names in _sharers(db, subnet).items()
+               if name in names and all(pair['ip'] != ip for pair in listed)]
+    return further[:ports.MOST_PAIRS - len(listed)]
+
+
+def affected(db: Snapshot, networks: Iterable[str], changed: Iterable[str]) -> set[str]:
+    """The ports whose further pairs may differ after those ports of these networks have changed."""
+    ranges = [pair for network in set(networks) for pair in _pairs(db, network)
+              if addresses.prefix(pair.ip_address).num_addresses > 1]
+    found = {pair.port_id for pair in ranges if not _forwards(pair)}
+    for subnet in {pair.subnet_id for pair in ranges}:
+        others = {pair.port_id for pair in ranges if pair.subnet_id == subnet and _forwards(pair)}.difference(changed)
+        if len(others) <= _MOST_FORWARDERS:
+            found |= others
+    return found
+
+
+@functools.lru_cache(maxsize=1)
+def _sharers(db: Snapshot, subnet: Row) -> dict[str, set[str]]:
+    """For each reserved address. It goes to the forwarders only if nobody lists it more narrowly."""
+    pairs = [pair for pair in _pairs(db, subnet.network_id) if pair.subnet_id == subnet.id]
+    narrow = [pair for pair in pairs if not _forwards(pair)]
+    forwarders = {pair.port_id for pair in pairs if _forwards(pair)}
+    fallback = forwarders if len(forwarders) <= _MOST_FORWARDERS else set()
+    found = {ip: {pair.port_id for pair in narrow if _meet(pair.ip_address, ip)} or fallback
+             for ip in _reserved(db, subnet)}
+    return {ip: names for ip, names in found.items() if len(names) <= virtual_ips.MOST_PORTS}
+
+
+def _forwards(pair: Row) -> bool:
+    return addresses.prefix(pair.ip_address).prefixlen <= addresses.prefix(pair.cidr).prefixlen
+
+
+def _meet(one: str, other: str) -> bool:
+    try:
+        return addresses.is_ipv4(one) and addresses.prefix(one).overlaps(addresses.prefix(other))
+    except Unsupported:
+        return False  # It is reported under its own port's name.
+
+
+def _pairs(db: Snapshot, network: str) -> list[Row]:
+    """Those that hold an address of their ports' own subnets."""
+    rows = db.query(
+        'SELECT p.port_id, p.ip_address, a.subnet_id, s.cidr FROM allowedaddresspairs p '
+        'JOIN ipallocations a ON a.port_id = p.port_id JOIN subnets s ON s.id = a.subnet_id '
+        'WHERE s.network_id = :network AND s.ip_version = 4', network=network)
+    return [row for row in rows if _meet(row.ip_address, row.cidr)]
+
+
+def _reserved(db: Snapshot, subnet: Row) -> list[str]:
+    return [ip for ip in db.column(
+        "SELECT a.ip_address FROM ipallocations a JOIN ports p ON p.id = a.port_id WHERE a.subnet_id = :subnet "
+        "AND p.device_id = '' AND p.device_owner NOT REGEXP '^(network|compute):' AND NOT EXISTS "
+        "(SELECT 1 FROM ml2_port_bindings b WHERE b.port_id = p.id AND b.host != '') ORDER BY p.standard_attr_id",
+        subnet=subnet.id) if ip != subnet.gateway_ip]

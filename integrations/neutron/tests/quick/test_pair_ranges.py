@@ -1,0 +1,44 @@
+"""Which ports get a virtual IP that they list only by a range."""
+import unittest
+
+from tests.cloud.stack import CloudTest, await_delivery
+
+VIRTUAL = '10.0.0.200'
+
+
+class PairRangeTest(CloudTest):
+    def setUp(self):
+        super().setUp()
+        self.subnet = self.project.subnet(allocation_pools=[{'start': '10.0.0.2', 'end': '10.0.0.99'}])
+        self.reservation = self.project.port(self.subnet, fixed_ips=[{'ip_address': VIRTUAL}])
+
+    def listing(self, pair):
+        return self.project.port(self.subnet, allowed_address_pairs=[{'ip_address': pair}])
+
+    def assert_shared_by(self, *ports):
+        await_delivery()
+        self.assertCountEqual([port['id'] for port in ports], [
+            name for name, port in self.tern.items(self.project, 'ports').items()
+            if {'ip': VIRTUAL} in port.get('allowed_address_pairs', ())])
+
+    def test_it_follows_the_reservation_and_the_other_ports(self):
+        appliance = self.listing('0.0.0.0/0')
+        self.assert_shared_by(appliance)
+        exact, narrow = self.listing(VIRTUAL), self.listing('10.0.0.192/28')
+        self.assert_shared_by(exact, narrow)
+        self.project.update('port', self.reservation, **{'binding:host_id': 'hv-0'})
+        self.assert_shared_by(exact)
+        self.project.update('port', self.reservation, **{'binding:host_id': ''})
+        self.assert_shared_by(exact, narrow)
+        self.project.delete('port', self.reservation)
+        self.assert_shared_by(exact)
+
+    def test_three_ports_that_may_forward_it_to_each_other_do_not_share_it(self):
+        self.assert_shared_by(self.listing('0.0.0.0/0'), self.listing('10.0.0.0/24'))
+        self.listing('10.0.0.0/8')
+        self.assert_shared_by()
+
+    @unittest.expectedFailure  # journal/bugs/virtual-ip-in-a-crowded-range-is-dark.md
+    def test_a_port_with_ten_pairs_gets_it_too(self):
+        pairs = [{'ip_address': f'10.{number}.0.0/24'} for number in range(10)]
+        self.assert_shared_by(self.project.port(self.subnet, allowed_address_pairs=pairs))
