@@ -15,10 +15,12 @@ public record LocalNodes(LocalCluster cluster, Chaos chaos, NodeCalls calls) {
    */
   public Node add(Role role, @Nullable String name, @Nullable String zone) {
     requireOneTier();
-    Node node = cluster.layout().newController(role, name, zone, cluster.nodes());
+    List<Node> others =
+        cluster.nodes().stream().filter(it -> it.pid() != 0 || !it.name().equals(name)).toList();
+    Node node = cluster.layout().newController(role, name, zone, others);
     LocalCluster.requirePorts(cluster.spec(), node);
     calls.add(new Member(node.name(), node.host(), node.port(), node.zone()), role);
-    cluster.update(manifest -> manifest.withNodes(Resize.join(manifest.nodes(), List.of(node))));
+    cluster.update(manifest -> manifest.withNodes(Resize.join(others, List.of(node))));
     refile();
     chaos.note("start", List.of(node));
     cluster.start(List.of(node));
@@ -26,6 +28,11 @@ public record LocalNodes(LocalCluster cluster, Chaos chaos, NodeCalls calls) {
     calls.awaitSettled(List.of(node.name()));
     chaos.note("settled", List.of(node));
     return node;
+  }
+
+  /** An {@link #add} that was killed may have left the node in the map, and never started it. */
+  public boolean everStarted(String name) {
+    return cluster.nodes().stream().anyMatch(it -> it.name().equals(name) && it.pid() != 0);
   }
 
   /** Notes the zone that the cluster has given a controller. */

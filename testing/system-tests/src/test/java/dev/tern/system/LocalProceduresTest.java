@@ -6,11 +6,13 @@ import dev.tern.client.TernClient;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.Node;
+import dev.tern.launcher.NodeCalls;
 import dev.tern.launcher.OpenVSwitch;
 import dev.tern.launcher.Processes;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Member;
 import dev.tern.node.Pause;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -133,6 +135,17 @@ class LocalProceduresTest {
           .allMatch(shards -> shards.size() == 2);
       assertThat(LocalCluster.open(dir).controllers())
           .containsAll(cluster.local().controllers().subList(0, 6));
+
+      // As if 'tern node add' had been killed just after its call.
+      Node last = LocalCluster.open(dir).controllers().getLast();
+      try (var api = new TernClient(cluster.local().access())) {
+        new NodeCalls(api, _ -> {})
+            .add(
+                new Member("logical-2", last.host(), last.port() + Member.PORTS, null),
+                Role.LOGICAL);
+      }
+      cluster.cli("node", "add", "logical-2").ok();
+      assertThat(cluster.cli("node", "list").out()).contains("logical-2").doesNotContain("silent");
     }
   }
 }

@@ -158,7 +158,11 @@ public final class NodeCommand {
       Optional<JsonNode> known = Optional.ofNullable(name).flatMap(calls::find);
       Role role = role(known.map(it -> it.path("role").asString()).orElse(name));
       Optional<LocalNodes> local = local(calls);
-      if (known.isPresent() && host == null) {
+      boolean unfinished =
+          known.isPresent()
+              && local.isPresent()
+              && !local.get().everStarted(known.get().path("name").asString());
+      if (known.isPresent() && host == null && !unfinished) {
         Member at = FiledNodes.member(known.get());
         calls.add(new Member(at.name(), at.host(), at.port(), zone), role);
         if (zone != null) {

@@ -9,6 +9,7 @@ import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.Recipe;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,9 +40,7 @@ final class RuleImpact {
     changes.forEach(
         (tenant, records) -> {
           if (tenant == Resource.SYSTEM_TENANT) {
-            records.stream()
-                .filter(record -> record.kind() == Kind.SWITCH)
-                .forEach(record -> impact.countSwitch(record, run));
+            impact.countSwitches(records, run);
           } else {
             impact.countTenant(run.before().resourcesOf(tenant), records);
           }
@@ -61,13 +60,26 @@ final class RuleImpact {
     return switches.size();
   }
 
-  private void countSwitch(ConfigRecord record, DryRun run) {
-    long group = run.answer().group();
-    if (record instanceof ConfigRecord.Put(Switch node) && !node.deleted()) {
-      count(record.key(), node.createdGroup() == group ? Pipeline.BASE.size() : 0, 0);
-    } else if (run.before().find(Kind.SWITCH, record.key()) != null) {
-      count(record.key(), 0, Pipeline.BASE.size());
+  /** A datapath that is deleted and registered again keeps its base rules. */
+  private void countSwitches(List<ConfigRecord> records, DryRun run) {
+    Map<Long, Integer> made = new HashMap<>();
+    List<Switch> deleted = new ArrayList<>();
+    for (ConfigRecord record : records) {
+      if (record instanceof ConfigRecord.Put(Switch node) && !node.deleted()) {
+        if (node.createdGroup() == run.answer().group()) {
+          made.put(node.datapathId(), node.key());
+        }
+      } else if (record.kind() == Kind.SWITCH
+          && run.before().find(Kind.SWITCH, record.key()) instanceof Switch old) {
+        deleted.add(old);
+      }
     }
+    for (Switch old : deleted) {
+      if (made.remove(old.datapathId()) == null) {
+        count(old.key(), 0, Pipeline.BASE.size());
+      }
+    }
+    made.values().forEach(key -> count(key, Pipeline.BASE.size(), 0));
   }
 
   private void countTenant(List<Resource> saved, List<ConfigRecord> records) {

@@ -3,6 +3,7 @@ package dev.tern.input.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.ConfigMachine;
+import dev.tern.config.Driver;
 import dev.tern.config.RandomChanges;
 import dev.tern.config.RandomChanges.Shape;
 import dev.tern.config.change.DryRun;
@@ -10,7 +11,9 @@ import dev.tern.config.command.Caller;
 import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Cost;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.model.Resource;
+import dev.tern.node.FeatureLevel;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.pipeline.CompiledTenant;
 import dev.tern.pipeline.PlainCompiler;
@@ -50,6 +53,17 @@ class RuleImpactTest {
           .as(change.toJson())
           .isEqualTo(before.stream().filter(rule -> !after.contains(rule)).count());
     }
+  }
+
+  @Test
+  void aDatapathThatIsRegisteredAgainKeepsItsRules() {
+    Driver driver = Driver.atLevel(FeatureLevel.SOUND);
+    String put =
+        "put switch again {address: 'tcp:192.0.2.9:6653', datapath_id: '0000000000000099', tunnel_ip: '192.0.2.9'}";
+    driver.accept(put);
+    var ops = OperationParser.change(Driver.body("delete switch again", put));
+    assertThat(RuleImpact.of(driver.machine.dryRun(Caller.OPERATOR, ops, null)).switches())
+        .isZero();
   }
 
   @Test
