@@ -47,6 +47,15 @@ class RepeatedCommandsTest {
       assertThat(run(cluster, List.of("apply", "--prune", "by=git", "-f", more), "500ms"))
           .as("a prune that has only something harmless left to do")
           .isEqualTo(5);
+      for (String edited : List.of("network, name: web", "port, name: vm")) {
+        String edit = file("edit", "{op: patch, tenant: d, kind: " + edited + ", description: x}");
+        cluster.cli("apply", "-f", edit).ok();
+        assertThat(run(cluster, List.of("apply", "-f", tenant("d", "hv-1")), "500ms"))
+            .as("a file that repeats a move, and undoes an edit of %s", edited)
+            .isEqualTo(5);
+      }
+      String guest = file("guest", "{kind: port, tenant: d, name: new, subnet: web, switch: hv-1}");
+      assertThat(run(cluster, List.of("apply", "-f", guest), "60s")).as("a new guest").isZero();
       List<String> elsewhere = List.of("delete", "-t", "e", "-f", port);
       assertThat(run(cluster, elsewhere, "60s")).isZero();
       assertThat(run(cluster, elsewhere, "60s")).as("a tenant on a sound switch").isZero();

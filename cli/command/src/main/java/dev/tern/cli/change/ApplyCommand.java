@@ -118,6 +118,10 @@ public final class ApplyCommand implements Callable<Integer> {
     if (ops.isEmpty()) {
       return sender.reportNothing("apply", owners(manifest));
     }
+    List<ResourceName> restated =
+        change.waits() && !change.dryRun && pruned == null
+            ? Restated.among(ops, finder)
+            : List.of();
     String given = key == null ? FileChange.newKey() : key;
     List<JsonNode> answers =
         inParts
@@ -130,6 +134,7 @@ public final class ApplyCommand implements Callable<Integer> {
     if (!diff) {
       boolean sent = answers.getFirst().has("resources");
       int code = change.report(output, sent ? ops : List.of(), answers);
+      code = code == 0 ? sender.awaitRestated(restated) : code;
       return code == 0
           ? sender.awaitSavedEarlier(pruned == null ? List.of() : pruned.tenants())
           : code;

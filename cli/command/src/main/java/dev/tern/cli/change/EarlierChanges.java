@@ -35,11 +35,15 @@ record EarlierChanges(TernClient client, ChangeOptions change, OutputOptions out
     if (owners.contains("")) {
       return awaitAll();
     }
-    List<?> unchanged =
-        owners.stream()
-            .distinct()
-            .map(name -> ResourceFinder.op("patch", new ResourceName(Kind.TENANT, "", name)))
-            .toList();
+    return awaitThoseAround(owners.stream().distinct().map(ResourceName::ofTenant).toList());
+  }
+
+  /** The same for the tenants of these resources, which a compute token may not write. */
+  int awaitThoseAround(List<ResourceName> resources) {
+    if (resources.isEmpty()) {
+      return 0;
+    }
+    List<?> unchanged = resources.stream().map(name -> ResourceFinder.op("patch", name)).toList();
     try {
       JsonNode answer = change.submit(client, unchanged);
       return change.exitCode(answer) == 0

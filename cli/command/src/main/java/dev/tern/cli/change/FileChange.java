@@ -13,6 +13,7 @@ import dev.tern.client.TernClient;
 import dev.tern.client.UnavailableException;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.Refusal;
+import dev.tern.config.field.ResourceName;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.daemon.ExitCode;
 import dev.tern.node.Json;
@@ -200,6 +201,10 @@ final class FileChange {
     List<String> owners = Stream.concat(others.stream(), ownersOf(savedEarlier).stream()).toList();
     int code = new EarlierChanges(client, change, output).awaitThoseOf(owners);
     return code == 0 ? awaitPortsSavedEarlier() : code;
+  }
+
+  int awaitRestated(List<ResourceName> restated) {
+    return new EarlierChanges(client, change, output).awaitThoseAround(restated);
   }
 
   static List<String> ownersOf(List<ObjectNode> ops) {
