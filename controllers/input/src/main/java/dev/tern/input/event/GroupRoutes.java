@@ -72,14 +72,12 @@ public record GroupRoutes(
             workers.bulk());
   }
 
-  /** Only the changes that take access away wait for the switches that their tenants have left. */
   private static CompletableFuture<Standing> together(
       long group, List<Reach> parts, Function<Reach, CompletableFuture<Standing>> wait) {
-    CompletableFuture<Standing> all = wait.apply(Reach.union(group, parts));
-    List<Reach> revoking = parts.stream().filter(Reach::takesAway).toList();
-    return revoking.isEmpty()
-        ? all
-        : all.thenCombine(wait.apply(Reach.union(group, revoking).takingAway()), Standing::and);
+    return Reach.ofGroup(group, parts).stream()
+        .map(wait)
+        .reduce((some, more) -> some.thenCombine(more, Standing::and))
+        .orElseThrow();
   }
 
   private static ApiException unheard(long group) {

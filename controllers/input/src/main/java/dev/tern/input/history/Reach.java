@@ -5,9 +5,9 @@ import dev.tern.config.command.Result;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.node.FeatureLevel;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The keys of the tenants and switches that a change, or a whole group, wrote.
@@ -47,19 +47,34 @@ public record Reach(
     return since < group;
   }
 
-  public static Reach union(long group, List<Reach> parts) {
-    return new Reach(
-        group,
-        parts.stream().flatMap(part -> part.tenants.stream()).distinct().toList(),
-        parts.stream().flatMap(part -> part.switches.stream()).distinct().toList(),
-        group,
-        anyTenantOnlyAltered(parts));
+  /**
+   * What a group waits for. Only changes that wait by the same rules are joined: one that revokes
+   * or may be a repeat waits for more than its neighbours, and so may one that names no tenant.
+   */
+  public static List<Reach> ofGroup(long group, List<Reach> changes) {
+    Map<List<Boolean>, List<Reach>> alike =
+        changes.stream()
+            .collect(
+                Collectors.groupingBy(
+                    it ->
+                        List.of(
+                            it.takesAway(),
+                            it.effective,
+                            it.tenants.isEmpty(),
+                            it.switches.isEmpty())));
+    return changes.isEmpty()
+        ? List.of(new Reach(group, List.of(), List.of()))
+        : alike.values().stream().map(Reach::union).toList();
   }
 
-  private static boolean anyTenantOnlyAltered(List<Reach> parts) {
-    Set<Integer> repeated = new HashSet<>();
-    parts.stream().filter(part -> !part.effective).forEach(part -> repeated.addAll(part.tenants));
-    return !parts.stream().allMatch(part -> repeated.containsAll(part.tenants));
+  private static Reach union(List<Reach> alike) {
+    Reach first = alike.getFirst();
+    return new Reach(
+        first.group,
+        alike.stream().flatMap(part -> part.tenants.stream()).distinct().toList(),
+        alike.stream().flatMap(part -> part.switches.stream()).distinct().toList(),
+        first.since,
+        first.effective);
   }
 
   public AwaitedChange awaited() {

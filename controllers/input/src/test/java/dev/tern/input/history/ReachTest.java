@@ -5,10 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.config.Driver;
 import dev.tern.config.command.Caller;
 import dev.tern.node.FeatureLevel;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReachTest {
+  private static Reach of(boolean effective, Integer... tenants) {
+    return new Reach(9, List.of(tenants), List.of(), 9, effective);
+  }
+
+  @Test
+  void aGroupWaitsForAllThatEachOfItsChangesDoes() {
+    Reach repeat = of(false, 3);
+    Reach revoking = of(true, 4).takingAway();
+    assertThat(Reach.ofGroup(9, List.of(of(true, 1), repeat, revoking, of(true), of(true, 2))))
+        .containsExactlyInAnyOrder(of(true, 1, 2), repeat, revoking, of(true));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {FeatureLevel.REGION, FeatureLevel.SOUND})
   void aRetryIsKnownToTakeAccessAwayAlsoDuringAnUpgrade(int level) {
