@@ -66,6 +66,7 @@ class InstallsTest {
 
     String reason = "late";
     long forgotAt;
+    List<Integer> spoiled = List.of();
     long foreignCluster;
     Optional<SwitchRules> table = Optional.empty();
 
@@ -91,15 +92,7 @@ class InstallsTest {
       lagging.put(
           key,
           new LaggingSwitch(
-              key,
-              "hv",
-              reason,
-              List.of(lacks),
-              foreignCluster,
-              false,
-              false,
-              List.of(),
-              condition));
+              key, "hv", reason, List.of(lacks), foreignCluster, false, false, spoiled, condition));
       links.changed(key);
       return this;
     }
@@ -487,6 +480,29 @@ class InstallsTest {
     installs.historyConfirmed(2);
     world.run(ofMillis(50));
     assertThat(pending(9, 7).installed()).isTrue();
+  }
+
+  @Test
+  void aWrongTableWhoseAccuserIsGoneHoldsUpNoLaterChangeOfATenantThatHasLeft() {
+    var accuser = new Replica(0, 1);
+    accuser.spoiled = List.of(7, 8);
+    accuser.lists(4, LaggingSwitch.Condition.DOUBTFUL).at(9, Map.of());
+    accuser.host.kill();
+    log = new AppliedLog(CLUSTER, 11, List.of());
+    new Replica(0, 1)
+        .lists(
+            4,
+            LaggingSwitch.Condition.DOUBTFUL,
+            new Lack(Lack.ANY_TENANT, 0, 9),
+            new Lack(7, 9, 10),
+            new Lack(8, 9, Lack.OPEN))
+        .at(11, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(5, 7).installed()).isFalse();
+    assertThat(pending(5, 8).installed()).isFalse();
+    assertThat(pending(10, 7).installed()).isFalse();
+    assertThat(pending(11, 8).installed()).isFalse();
+    assertThat(pending(11, 7).installed()).isTrue();
   }
 
   @Test

@@ -157,6 +157,21 @@ public record LaggingSwitch(
         .orElse(0);
   }
 
+  /**
+   * A group after which the switch has not carried the tenant, or {@link Lack#OPEN}. The lacks name
+   * all that it carries only while it has confirmed nothing since the reporter loaded.
+   */
+  public long carriedThrough(int tenant) {
+    if (lacks.stream().noneMatch(lack -> lack.tenant() == Lack.ANY_TENANT && lack.from() == 0)) {
+      return Lack.OPEN;
+    }
+    return lacks.stream()
+        .filter(lack -> lack.tenant() == tenant || lack.tenant() == Lack.ANY_TENANT)
+        .mapToLong(Lack::through)
+        .max()
+        .orElseThrow();
+  }
+
   /** Whether it is working on what it lacks, so that more work would queue behind that. */
   public boolean busy() {
     return condition == Condition.SOUND || condition == Condition.MENDING;

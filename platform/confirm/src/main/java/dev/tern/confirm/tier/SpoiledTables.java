@@ -3,12 +3,16 @@ package dev.tern.confirm.tier;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.ReplicaView;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +26,12 @@ final class SpoiledTables {
   private final IntConsumer changed;
   private final Int2ObjectMap<LaggingSwitch> known = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<IntSet> byTenant = new Int2ObjectOpenHashMap<>();
+
+  /** For each of them, how far its accuser had come. */
+  private final Int2LongMap accusedAt = new Int2LongOpenHashMap();
+
+  /** If that is gone, the word of a later replica, which tells what tenants have left since. */
+  private final Int2ObjectMap<LaggingSwitch> since = new Int2ObjectOpenHashMap<>();
 
   /** Those, and the switches that a replica calls wrong in vain, as long as another has the say. */
   private final IntSet suspects = new IntOpenHashSet();
@@ -60,20 +70,41 @@ final class SpoiledTables {
     LaggingSwitch wrong = known.get(switchKey);
     boolean cleared = false;
     boolean driverAccuses = false;
-    for (ReplicaView view : witnesses.apply(switchKey)) {
+    List<ReplicaView> views = witnesses.apply(switchKey);
+    for (ReplicaView view : views) {
       LaggingSwitch entry = view.lagging(switchKey);
       if (entry == null || entry.clearsTable()) {
         cleared = true;
       } else if (!entry.spoiled().isEmpty() && !driverAccuses) {
         wrong = entry;
+        accusedAt.put(switchKey, view.head());
         driverAccuses = entry.driven();
       }
     }
     set(switchKey, cleared && !driverAccuses ? null : wrong);
+    followTenants(switchKey, views);
     if (accused || known.containsKey(switchKey)) {
       suspects.add(switchKey);
     } else {
       suspects.remove(switchKey);
+    }
+  }
+
+  private void followTenants(int switchKey, List<ReplicaView> views) {
+    LaggingSwitch latest = null;
+    if (!known.containsKey(switchKey)) {
+      accusedAt.remove(switchKey);
+    } else if (views.stream().noneMatch(view -> view.accuses(switchKey))) {
+      latest =
+          views.stream()
+              .filter(view -> view.head() >= accusedAt.get(switchKey))
+              .max(Comparator.comparingLong(ReplicaView::head))
+              .map(view -> view.lagging(switchKey))
+              .orElse(null);
+    }
+    if (!Objects.equals(
+        latest, latest == null ? since.remove(switchKey) : since.put(switchKey, latest))) {
+      changed.accept(switchKey);
     }
   }
 
@@ -103,7 +134,12 @@ final class SpoiledTables {
     List<LaggingSwitch> found = new ArrayList<>(0);
     for (int tenant : change.tenants()) {
       if (tenant != AwaitedChange.SYSTEM_TENANT) {
-        byTenant.getOrDefault(tenant, IntSet.of()).forEach(key -> found.add(known.get(key)));
+        for (int key : byTenant.getOrDefault(tenant, IntSet.of())) {
+          LaggingSwitch later = since.get(key);
+          if (later == null || change.reachesBackTo(later.carriedThrough(tenant))) {
+            found.add(known.get(key));
+          }
+        }
       }
     }
     for (int key : change.switches()) {
