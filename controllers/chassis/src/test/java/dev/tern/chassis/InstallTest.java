@@ -11,6 +11,7 @@ import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.SwitchRules;
 import dev.tern.confirm.tier.Settled;
+import dev.tern.node.Shards;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
@@ -77,7 +78,7 @@ class InstallTest {
     assertThat(bed.waitFor(leaving, 1, ofSeconds(1)).installed()).isFalse();
     assertThat(bed.status().installed()).isEqualTo(affecting - 1);
     assertThat(bed.<Settled>ask(bed.installs::settled))
-        .isEqualTo(new Settled(bed.group(), List.of(2)));
+        .isEqualTo(new Settled(bed.group(), List.of(2), Map.of(2, affecting - 1), Shards.NONE));
 
     bed.machine(2).restart();
     bed.install(leaving, 1);

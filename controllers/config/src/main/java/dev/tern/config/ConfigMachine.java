@@ -361,7 +361,7 @@ public final class ConfigMachine {
     state.tombstones.replayed = true;
     OpenGroup group = new OpenGroup(state);
     group.raise(level, false);
-    state.settle(position().group(), IntSet.of());
+    state.settle(position().group(), IntSet.of(), Map.of());
     if (changes.isEmpty()) {
       group.keep();
     }
@@ -405,7 +405,7 @@ public final class ConfigMachine {
     state.successions.open().stream()
         .filter(each -> each.group() > known.group() && !known.away().isEmpty())
         .forEach(each -> lagging.add(each.heir()));
-    return new Command.Settle(known.group(), List.copyOf(lagging));
+    return new Command.Settle(known.group(), List.copyOf(lagging), known.confirmed());
   }
 
   /** The limit that the log has put into effect, or null if none yet. */
@@ -532,8 +532,8 @@ public final class ConfigMachine {
           Command.Refuse _,
           Command.Resubmit _ ->
           throw new IllegalArgumentException("a submit was not unwrapped");
-      case Command.Settle(long through, List<Integer> lagging) ->
-          state.settle(through, new IntOpenHashSet(lagging));
+      case Command.Settle(long through, List<Integer> lagging, var confirmed) ->
+          state.settle(through, new IntOpenHashSet(lagging), confirmed);
       case Command.IssueToken(String name, Token token) -> {
         return call(new Command.GrantToken(Access.Role.TENANT, name, token, 0, 0), null, group, 0);
       }

@@ -232,7 +232,7 @@ class InstallsTest {
   void aSwitchInTroubleIsNotSettledWhileItsUpdateStillCountsAsInFlight() {
     new Replica(0, 1).lags(3).at(9, Map.of(7, 9L));
     new Replica(0, 1).lags(3, new Lack(7, 9, Lack.OPEN)).at(9, Map.of());
-    assertThat(settled()).isEqualTo(new Settled(9, List.of(3)));
+    assertThat(settled()).isEqualTo(new Settled(9, List.of(3), Map.of(3, 8L), Shards.NONE));
   }
 
   @Test

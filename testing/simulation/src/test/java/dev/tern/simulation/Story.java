@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -291,6 +292,13 @@ final class Story {
               settled -> {
                 Command.Settle settle = cluster.log.settling(settled);
                 cluster.promises.calledSettled(new Settled(settle.group(), settle.lagging()));
+                for (long group : Set.copyOf(settle.confirmed().values())) {
+                  List<Integer> behind =
+                      settle.lagging().stream()
+                          .filter(key -> settle.confirmed().getOrDefault(key, 0L) < group)
+                          .toList();
+                  cluster.promises.calledSettled(new Settled(group, behind));
+                }
                 commit(List.of(settle));
               });
     }

@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -113,8 +114,39 @@ public sealed interface Command {
    * numbers released until then may be used again.
    *
    * @param lagging switch keys, tombstones included
+   * @param confirmed for some of those, an earlier group through which they have confirmed
    */
-  record Settle(long group, List<Integer> lagging) implements Command {}
+  record Settle(long group, List<Integer> lagging, Map<Integer, Long> confirmed)
+      implements Command {
+    /** One with anything in {@link #confirmed}. */
+    static final byte TYPE = 86;
+
+    public Settle(long group, List<Integer> lagging) {
+      this(group, lagging, Map.of());
+    }
+
+    @Override
+    public int level() {
+      return confirmed.isEmpty() ? FeatureLevel.FIRST : FeatureLevel.SOUND;
+    }
+
+    private void write(ByteBuf out) {
+      out.writeByte(confirmed.isEmpty() ? 3 : TYPE).writeLong(group);
+      Wire.writeList(out, lagging, (to, key) -> Wire.writeVarLong(to, key));
+      if (!confirmed.isEmpty()) {
+        lagging.forEach(key -> Wire.writeVarLong(out, confirmed.getOrDefault(key, 0L)));
+      }
+    }
+
+    private static Settle read(ByteBuf in) {
+      var settle = new Settle(in.readLong(), Wire.readList(in, Wire::readVarInt), new HashMap<>());
+      for (int i = 0; in.isReadable(); i++) {
+        settle.confirmed.put(settle.lagging.get(i), Wire.readVarLong(in));
+      }
+      settle.confirmed.values().removeIf(group -> group == 0);
+      return settle;
+    }
+  }
 
   /** Records as installed every change through a group, and those of the spans. */
   record Installed(long through, List<InstalledSpan> spans) implements Command {
@@ -321,11 +353,7 @@ public sealed interface Command {
               AnswerCodec.writeProblem(out.writeByte(Refuse.TYPE), problem);
               out.writeBytes(change.encode());
             }
-            case Settle(long group, List<Integer> lagging) ->
-                Wire.writeList(
-                    out.writeByte(3).writeLong(group),
-                    lagging,
-                    (to, key) -> Wire.writeVarLong(to, key));
+            case Settle settle -> settle.write(out);
             case Installed(long through, var spans) ->
                 Wire.writeList(
                     out.writeByte(Installed.TYPE).writeLong(through), spans, InstalledSpan::write);
@@ -386,7 +414,7 @@ public sealed interface Command {
     }
     int type = bytes[0];
     return switch (type) {
-      case 3 -> new Settle(in.readLong(), Wire.readList(in, Wire::readVarInt));
+      case 3, Settle.TYPE -> Settle.read(in);
       case Installed.TYPE -> new Installed(in.readLong(), Wire.readList(in, InstalledSpan::read));
       case 4 -> new IssueToken(Wire.readString(in), new Token(in.readLong(), in.readLong()));
       case 5 -> new RevokeToken(Wire.readString(in), Wire.readString(in));

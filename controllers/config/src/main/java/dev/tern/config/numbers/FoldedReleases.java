@@ -7,7 +7,7 @@ import dev.tern.config.table.Section;
 import dev.tern.node.FeatureLevel;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -154,10 +154,10 @@ final class FoldedReleases implements Section {
     }
   }
 
-  void settle(long group, LongSet lagging) {
+  void settle(long group, Long2LongMap lagging) {
     byDatapath.forEach(
         (at, datapath) -> {
-          if (datapath.group <= group && !lagging.contains(at.longValue())) {
+          if (datapath.group <= lagging.getOrDefault(at.longValue(), group)) {
             byDatapath = byDatapath.minus(at);
             lastIndex.set(null);
           }

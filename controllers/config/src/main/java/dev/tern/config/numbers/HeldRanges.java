@@ -9,15 +9,13 @@ import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
@@ -127,14 +125,13 @@ public final class HeldRanges implements Section {
     return byDatapath.values().stream().anyMatch(it -> it.lost && it.group <= historyBegan);
   }
 
-  public void settle(long group, LongStream laggingDatapaths) {
+  public void settle(long group, Map<Long, Long> lagging) {
     if (byDatapath.isEmpty()) {
       return;
     }
-    LongSet lagging = LongOpenHashSet.toSet(laggingDatapaths);
     byDatapath.forEach(
         (datapath, suspect) -> {
-          if (suspect.group <= group && !lagging.contains(datapath.longValue())) {
+          if (suspect.group <= lagging.getOrDefault(datapath, group)) {
             byDatapath = byDatapath.minus(datapath);
           }
         });

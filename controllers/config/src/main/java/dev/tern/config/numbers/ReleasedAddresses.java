@@ -15,9 +15,8 @@ import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,7 +24,6 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -206,12 +204,12 @@ public final class ReleasedAddresses implements Section {
         .mapToInt(place -> (int) (place >> Integer.SIZE));
   }
 
-  public void settle(long group, LongStream laggingDatapaths) {
-    LongSet lagging = LongOpenHashSet.toSet(laggingDatapaths);
+  public void settle(long group, Map<Long, Long> lagging) {
     byDatapath.forEach(
         (datapath, held) -> {
-          if (!lagging.contains(datapath.longValue())) {
-            rewrite(datapath, at -> at <= group ? 0 : at);
+          long through = lagging.getOrDefault(datapath, group);
+          if (held.values().stream().anyMatch(at -> at <= through)) {
+            rewrite(datapath, at -> at <= through ? 0 : at);
           }
         });
   }

@@ -11,6 +11,8 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -187,11 +189,13 @@ public final class ReleasedOfports {
     }
   }
 
-  public void settle(long group, LongStream laggingDatapaths, int level) {
-    LongSet lagging = slotsOf(laggingDatapaths);
+  /** Takes how far each lagging datapath has confirmed. All others have confirmed the group. */
+  public void settle(long group, Map<Long, Long> laggingDatapaths, int level) {
+    Long2LongMap lagging = new Long2LongOpenHashMap();
+    laggingDatapaths.forEach((id, through) -> lagging.put(slot(id, 0), (long) through));
     for (; settledUntil < releases.end() && releases.group(settledUntil) <= group; settledUntil++) {
       long slot = releases.slot(settledUntil);
-      if (lagging.contains(datapathOf(slot))
+      if (lagging.containsKey(datapathOf(slot))
           && releases.last(slot) == settledUntil
           && held(slot) == null) {
         hold(releases.release(settledUntil), settledUntil);
@@ -202,7 +206,8 @@ public final class ReleasedOfports {
     held.forEach(all::add);
     List<Release> passedOver = new ArrayList<>();
     for (Held each : all) {
-      if (each.release.group <= group && lagging.contains(datapathOf(each.release.slot))) {
+      if (each.release.group <= group
+          && each.release.group > lagging.getOrDefault(datapathOf(each.release.slot), group)) {
         passedOver.add(each.release);
       } else if (each.release.group <= group) {
         held = held.with(edition, each.release.slot, null);

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,23 +122,28 @@ public final class State {
   }
 
   /** An ofport means something on its own switch only; a key travels in packets, to any of them. */
-  public void settle(long through, IntSet lagging) {
+  public void settle(long through, IntSet lagging, Map<Integer, Long> confirmed) {
     long group = Math.min(through, position.group());
+    IntToLongFunction reached =
+        key -> lagging.contains(key) ? Math.min(group, confirmed.getOrDefault(key, -1L)) : group;
     List<Switch> behind = switches(lagging);
     // A key that is gone has passed its datapath on, and only a later report can speak for that.
     if (behind.size() == lagging.size()) {
+      Map<Long, Long> byDatapath = new HashMap<>();
+      behind.forEach(
+          node -> byDatapath.merge(node.datapathId(), reached.applyAsLong(node.key()), Math::min));
       for (ReleasedOfports released : numbers.released()) {
-        released.settle(group, behind.stream().mapToLong(Switch::datapathId), levels.current());
+        released.settle(group, byDatapath, levels.current());
       }
-      numbers.addresses.settle(group, behind.stream().mapToLong(Switch::datapathId));
-      numbers.ranges.settle(group, behind.stream().mapToLong(Switch::datapathId));
+      numbers.addresses.settle(group, byDatapath);
+      numbers.ranges.settle(group, byDatapath);
     }
     if (lagging.isEmpty()) {
       numbers.settleKeys(group);
       moves.settle(group);
     }
     tombstones.settle(group, lagging);
-    successions.settle(group, lagging);
+    successions.settle(reached);
   }
 
   /** The switch or the tombstone that has the datapath, if any. */

@@ -4,10 +4,10 @@ import dev.tern.confirm.log.Succession;
 import dev.tern.model.Switch;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -40,10 +40,10 @@ public final class Successions {
     open = List.copyOf(next);
   }
 
-  void settle(long group, IntSet lagging) {
+  void settle(IntToLongFunction confirmedThrough) {
     open =
         open.stream()
-            .filter(each -> each.group() > group || lagging.contains(each.heir()))
+            .filter(each -> each.group() > confirmedThrough.applyAsLong(each.heir()))
             .toList();
   }
 

@@ -12,6 +12,7 @@ import dev.tern.config.parse.OperationParser;
 import dev.tern.node.FeatureLevel;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,20 @@ class ReleasedAddressesTest {
     driver.accept("delete floating_ip acme/f");
     assertHeldBack();
     driver.settle(driver.saved("switch hv-2").key());
+    driver.accept(TAKE);
+  }
+
+  @Test
+  void aGatewayThatHasConfirmedItAndThenLagsHoldsNothing() {
+    driver.settle();
+    driver.accept("delete floating_ip acme/f");
+    long released = driver.machine.position().group();
+    driver.accept("put tenant other");
+    driver.apply(new Command.Settle(released + 1, List.of(first), Map.of(first, released - 1)));
+    assertHeldBack();
+    assertThat(driver.machine.departures(List.of(first)).tenants().get(first)).isNotEmpty();
+    driver.apply(new Command.Settle(released + 1, List.of(first), Map.of(first, released)));
+    assertThat(driver.machine.departures(List.of(first)).tenants().get(first)).isEmpty();
     driver.accept(TAKE);
   }
 

@@ -40,7 +40,10 @@ class ReleasedOfportsTest {
       long zero = ReleasedOfports.slot(datapath, 0);
       if (random.nextInt(500) == 0) {
         long through = group - random.nextInt(200);
-        released.settle(through, LongStream.of(0, datapath), FeatureLevel.TOP);
+        released.settle(
+            through,
+            datapath == 0 ? Map.of(0L, -1L) : Map.of(0L, -1L, datapath, -1L),
+            FeatureLevel.TOP);
         unsettled
             .values()
             .removeIf(
@@ -90,7 +93,7 @@ class ReleasedOfportsTest {
       byte[] before = Wire.toBytes(shown::write);
       for (ReleasedOfports each : List.of(released, loaded)) {
         each.age(revision, REST / 2, most);
-        each.settle(settled, LongStream.of(), FeatureLevel.TOP);
+        each.settle(settled, Map.of(), FeatureLevel.TOP);
         assertThat(each.stored()).isLessThan(10_000);
         for (int i = 0; i < 100; i++) {
           long slot = ReleasedOfports.slot(1, 1 + random.nextInt(slots));

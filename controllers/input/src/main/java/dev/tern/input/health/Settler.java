@@ -75,14 +75,18 @@ public final class Settler {
   /** Shards that only this member misses are left to those that hear them. */
   private CompletableFuture<Boolean> record(Settled known) {
     if (known.away().isEmpty()) {
-      return record(new Command.Settle(known.group(), known.lagging()));
+      return record(new Command.Settle(known.group(), known.lagging(), known.confirmed()));
     }
     return outOfTouch.getAsBoolean()
         ? CompletableFuture.completedFuture(false)
         : configuration.peek(machine -> machine.settling(known)).thenCompose(this::record);
   }
 
-  private CompletableFuture<Boolean> record(Command.Settle progress) {
+  private CompletableFuture<Boolean> record(Command.Settle known) {
+    Command.Settle progress =
+        configuration.levels().current() < known.level()
+            ? new Command.Settle(known.group(), known.lagging())
+            : known;
     if (progress.group() == 0 || progress.equals(recorded)) {
       return CompletableFuture.completedFuture(false);
     }

@@ -9,6 +9,7 @@ import dev.tern.node.Shards;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.function.ToLongFunction;
 
 /** How far all switches together have confirmed. */
@@ -74,17 +75,19 @@ public record Frontiers(Tiers tiers) {
     var lagging = new IntOpenHashSet(tiers.spoiledKeys());
     // An heir's datapath may lack groups from before the heir, which no report lists.
     tier.unconfirmed(tiers.log(), _ -> true).forEach(each -> lagging.add(each.heir()));
+    var confirmed = new HashMap<Integer, Long>();
     for (Replicas replicas : tier.shards) {
       for (Voice voice : replicas.valid) {
         for (LaggingSwitch entry : voice.view().lagging()) {
           int key = entry.key();
-          if (!lagging.contains(key)
-              && !replicas.any(view -> view.confirmedThrough(key) >= group)) {
-            lagging.add(key);
+          long through = replicas.best(view -> view.confirmedThrough(key), Long.MIN_VALUE);
+          if (through < group && lagging.add(key) && through > 0 && !away.own(key)) {
+            confirmed.put(key, through);
           }
         }
       }
     }
-    return new Settled(group, IntArrayList.wrap(lagging.intStream().sorted().toArray()), away);
+    return new Settled(
+        group, IntArrayList.wrap(lagging.intStream().sorted().toArray()), confirmed, away);
   }
 }
