@@ -14,12 +14,23 @@ A row that has had libvirt's tap takes no device with another MAC at all. Both o
 
 Two cases are left. A stranger that forges the former guest's MAC does just what that guest does after a soft reboot. And with no agent and no controller, nobody holds the device back.
 In the second case [feeders](replaced-tap-keeps-its-number.md) stop what it receives, but it can send as the former guest if it knows that one's addresses. So can a tap that is replaced before the switch has missed it, for some milliseconds.
+If the former device was only unplugged, the newcomer at its number also has it [fed again](unplugged-device-is-still-fed.md).
 Entries that expire without the agent would close that case, but then a dead agent cuts off every guest.
 
 **The first case has no fix that keeps soft reboots.** Take two runs on a hypervisor that gives taps random MACs. In both, the tap vanishes, one of its name comes up, no row changes, and a frame with the port's MAC arrives.
 In one it is the same guest, and in the other a forger. The switch, its database and the device are the same in both, so Tern serves both or neither.
 
-**The second has one that was not built.** A filter on the tap could lead its frames in by the feeder. On the kernel, Open vSwitch deletes the tap's ingress qdisc whenever it sets its policing (`netdev_linux_set_policing`), so each restart would cut the guest off until an agent came.
+**The second has a prototype.** In `experiments/switch-alone/witness.py`, a guest may send only while a device that is stacked on its own, and so vanishes with it, is a live port. On a bare Open vSwitch 3.1, of 20 frames:
+
+| Stacked device | The guest sends | A namesake, if the former device was destroyed | If it was renamed |
+| --- | --- | --- | --- |
+| macvlan, in user space | 20 | 0 | 20 |
+| macvlan, on the kernel | Linux refuses the device | | |
+| VLAN, on the kernel | 20 | 0 | 20 |
+
+So it would close this case for taps, but not for devices that live on. It is not in the agent: every guest's sending would hang on a new kind of device, and there was no time to test that on both datapaths.
+
+A filter on the tap could lead its frames in by the feeder. On the kernel, Open vSwitch deletes the tap's ingress qdisc whenever it sets its policing (`netdev_linux_set_policing`), so each restart would cut the guest off until an agent came.
 
 **Test.** `PluggingTest.anotherGuestsTapGetsNothingUnderTheLabelOfOneWithNoKnownMac`, which fails without the fix, and `anotherGuestsTapGetsNothingEvenIfItIsSetUpBeforeItIsLabelled`.
 `aNamesakeThatForgesTheFormerGuestsMacGetsNothing` and `withNeitherAgentNorControllerATapsNextUserGetsNothingOfItsLast` are expected to fail.
