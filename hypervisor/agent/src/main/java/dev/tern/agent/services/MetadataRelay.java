@@ -2,6 +2,7 @@ package dev.tern.agent.services;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.tern.agent.services.GuestRequest.Unfit;
 import dev.tern.universal.ServedPort;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
@@ -46,10 +48,19 @@ final class MetadataRelay {
 
   private final String url;
   private final Path secret;
+  private final HostLookup host;
   private volatile String trouble = "";
 
   /** The URL is empty if the operator has given none. The secret is read for each request. */
   MetadataRelay(String url, Path secret) {
+    this(
+        url,
+        secret,
+        new HostLookup(() -> InetAddress.getByName(URI.create(url).toURL().getHost())));
+  }
+
+  MetadataRelay(String url, Path secret, HostLookup host) {
+    this.host = host;
     this.url = url.replaceFirst("/+$", "");
     this.secret = secret;
   }
@@ -161,7 +172,10 @@ final class MetadataRelay {
     }
     var link = (HttpURLConnection) URI.create(url + target).toURL().openConnection(Proxy.NO_PROXY);
     link.setInstanceFollowRedirects(false);
-    link.setConnectTimeout(CONNECT_MILLIS);
+    long began = System.nanoTime();
+    host.await(CONNECT_MILLIS);
+    long left = CONNECT_MILLIS - NANOSECONDS.toMillis(System.nanoTime() - began);
+    link.setConnectTimeout((int) Math.max(1, left));
     link.setReadTimeout(READ_MILLIS);
     link.setRequestProperty("Connection", "close"); // So no two guests ever share one.
     return link;

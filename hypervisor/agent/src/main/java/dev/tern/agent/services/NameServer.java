@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.AAAARecord;
@@ -65,6 +66,28 @@ record NameServer(@Nullable Upstream upstream) {
 
   static NameServer using(List<InetSocketAddress> addresses) {
     return new NameServer(addresses.isEmpty() ? null : new Resolvers(addresses));
+  }
+
+  /**
+   * The same server, for a query that steps aside while the resolvers have it. With no place there
+   * it throws and gives no answer: a guest asks again after silence, but may not after a failure.
+   */
+  NameServer waitingAside(Rations rations, int alias) {
+    Upstream resolvers = upstream;
+    if (resolvers == null) {
+      return this;
+    }
+    return new NameServer(
+        (query, whole) -> {
+          if (!rations.stepAside(alias)) {
+            throw new RejectedExecutionException("too many of its queries await the resolvers");
+          }
+          try {
+            return resolvers.send(query, whole);
+          } finally {
+            rations.stepBack(alias);
+          }
+        });
   }
 
   /** A message as TCP carries it. */

@@ -20,6 +20,7 @@ final class Rations {
   private static final class Account {
     long spentUntil;
     int open;
+    int aside;
     long refusedSince;
     int refused;
 
@@ -51,12 +52,34 @@ final class Rations {
   /** Whether the guest may have one more request open. If so, it must {@link #leave}. */
   synchronized boolean enter(int alias) {
     Account account = of(alias);
-    if (account.open >= (open < openInAll ? openEach : openEach / 4)) {
+    if (account.open - account.aside >= places()) {
       return false;
     }
     account.open++;
     open++;
     return true;
+  }
+
+  private int places() {
+    return open < openInAll ? openEach : openEach / 4;
+  }
+
+  /**
+   * Whether an open request may wait for a third party. The guest has as many places again for
+   * that, so that a silent party takes none from its other requests. If so, it must {@link
+   * #stepBack}.
+   */
+  synchronized boolean stepAside(int alias) {
+    Account account = of(alias);
+    if (account.aside >= places()) {
+      return false;
+    }
+    account.aside++;
+    return true;
+  }
+
+  synchronized void stepBack(int alias) {
+    of(alias).aside--;
   }
 
   synchronized void leave(int alias) {

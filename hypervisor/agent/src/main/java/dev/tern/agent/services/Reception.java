@@ -119,7 +119,8 @@ final class Reception {
 
   private byte @Nullable [] resolve(int alias, byte[] query, boolean stream) throws IOException {
     var port = book.behind(alias);
-    return names.answer(
+    NameServer server = stream ? names : names.waitingAside(queries, alias);
+    return server.answer(
         query, book.namesFor(port, extra -> queries.spend(alias, extra)), port.network(), stream);
   }
 

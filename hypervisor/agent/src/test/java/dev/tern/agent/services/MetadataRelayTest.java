@@ -21,6 +21,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,6 +130,19 @@ class MetadataRelayTest {
           .doesNotContain("127.0.0.1");
       assertThat(relay.trouble()).contains("Connection refused");
     }
+  }
+
+  @Test
+  void aNameThatIsNotFoundInTimeIsA503() throws IOException {
+    var found = new CountDownLatch(1);
+    var host = new HostLookup(() -> found.await(1, TimeUnit.MINUTES));
+    relay =
+        new MetadataRelay(
+            "http://127.0.0.1:" + compute.getAddress().getPort() + "/nova", secret, host);
+    assertThat(send("GET /200 HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 503");
+    assertThat(relay.trouble()).contains("name servers do not answer");
+    found.countDown();
+    assertThat(send("GET /200 HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
   }
 
   @Test

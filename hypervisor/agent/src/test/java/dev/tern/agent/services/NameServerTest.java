@@ -2,6 +2,7 @@ package dev.tern.agent.services;
 
 import static java.net.InetAddress.ofLiteral;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.agent.services.NameServer.Host;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.CookieOption;
@@ -119,6 +121,25 @@ class NameServerTest implements NameServer.Names {
     assertThat(ask(query, false).getHeader().getFlag(Flags.TC)).isTrue();
     assertThat(ask(query, false).numBytes()).isLessThanOrEqualTo(NameServer.MOST_BYTES);
     assertThat(ask(query, true).getSection(Section.ANSWER)).hasSize(200);
+  }
+
+  @Test
+  void aQueryThatAwaitsTheResolversTakesNoPlaceFromTheTenantsOwnNames() throws IOException {
+    var onePlace = new Rations(() -> 0, 1, 1, 100);
+    NameServer.Upstream slow =
+        (query, whole) -> {
+          assertThat(onePlace.enter(7)).isTrue();
+          assertThat(onePlace.enter(7)).isFalse();
+          assertThat(answers("web.shop.test.", Type.A)).isEqualTo("NOERROR [10.0.1.2]");
+          assertThatThrownBy(() -> answers("example.org.", Type.A))
+              .isInstanceOf(RejectedExecutionException.class);
+          onePlace.leave(7);
+          return upstream(query, whole);
+        };
+    server = new NameServer(slow).waitingAside(onePlace, 7);
+    assertThat(onePlace.enter(7)).isTrue();
+    assertThat(answers("example.com.", Type.TXT)).isEqualTo("NOERROR [upstream]");
+    assertThat(onePlace.enter(7)).isFalse();
   }
 
   @Test
