@@ -18,7 +18,7 @@ from networking_tern.db import liveness, marks
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Key, Unsupported
-from networking_tern.translate import admission, ipv6, networks, ports, scope
+from networking_tern.translate import admission, ipv6, networks, ports, scope, services
 
 # For each table, the kinds of resource that a row belongs to, and the columns that name them.
 _WATCHED = {
@@ -88,6 +88,7 @@ class _Changes:
         self.former_holders: dict[Key, set[str]] = {}
         self.to_check: set[Key] = set()
         self.readdressed: set[str] = set()
+        self.renamed: set[str] = set()
         self.former_pairs: set[tuple[str, str]] = set()  # To remove one, Neutron deletes all and adds the rest.
 
     @staticmethod
@@ -99,6 +100,8 @@ class _Changes:
         db = Snapshot(connection, locking=True)
         if table == 'allowedaddresspairs' and not check:
             self.former_pairs.add(_address(row))
+        if table == 'portdnses' and check:
+            self.renamed.add(row.port_id.lower())
         for key in _keys(db, table, row):
             if key not in self.former_holders:
                 self.former_holders[key] = _holders(db, key)
@@ -116,6 +119,8 @@ class _Changes:
         for key in sorted(self.to_check):
             try:
                 admission.check(db, key)
+                if key.kind == model.PORT and key.name in self.renamed:
+                    services.check_name(db, key.name)
             except Unsupported as problem:
                 raise NotSupported(what=f'{key}: {problem}') from None
         try:
@@ -197,8 +202,11 @@ def _updating(mapper: Any, connection: Any, row: Any) -> None:
     if altered - (set() if table == 'ml2_port_bindings' else {'status', 'name'}):
         _Changes.of(state.session).note(connection, table, row, check=True)
     if table == 'subnets' and 'gateway_ip' in altered:
-        _Changes.of(state.session).readdressed.update(
-            address.port_id for address in Snapshot(connection, locking=True).rows('ipallocations', subnet_id=row.id))
+        db = Snapshot(connection, locking=True)
+        inside = [address.port_id for address in db.rows('ipallocations', subnet_id=row.id)]
+        _Changes.of(state.session).readdressed.update(inside)
+        for leg in db.rows_of('routerports', 'port_id', () if networks.is_external(db, row.network_id) else inside):
+            _Changes.of(state.session).note(connection, 'routerports', leg, check=not row.gateway_ip)
     if table == 'networks' and 'admin_state_up' in altered:
         _Changes.of(state.session).former_holders[Key(model.NETWORK_PORTS, row.id)] = set()
         db = Snapshot(connection, locking=True)

@@ -104,7 +104,10 @@ class Reporter:
         if key.kind == model.PORT:
             working = {'switch': ports.placement(db, key.name)[0], 'up': bool(row.admin_state_up)}
         else:
-            working = {'port': row.fixed_port_id if routers.leads_to_port(db, row) else None}
+            has_way_out = routers.leads_to_port(db, row) and any(
+                (self._tern.resource(project, Key(model.ROUTER, row.router_id)) or {}).get('external_network')
+                for project in projects)
+            working = {'port': row.fixed_port_id if has_way_out else None}
         is_so = all(working.values()) and any(
             working.items() <= (self._tern.resource(project, key) or {}).items() for project in projects)
         return constants.ACTIVE if is_so else constants.DOWN

@@ -27,7 +27,12 @@ def router(db: Snapshot, name: str) -> Fields | None:
         fields = {**BARE, 'routes': _routes(db, name, _subnets(db, name)), **_way_out(db, row)}
     except Unsupported as problem:
         raise Unsupported(str(problem), BARE) from None
-    return fields if row.admin_state_up else None
+    working = fields if row.admin_state_up else None
+    for address in interfaces(db, name):
+        require(address.ip_address == db.row('subnets', id=address.subnet_id).gateway_ip,
+                f"an interface must have its subnet's gateway address, and {address.ip_address} is not that",
+                working or BARE)
+    return working
 
 
 def floating_ip(db: Snapshot, name: str) -> Fields | None:
@@ -53,12 +58,7 @@ def leads_to_port(db: Snapshot, floating: Row, only_working: bool = True) -> boo
 
 def _subnets(db: Snapshot, name: str) -> list[Row]:
     require(len(projects(db, name)) <= 1, 'a router cannot join the networks of several projects')
-    inside = interfaces(db, name)
-    subnets = db.rows_of('subnets', 'id', (address.subnet_id for address in inside))
-    for address in inside:
-        require(address.ip_address == db.row('subnets', id=address.subnet_id).gateway_ip,
-                f"an interface must have its subnet's gateway address, and {address.ip_address} is not that")
-    return subnets
+    return db.rows_of('subnets', 'id', (address.subnet_id for address in interfaces(db, name)))
 
 
 def _routes(db: Snapshot, name: str, subnets: list[Row]) -> list[Fields]:

@@ -29,16 +29,21 @@ def of_subnet(db: Snapshot, row: Row) -> Fields:
 def of_port(db: Snapshot, row: Row, ip: str) -> Fields:
     is_instance = row.device_owner.startswith('compute:') and all(
         _ID.fullmatch(text or '') for text in (row.device_id, row.project_id))
-    return {'hostname': _hostname(db, row, ip), 'instance_id': row.device_id if is_instance else None,
+    name = _hostname(db, row.id, ip)
+    # Such a name is from before the domain was changed, and is worth no outage.
+    return {'hostname': None if '.' in (name or '') else name, 'instance_id': row.device_id if is_instance else None,
             'project_id': row.project_id if is_instance else None}
 
 
-def _hostname(db: Snapshot, row: Row, ip: str) -> str | None:
-    record, domain = db.row('portdnses', port_id=row.id), config.dns_domain()
+def check_name(db: Snapshot, port: str) -> None:
+    name = _hostname(db, port, '') or ''
+    require('.' not in name, f'its name {name} must lie directly under {config.dns_domain()}')
+
+
+def _hostname(db: Snapshot, port: str, ip: str) -> str | None:
+    record, domain = db.row('portdnses', port_id=port), config.dns_domain()
     if not domain:
         return None
     if not record or not record.dns_name:
         return 'host-' + ip.replace('.', '-')  # as in Neutron's dns_assignment
-    name: str = record.dns_name.lower().removesuffix('.').removesuffix('.' + domain)
-    require('.' not in name, f'its name {record.dns_name} must lie directly under {domain}')
-    return name
+    return str(record.dns_name.lower().removesuffix('.').removesuffix('.' + domain))

@@ -142,6 +142,29 @@ class ConsistencyTest(CloudTest):
             self.assertEqual(status, self.project.show('floatingip', floating)['status'])
             self.assertEqual(status, self.project.show('port', interface)['status'])
 
+    def test_an_interface_that_lost_its_gateway_address_earlier_cuts_no_other_subnet_off(self):
+        router = self.router_with_gateway()
+        self.project.attach(router, subnet_id=self.subnet['id'])
+        other = self.project.subnet('10.0.1.0/24', router)
+        self.addCleanup(self.project.detach, router, subnet_id=other['id'])
+        await_delivery()
+        database.sql('UPDATE subnets SET gateway_ip = NULL WHERE id = %s', other['id'])
+        self.project.port(self.subnet)
+        await_delivery()
+        self.assertIn('external_ip', self.tern.get(self.project, 'routers', router))
+
+    def test_a_floating_ip_is_down_while_its_router_is_refused_its_way_out(self):
+        router = self.router_with_gateway()
+        self.project.attach(router, subnet_id=self.subnet['id'])
+        floating = self.floating_ip(self.port)
+        self.project.await_status('floatingip', floating, 'ACTIVE')
+        self.addCleanup(self.project.update, 'router', router, routes=[])
+        database.sql('INSERT INTO routerroutes (destination, nexthop, router_id) VALUES (%s, %s, %s)',
+                     '10.9.0.0/24', '203.0.113.1', router['id'])
+        self.project.port(self.subnet)
+        await_delivery()
+        self.assertEqual('DOWN', self.project.show('floatingip', floating)['status'])
+
     def test_a_floating_ip_is_down_while_its_own_port_or_its_external_network_is(self):
         router = self.router_with_gateway()
         self.project.attach(router, subnet_id=self.subnet['id'])

@@ -177,6 +177,8 @@ class RefusalTest(CloudTest):
             Project().subnet('10.0.1.0/24', router)
         with self.refused("subnet's gateway address"):
             project.attach(project.create('router'), port_id=project.port(subnet)['id'])
+        with self.refused("subnet's gateway address"):
+            project.update('subnet', subnet, gateway_ip=None)
         for reason, hops in ('several routes', ['10.0.0.8', '10.0.0.9']), ('not outside', ['203.0.113.1']):
             with self.refused(reason):
                 project.update('router', router, routes=[{'destination': '10.1.0.0/24', 'nexthop': ip} for ip in hops])

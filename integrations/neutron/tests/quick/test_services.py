@@ -4,8 +4,8 @@ import json
 from oslo_config import cfg
 
 from networking_tern.db import snapshot
-from networking_tern.translate import networks
-from tests.cloud.api import ip_of
+from networking_tern.translate import networks, ports
+from tests.cloud.api import Rejected, ip_of
 from tests.cloud.machines import Guest
 from tests.cloud.processes import until
 from tests.cloud.stack import CloudTest
@@ -52,3 +52,14 @@ class ServiceTest(CloudTest):
         with snapshot.transaction() as db:
             domains = [networks.subnet(db, subnet['id'])['dns_domain'] for subnet in subnets]
         self.assertEqual(['openstacklocal', None], domains)
+
+    def test_a_name_under_a_former_domain_costs_a_port_only_that_name(self):
+        port = self.project.port(self.project.subnet(), dns_name='web.openstackgate.local.')
+        with self.assertRaisesRegex(Rejected, '^400 .*directly under'):
+            self.project.update('port', port, dns_name='a.b.openstackgate.local.')
+        self.stack.driver_client()
+        with snapshot.transaction() as db:
+            before = ports.port(db, port['id'])
+            cfg.CONF.set_override('dns_domain', 'new.example')
+            self.addCleanup(cfg.CONF.clear_override, 'dns_domain')
+            self.assertEqual({**before, 'hostname': None}, ports.port(db, port['id']))
