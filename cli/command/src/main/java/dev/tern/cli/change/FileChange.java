@@ -5,6 +5,7 @@ import dev.tern.cli.common.ResourceFinder;
 import dev.tern.cli.file.OperationFiles;
 import dev.tern.cli.file.YamlValue;
 import dev.tern.cli.parts.LaterValues;
+import dev.tern.cli.parts.OwnRevisions;
 import dev.tern.cli.parts.PartKey;
 import dev.tern.cli.parts.Parts;
 import dev.tern.cli.parts.StartingQuotas;
@@ -241,16 +242,23 @@ final class FileChange {
       BiFunction<Integer, Integer, PartKey> unused,
       List<JsonNode> answers) {
     int most = mostOperations();
+    var revisions =
+        new OwnRevisions(
+            parts.ops().subList(change.dryRun ? parts.ops().size() : from, parts.ops().size()),
+            new ResourceFinder(client)::saved);
     while (from < parts.ops().size()) {
       to = from < to && to <= parts.ops().size() ? to : parts.end(from, most);
       PartKey key = keys.apply(from, to);
-      List<ObjectNode> part =
-          quotas.raisedIn(
-              change.dryRun ? parts.withWhatItNeeds(from, to) : parts.ops().subList(from, to));
       try {
+        List<ObjectNode> part =
+            quotas.raisedIn(
+                change.dryRun
+                    ? parts.withWhatItNeeds(from, to)
+                    : revisions.followedIn(parts.ops().subList(from, to)));
         List<ObjectNode> later =
             parts.ops().subList(change.dryRun ? parts.ops().size() : to, parts.ops().size());
         answers.add(send(LaterValues.avoidedIn(part, later), key.toString()));
+        revisions.saved(answers.getLast().path("resources"));
         from = to;
       } catch (RefusedException refused) {
         if (!advisesSplitting(refused) || to <= parts.soonestEnd(from)) {
