@@ -54,6 +54,11 @@ record Frames6(String fromMac, String fromIp, String toMac, String toIp) {
         frame(44, "3c000500" + id + "03" + hidden.substring(2560)));
   }
 
+  /** The whole message, behind a fragment header. */
+  byte[] atomicFragment(int protocol, String message) {
+    return frame(44, "%02x00000000000001".formatted(protocol) + sealed(protocol, message));
+  }
+
   /** UDP in two fragments, with destination options behind the fragment header or before it. */
   byte[][] fragmentsWithOptions(boolean behind, int id, String end) {
     String udp = "13881388%04xSSSS".formatted(1400 + end.length() / 2) + "00".repeat(1392) + end;

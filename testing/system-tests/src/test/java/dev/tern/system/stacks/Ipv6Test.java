@@ -218,6 +218,24 @@ class Ipv6Test extends AtAGateway {
     KnownBugs.demand(() -> assertThat(heard).anyMatch(frame -> frame.endsWith(SIGN)));
   }
 
+  @Test
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug("atomic-fragment-is-lost-at-a-balancer")
+  void anAtomicFragmentPassesABalancer() {
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", OUT6);
+    Vm member = site.vm("red", "member", "10.0.2.3", "hv-0", IN6);
+    site.port("red", "vip", "10.0.2.9").patch("'ip6':'%s:9'".formatted(B));
+    site.install(
+        """
+        {'op':'put','kind':'load_balancer','tenant':'red','name':'lb','port':'vip',
+         'members':['member'],'listeners':[{'protocol':'udp','port':5000}]}""");
+    var way = new Frames6(client.port().mac(), ip(client), GATEWAY_MAC, B + ":9");
+    client.inject(way.atomicFragment(Frames6.UDP, "13891388000cSSSS" + SIGN));
+    client.inject(way.plain(Frames6.UDP, "13891388000cSSSS600e600e"));
+    List<String> heard = heardUntil(member, "600e600e");
+    KnownBugs.demand(() -> assertThat(heard).anyMatch(frame -> frame.endsWith(SIGN)));
+  }
+
   private static List<String> heardUntil(Vm vm, String end) {
     List<String> heard = new ArrayList<>();
     Site.await(
