@@ -59,6 +59,10 @@ final class Failover {
   private int tries;
   private long nextTryNanos = System.nanoTime();
   private boolean mayHaveArrived;
+  private boolean arriving;
+
+  /** An answer that is arriving gets more time, until too many have broken off. */
+  private int brokenAnswers;
 
   /** A refusal of a write that is not kept for its key, and so says nothing of another try. */
   private @Nullable Answer unkept;
@@ -154,7 +158,8 @@ final class Failover {
     if (!open.isEmpty() && nanos + silenceNanos - nextTryNanos > 0) {
       nextTryNanos = nanos + silenceNanos;
       lastReason = "the answer is arriving";
-      if (patience.obedient()) {
+      arriving = true;
+      if (patience.obedient() && brokenAnswers <= copies.size()) {
         deadline = Math.max(deadline, nanos + patience.time().toNanos());
       }
     }
@@ -179,6 +184,8 @@ final class Failover {
     long pauseNanos = tries % copies.size() == 0 ? BETWEEN_ROUNDS_NANOS : 0;
     if (attempt.response == null) {
       lastReason = noteFailure(attempt.failure);
+      brokenAnswers += arriving ? 1 : 0;
+      arriving = false;
     } else {
       var answer = new Answer(attempt.response.statusCode(), attempt.response.body());
       Verdict verdict =

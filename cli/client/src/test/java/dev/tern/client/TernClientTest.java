@@ -287,6 +287,26 @@ class TernClientTest {
   }
 
   @Test
+  void anAnswerThatBreaksOffEachTimeIsGivenUp() throws IOException {
+    HttpHandler breaking =
+        exchange -> {
+          // A client that never gives up gets a whole answer in the end.
+          exchange.sendResponseHeaders(200, keys.size() < 8 ? 100 : 15);
+          for (int i = 0; i < 15; i++) {
+            exchange.getResponseBody().write(' ');
+            exchange.getResponseBody().flush();
+            Pause.sleep(Duration.ofMillis(100));
+          }
+          exchange.close();
+        };
+    var access = new ApiAccess(List.of(serve(breaking)), "token", null);
+    try (var client = new TernClient(access, new Patience(Duration.ofSeconds(2), true, _ -> {}))) {
+      assertThatThrownBy(() -> client.send("GET", "/v1/backup", null, ""))
+          .isInstanceOf(UnavailableException.class);
+    }
+  }
+
+  @Test
   void refusesAnAddressWithoutAScheme() {
     assertThatThrownBy(() -> new ApiAccess(List.of(URI.create("localhost:8400")), "t", null))
         .hasMessageContaining("https://HOST:8400");
