@@ -405,7 +405,9 @@ class ClientCommandsTest {
   void aForcedDrainEndsAMigrationToItsSwitch() throws IOException {
     String patch = "{op: patch, kind: port, tenant: shop, name: web-1, migrating_to: hv-3}";
     cluster.cli("apply", "-f", file(patch)).ok();
-    cluster.cli("drain", "hv-3", "--to", "hv-1", "--force").ok();
+    assertThat(cluster.cli("drain", "hv-3", "--to", "hv-1", "--force").ok().out())
+        .contains("shop/web-1 stays on hv-0")
+        .containsOnlyOnce("shop/web-1");
     JsonNode port = cluster.cli("get", "port", "shop/web-1", "-o", "json").json();
     assertThat(port.has("migrating_to")).isFalse();
     assertThat(port.get("switch").asString()).isEqualTo("hv-0");

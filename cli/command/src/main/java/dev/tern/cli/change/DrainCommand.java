@@ -10,6 +10,7 @@ import dev.tern.client.UnavailableException;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.ResourceName;
 import dev.tern.daemon.Converters;
+import dev.tern.daemon.ExitCode;
 import dev.tern.launcher.Cleanup;
 import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
@@ -72,6 +73,10 @@ public final class DrainCommand implements Callable<Integer> {
 
   private final AtomicInteger turn = new AtomicInteger();
   private final Set<String> emptied = ConcurrentHashMap.newKeySet();
+
+  /** The switch to which each of these ports was migrating, until this command called that off. */
+  private final Map<String, String> calledOff = new ConcurrentHashMap<>();
+
   private final List<RuntimeException> failures = new CopyOnWriteArrayList<>();
 
   @Override
@@ -91,9 +96,9 @@ public final class DrainCommand implements Callable<Integer> {
       List<JsonNode> saved = all.stream().flatMap(each -> each.changes.stream()).toList();
       if (failures.isEmpty()) {
         int code = saved.stream().mapToInt(change::exitCode).max().orElse(0);
-        return code == 0 && all.stream().anyMatch(each -> each.changes.isEmpty())
-            ? new EarlierChanges(client, change, output).awaitAll()
-            : code;
+        List<String> empty =
+            all.stream().filter(each -> each.changes.isEmpty()).map(Drained::name).toList();
+        return code == 0 && !empty.isEmpty() ? awaitEarlierDrains(client, empty) : code;
       }
       for (RuntimeException failure : failures) {
         if (failure instanceof UnavailableException e && e.outcomeUnknown()) {
@@ -105,6 +110,22 @@ public final class DrainCommand implements Callable<Integer> {
           ? first
           : new IllegalStateException(first.getMessage(), first);
     }
+  }
+
+  private int awaitEarlierDrains(TernClient client, List<String> empty) {
+    int code = new EarlierChanges(client, change, output).awaitAll();
+    if (code != 0 || !change.awaitUp) {
+      return code;
+    }
+    List<ObjectNode> moved =
+        Parallel.map(empty, name -> new LastDeparture(client, name).boundPorts()).stream()
+            .flatMap(List::stream)
+            .toList();
+    if (change.portsComeUp(client, moved)) {
+      return 0;
+    }
+    output.warn("not every port that an earlier change moved away is up");
+    return ExitCode.NOT_INSTALLED;
   }
 
   /** After a failure no other switch is begun, but those under way are heard to the end. */
@@ -147,6 +168,12 @@ public final class DrainCommand implements Callable<Integer> {
     for (Drained each : drained) {
       for (JsonNode answer : each.changes) {
         for (JsonNode port : ChangeOptions.written(answer)) {
+          if (each.name.equals(calledOff.get(fullName(port)))) {
+            out.printf(
+                "%s stays on %s: its migration to %s is called off.%n",
+                fullName(port), port.path("switch").asString("its switch"), each.name);
+            continue;
+          }
           table.row(
               fullName(port),
               each.name,
@@ -202,7 +229,7 @@ public final class DrainCommand implements Callable<Integer> {
                       .filter(port -> change.force || !port.has("migrating_to"))
                       .map(port -> move(port, targets)),
                   (change.force ? catalog.portsMigratingTo(name) : List.<JsonNode>of())
-                      .stream().map(port -> patch(port).putNull("migrating_to")))
+                      .stream().map(port -> callOff(port, name)))
               .limit(Limits.OPERATIONS_PER_CHANGE)
               .toList();
       if (ops.isEmpty()) {
@@ -269,6 +296,11 @@ public final class DrainCommand implements Callable<Integer> {
   private static ObjectNode patch(JsonNode port) {
     return ResourceFinder.op("patch", ResourceFinder.nameOf(port))
         .put("if_revision", port.path("revision").asLong());
+  }
+
+  private ObjectNode callOff(JsonNode port, String destination) {
+    calledOff.put(fullName(port), destination);
+    return patch(port).putNull("migrating_to");
   }
 
   private ObjectNode move(JsonNode port, List<String> targets) {
