@@ -256,6 +256,23 @@ class TenantAccessTest {
   }
 
   @Test
+  void aTenantThatIsMadeAgainInOneChangeHearsNothingOfTheFormer() {
+    operator.addTenant("twice");
+    JsonNode answer =
+        operator
+            .change(
+                "",
+                put("network", "twice/last", ""),
+                "{'op': 'delete', 'kind': 'tenant', 'name': 'twice', 'cascade': true}",
+                put("tenant", "twice", ""),
+                put("network", "twice/first", ""))
+            .ok();
+    String feed = "/v1/events?wait=30s&from=" + answer.get("group");
+    JsonNode page = operator.as(operator.issueToken("twice")).get(feed).ok();
+    assertThat(strings(page.at("/events/0/ops"), "/name")).containsExactly("twice", "first");
+  }
+
+  @Test
   void aReadThatWaitsTellsNothingOnceItsTokenIsRevoked() throws InterruptedException {
     JsonNode issued = operator.send("POST", "/v1/tokens?name=leaver&role=operator", "").ok();
     long next = inputs.controller(0).configuration().group() + 1;

@@ -122,6 +122,12 @@ final class ApiDocument {
                 "A JSON merge patch: null clears a field, unless there is a member clear."));
 
     ObjectNode saved = named(kind, schema.describe(Form.SAVED));
+    // A generated Java client reads a missing list as an empty one, unless it may be null.
+    for (JsonNode member : saved.get("properties")) {
+      if (member.has("items") && !member.has("default")) {
+        ((ObjectNode) member).putArray("type").add("array").add("null");
+      }
+    }
     require(saved, "revision", node().put("type", "integer"));
     addChoice("Resource", type, saved);
     schemas

@@ -2,11 +2,16 @@ package dev.tern.input.event;
 
 import dev.tern.config.command.Altered;
 import dev.tern.config.command.UpPorts;
+import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
+import dev.tern.config.schema.Operation.Verb;
 import dev.tern.input.history.SavedChange;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 
 /**
@@ -71,9 +76,31 @@ record Interest(Access reader, int switchKey) {
     if (hasSwitch() && change.placed() != null) {
       return change.placed().on(switchKey).intStream().mapToObj(all::get).toList();
     }
-    return all.stream()
-        .filter(step -> !hasSwitch() || step.target().kind() == Kind.PORT)
-        .filter(step -> reader.isOperator() || step.target().owner().equals(reader.tenant()))
-        .toList();
+    return (reader.isOperator() ? all : ownSteps(all))
+        .stream().filter(step -> !hasSwitch() || step.target().kind() == Kind.PORT).toList();
+  }
+
+  /** A change that deletes a tenant of the reader's name has made the reader's own after that. */
+  private List<Altered.Step> ownSteps(List<Altered.Step> all) {
+    List<Altered.Step> named =
+        all.stream().filter(step -> step.target().owner().equals(reader.tenant())).toList();
+    int formerEnds =
+        named.lastIndexOf(
+            new Altered.Step(Verb.DELETE, new ResourceName(Kind.TENANT, "", reader.tenant())));
+    if (formerEnds < 0) {
+      return named;
+    }
+    // What the former took along comes last.
+    List<Altered.Step> own = new ArrayList<>();
+    Set<ResourceName> made = new HashSet<>();
+    for (Altered.Step step : named.subList(formerEnds + 1, named.size())) {
+      if (step.verb() != Verb.DELETE) {
+        made.add(step.target());
+      }
+      if (made.contains(step.target())) {
+        own.add(step);
+      }
+    }
+    return own;
   }
 }

@@ -59,7 +59,7 @@ final class Advice {
       advice.add(
           "Start "
               + lower
-              + " again, or mend the network in between. Logical and chassis controllers keep nothing on disk, and 'tern node remove' forgets one that is gone for good.");
+              + " again, or mend the network in between. Logical and chassis controllers can start with an empty disk, and 'tern node remove' forgets one that is gone for good.");
     }
     if (!stalled.isEmpty() && !outage && !replaced) {
       advice.add(

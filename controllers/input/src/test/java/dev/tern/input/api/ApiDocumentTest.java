@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -153,7 +154,14 @@ class ApiDocumentTest {
   /** A generated client that fills in a null for one member then does so for this one too. */
   @Test
   void anObjectThatTakesANullTakesOneForItsListToClear() {
+    List<JsonNode> onlyAnswered =
+        CheckedApi.DOCUMENT
+            .at("/components/schemas/Resource/discriminator/mapping")
+            .valueStream()
+            .map(ref -> CheckedApi.DOCUMENT.at(ref.asString().substring(1) + "/properties"))
+            .toList();
     assertThat(CheckedApi.DOCUMENT.findValues("properties"))
+        .filteredOn(members -> !onlyAnswered.contains(members))
         .filteredOn(
             members ->
                 members
@@ -171,6 +179,15 @@ class ApiDocumentTest {
   void everyListInAPatchMayBeNull(Kind kind) {
     assertThat(Schema.of(kind).describe(Form.PATCH).get("properties"))
         .allMatch(member -> !member.has("items") || CheckedApi.fits(member, NullNode.instance));
+  }
+
+  /** Otherwise it reads a missing list as an empty one, and writes that back. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ExternalNetwork/properties/tenants", "Port/properties/earlier_sources"})
+  void soMayAListThatAnAnswerCanLack(String list) {
+    assertThat(CheckedApi.DOCUMENT.at("/components/schemas/" + list + "/type"))
+        .map(JsonNode::asString)
+        .containsExactly("array", "null");
   }
 
   @Test
