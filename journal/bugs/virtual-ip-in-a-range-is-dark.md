@@ -9,6 +9,7 @@ Status: fixed
 **Cause.** In Tern a range lets a port send. Only a single address draws packets.
 
 **Fix.** The driver gives such a port a further pair for each address in its ranges that an unbound port with no device reserves. A range over the whole subnet counts only if no port lists the address more narrowly, so an appliance does not join another's virtual IP. [Some cases stay dark](virtual-ip-in-a-crowded-range-is-dark.md).
+Both ports must be of one project. The first fix forgot that, and a tester showed that on a shared network an appliance then got the packets for another project's detached port.
 
 **Cost.** A pass that has a port makes one more query for its network, and compares the ports with such ranges. Until a port that was made for a later guest has a device, they get its packets, as far as their groups allow.
 

@@ -1,7 +1,7 @@
 """Virtual IPs that ports list only by a range among their address pairs.
 
 In Tern a range lets a port send, but only a single address draws packets. So a port also gets a pair for each address
-in its ranges that an unbound port with no device reserves.
+in its ranges that its own project has reserved, by an unbound port with no device.
 """
 import functools
 from typing import Iterable
@@ -46,9 +46,14 @@ def _sharers(db: Snapshot, subnet: Row) -> dict[str, set[str]]:
     narrow = [pair for pair in pairs if not _forwards(pair)]
     forwarders = {pair.port_id for pair in pairs if _forwards(pair)}
     fallback = forwarders if len(forwarders) <= _MOST_FORWARDERS else set()
-    found = {ip: {pair.port_id for pair in narrow if _meet(pair.ip_address, ip)} or fallback
-             for ip in _reserved(db, subnet)}
-    return {ip: names for ip, names in found.items() if len(names) <= virtual_ips.MOST_PORTS}
+    projects = {pair.port_id: pair.project_id for pair in pairs}
+    found = {}
+    for ip, project in _reserved(db, subnet):
+        names = {pair.port_id for pair in narrow if _meet(pair.ip_address, ip)
+                 and (pair.project_id == project or addresses.prefix(pair.ip_address).num_addresses == 1)} or fallback
+        if len(names) <= virtual_ips.MOST_PORTS:
+            found[ip] = {name for name in names if projects[name] == project}
+    return found
 
 
 def _forwards(pair: Row) -> bool:
@@ -65,15 +70,17 @@ def _meet(one: str, other: str) -> bool:
 def _pairs(db: Snapshot, network: str) -> list[Row]:
     """Those that hold an address of their ports' own subnets."""
     rows = db.query(
-        'SELECT p.port_id, p.ip_address, a.subnet_id, s.cidr FROM allowedaddresspairs p '
+        'SELECT p.port_id, p.ip_address, a.subnet_id, s.cidr, o.project_id FROM allowedaddresspairs p '
+        'JOIN ports o ON o.id = p.port_id '
         'JOIN ipallocations a ON a.port_id = p.port_id JOIN subnets s ON s.id = a.subnet_id '
         'WHERE s.network_id = :network AND s.ip_version = 4', network=network)
     return [row for row in rows if _meet(row.ip_address, row.cidr)]
 
 
-def _reserved(db: Snapshot, subnet: Row) -> list[str]:
-    return [ip for ip in db.column(
-        "SELECT a.ip_address FROM ipallocations a JOIN ports p ON p.id = a.port_id WHERE a.subnet_id = :subnet "
+def _reserved(db: Snapshot, subnet: Row) -> list[Row]:
+    return [row for row in db.query(
+        "SELECT a.ip_address, p.project_id FROM ipallocations a JOIN ports p ON p.id = a.port_id "
+        "WHERE a.subnet_id = :subnet "
         "AND p.device_id = '' AND p.device_owner NOT REGEXP '^(network|compute):' AND NOT EXISTS "
         "(SELECT 1 FROM ml2_port_bindings b WHERE b.port_id = p.id AND b.host != '') ORDER BY p.standard_attr_id",
-        subnet=subnet.id) if ip != subnet.gateway_ip]
+        subnet=subnet.id) if row.ip_address != subnet.gateway_ip]

@@ -1,6 +1,7 @@
 """Which ports get a virtual IP that they list only by a range."""
 import unittest
 
+from tests.cloud.api import Project
 from tests.cloud.stack import CloudTest, await_delivery
 
 VIRTUAL = '10.0.0.200'
@@ -37,6 +38,13 @@ class PairRangeTest(CloudTest):
         self.assert_shared_by(self.listing('0.0.0.0/0'), self.listing('10.0.0.0/24'))
         self.listing('10.0.0.0/8')
         self.assert_shared_by()
+
+    def test_only_ports_of_the_reservations_project_get_it(self):
+        stranger = Project()
+        for pair in '0.0.0.0/0', '10.0.0.192/28':
+            stranger.port(self.subnet, allowed_address_pairs=[{'ip_address': pair}])
+        self.assert_shared_by()
+        self.assert_shared_by(self.listing('0.0.0.0/0'))
 
     @unittest.expectedFailure  # journal/bugs/virtual-ip-in-a-crowded-range-is-dark.md
     def test_a_port_with_ten_pairs_gets_it_too(self):
