@@ -91,6 +91,9 @@ public interface StateMachine<R> {
    */
   default void leaderBegins(long timeMillis) {}
 
+  /** The entry with this index is about to be applied. */
+  default void enters(long index) {}
+
   /**
    * Applies one log entry.
    *

@@ -150,7 +150,7 @@ public sealed interface Command {
 
   /** Records as installed every change through a group, and those of the spans. */
   record Installed(long through, List<InstalledSpan> spans) implements Command {
-    static final byte TYPE = 85;
+    public static final byte TYPE = 85;
 
     @Override
     public int level() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * only places in the committed order, so any input controller can go on from it:
  *
  * <pre>
- * "1" . cluster . group-index [ . groups before that, a {@link Debt}'s sign, index [ _ sort ] ]...
+ * "1" . cluster . group-index [ . groups before that, a {@link Debt}'s sign, index [ _ number ] ]...
  *     [ .q {@link TenantSet} ] [ .p {@link PackedPlaces} ]
  * </pre>
  *
@@ -42,7 +42,7 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
   private static final Pattern HEAD =
       Pattern.compile("1\\.(\\p{XDigit}{16})\\.(\\d{1,18})-(\\d{1,9})");
   private static final Pattern AWAITED =
-      Pattern.compile("\\.(\\d{1,18})([-tfusro])(\\d{1,9})(?:_(\\d{1,9}))?");
+      Pattern.compile("\\.(\\d{1,18})([-tfusrow])(\\d{1,9})(?:_(\\d{1,18}))?");
   private static final Pattern PACKED =
       Pattern.compile(
           "(?:\\.q([-\\w]{1,%d}))?(?:\\.p([-\\w]{1,%<d}))?".formatted(PackedPlaces.MOST_LETTERS));
@@ -71,7 +71,9 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
     /** Nothing: the next look at those that are {@link #TOLD} begins here. */
     RESUME('r'),
     /** Three places of the {@link OwedTenants}. */
-    OF_TENANTS('o');
+    OF_TENANTS('o'),
+    /** Three places of the {@link Sweeps}, with their dates. */
+    SWEPT('w');
 
     private final char sign;
 
@@ -84,7 +86,8 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
     }
   }
 
-  record Awaited(Place place, Debt debt, int sort) {
+  /** The number is the sort of a run, or the date of a sweep. */
+  record Awaited(Place place, Debt debt, long number) {
     Awaited(Place place, Debt debt) {
       this(place, debt, ANY_SORT);
     }
@@ -114,8 +117,8 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
         var place =
             new Place(
                 next.group() - Long.parseLong(part.group(1)), Integer.parseInt(part.group(3)));
-        int sort = part.group(4) == null ? ANY_SORT : Integer.parseInt(part.group(4));
-        awaited.add(new Awaited(place, Debt.of(part.group(2).charAt(0)), sort));
+        long number = part.group(4) == null ? ANY_SORT : Long.parseLong(part.group(4));
+        awaited.add(new Awaited(place, Debt.of(part.group(2).charAt(0)), number));
       }
       var cursor = new EventCursor(cluster, next, awaited);
       int runs = cursor.owed(Debt.FROM).size();
@@ -123,6 +126,7 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
           && cursor.owed(Debt.OF_TENANTS).size() == (part.group(1) == null ? 0 : 3)
           && cursor.owed(Debt.UNTOLD).size() <= MOST_AWAITED
           && cursor.owed(Debt.TOLD).size() <= MOST_AWAITED
+          && List.of(0, 3).contains(cursor.owed(Debt.SWEPT).size())
           && runs <= 2 * MOST_RUNS
           && runs == cursor.owed(Debt.UNTIL).size()) {
         return cursor.with(Objects.toString(part.group(1), ""), part.group(2), text);
@@ -167,7 +171,7 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
           .append(next.group() - each.place.group())
           .append(each.debt.sign)
           .append(each.place.index())
-          .append(each.sort == ANY_SORT ? "" : "_" + each.sort);
+          .append(each.number == ANY_SORT ? "" : "_" + each.number);
     }
     text.append(tenants.isEmpty() ? "" : ".q" + tenants);
     return packs ? text + ".p" + PackedPlaces.pack(told, next.group()) : text.toString();

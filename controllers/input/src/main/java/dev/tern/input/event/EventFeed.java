@@ -4,6 +4,7 @@ import dev.tern.input.event.EventCursor.Awaited;
 import dev.tern.input.event.EventCursor.Debt;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.GroupHistory.Entry;
+import dev.tern.input.history.InstallDates;
 import dev.tern.input.history.Place;
 import dev.tern.input.history.Reach;
 import dev.tern.input.history.SavedChange;
@@ -19,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,7 @@ final class EventFeed {
    * @param wanted which changes this follower may see
    * @param installed says whether a change is installed just now
    * @param installedThrough the group through which every change is, whoever follows
+   * @param keepDates has the dates kept and brought up to the present
    * @param worker where the history may be searched at length
    */
   record Source(
@@ -53,6 +56,8 @@ final class EventFeed {
       Predicate<SavedChange> wanted,
       Function<Reach, CompletableFuture<Boolean>> installed,
       LongSupplier installedThrough,
+      InstallDates dates,
+      Supplier<CompletableFuture<?>> keepDates,
       Executor worker) {
     boolean wants(SavedChange change) {
       return !change.idle() && wanted.test(change);

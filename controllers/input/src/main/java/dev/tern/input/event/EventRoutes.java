@@ -147,6 +147,8 @@ public record EventRoutes(
                 wanted,
                 reach -> waits.installed(reach, asked.worker),
                 waits.recorder()::through,
+                state.installDates(),
+                () -> configuration.peek(_ -> state.keepInstallDates()),
                 asked.worker),
             configuration.levels().current());
     var poll = new LongPoll(call, configuration, asked.longest, asked.worker);

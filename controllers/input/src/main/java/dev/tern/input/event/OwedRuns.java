@@ -79,7 +79,7 @@ final class OwedRuns {
     Iterator<Place> ends = cursor.owed(Debt.UNTIL).iterator();
     for (Awaited each : cursor.awaited()) {
       if (each.debt() == Debt.FROM) {
-        var run = new Run(each.sort(), each.place(), ends.next());
+        var run = new Run((int) each.number(), each.place(), ends.next());
         (run.takesAll() ? ofAll : ofLike).add(run);
       } else if (each.debt() == Debt.SUMMED) {
         sum(each.place().group());

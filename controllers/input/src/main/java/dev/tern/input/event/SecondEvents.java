@@ -8,6 +8,7 @@ import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.GroupHistory.Entry;
 import dev.tern.input.history.Place;
 import dev.tern.input.history.SavedChange;
+import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The changes whose events said "not installed", during one look at a follower's feed. The latest
  * are listed, and are looked at a few hundred at a time. Older ones are in {@link OwedRuns}. A run
- * is told in order, so a change that still waits is set aside to let the others pass.
+ * is told in order, so a change that still waits is set aside to let the others pass. If there is
+ * no room for that, {@link Sweeps} tell them.
  */
 final class SecondEvents {
   private static final int SCANNED_BYTES = 4 << 20;
@@ -50,6 +52,12 @@ final class SecondEvents {
   private final int listBits;
   private final TreeSet<Place> listed;
   private final OwedRuns runs;
+  private final Sweeps sweeps;
+  private final boolean maySweep;
+
+  /** The end of the runs that hold all changes, or null if there are none. */
+  private final @Nullable Place sweptUntil;
+
   private final List<Asked> askedOfList = new ArrayList<>();
   private final List<Stretch> stretches = new ArrayList<>();
   private @Nullable Asked askedOfSum;
@@ -73,6 +81,14 @@ final class SecondEvents {
     resume = cursor.owed(Debt.RESUME).stream().findAny().orElse(null);
     listed = new TreeSet<>(cursor.owed(Debt.TOLD));
     runs = new OwedRuns(cursor, source, level);
+    sweeps = new Sweeps(cursor, source);
+    maySweep = level >= FeatureLevel.SOUND;
+    sweptUntil =
+        runs.each().stream()
+            .filter(Run::takesAll)
+            .map(run -> run.until)
+            .reduce(OwedRuns::later)
+            .orElse(null);
   }
 
   /** Asks how they stand. Call {@link #tell} once that is done. */
@@ -97,6 +113,7 @@ final class SecondEvents {
                                 Stream.ofNullable(it.first), Stream.ofNullable(it.last)))));
     return CompletableFuture.allOf(
         ofTenants,
+        sweptUntil == null ? first : sweeps.ask(sweptUntil),
         ends.isEmpty() ? first : first.thenComposeAsync(_ -> askOfRuns(ends), source.worker()));
   }
 
@@ -192,7 +209,12 @@ final class SecondEvents {
   }
 
   /** Offers the events of those that are installed. */
-  void tell(Predicate<Event> take) {
+  void tell(Predicate<Event> page) {
+    Predicate<Event> take =
+        event -> (event.change() != null && sweeps.haveTold(event.change())) || page.test(event);
+    if (sweptUntil != null) {
+      sweeps.tell(page, sweptUntil);
+    }
     Predicate<Asked> told =
         asked ->
             asked.installed.join() && take.test(new Event(asked.place.group(), asked.change, true));
@@ -230,6 +252,9 @@ final class SecondEvents {
                   && (runs.setAside(asked.place, asked.change, true)
                       || runs.addToTenant(asked.change));
       if (!passed) {
+        if (maySweep && setsAside && run.takesAll() && !asked.installed.join()) {
+          sweeps.stalledAt(asked.place);
+        }
         run.from = asked.change == null ? run.from : asked.place;
         return;
       }
@@ -257,6 +282,7 @@ final class SecondEvents {
     }
     return Stream.of(
             runs.owed(),
+            sweeps.owed().filter(_ -> sweptUntil != null),
             listed.stream().map(place -> new Awaited(place, Debt.TOLD)),
             Stream.ofNullable(isLong() ? resume : null)
                 .map(place -> new Awaited(place, Debt.RESUME)))

@@ -9,6 +9,7 @@ import dev.tern.consensus.StateMachine;
 import dev.tern.consensus.StateMachine.Part;
 import dev.tern.input.admission.Meter;
 import dev.tern.input.history.GroupHistory;
+import dev.tern.input.history.InstallDates;
 import dev.tern.input.history.RecentGroups;
 import dev.tern.input.http.InputMetrics;
 import dev.tern.input.publish.GroupPublisher;
@@ -51,6 +52,8 @@ public final class AppliedState implements StateMachine<Result> {
   private final LongSupplier witnessed;
   private final Supplier<ShardMap> maps;
   private final MapDesk desk;
+  private final InstallDates installDates = new InstallDates();
+  private long index;
   private volatile long cluster;
   private volatile int switches;
   private volatile long switchesChanged;
@@ -127,6 +130,8 @@ public final class AppliedState implements StateMachine<Result> {
     Position position = machine.position();
     cluster = position.cluster();
     recent.restart(position);
+    index = 0;
+    installDates.forget();
     onSkip.run();
     countSwitches();
     if (position.cluster() != 0) {
@@ -150,8 +155,35 @@ public final class AppliedState implements StateMachine<Result> {
     ConfigMachine.Applied applied = machine.apply(timeMillis, commands, meter.start());
     pass(applied.group(), timeMillis);
     meter.finish(commands);
+    if (installDates.since() != InstallDates.NONE) {
+      commands.forEach(this::date);
+    }
     InputMetrics.observe(InputMetrics.APPLY, System.nanoTime() - start);
     return applied.results();
+  }
+
+  @Override
+  public void enters(long entry) {
+    index = entry;
+  }
+
+  private void date(byte[] command) {
+    if (command[0] == Command.Installed.TYPE
+        && Command.decode(command) instanceof Command.Installed(long through, var spans)) {
+      installDates.add(index, through, spans);
+    }
+  }
+
+  public InstallDates installDates() {
+    return installDates;
+  }
+
+  /** Call on the apply thread. After a snapshot it takes an entry to know the index. */
+  public InstallDates keepInstallDates() {
+    if (index != 0) {
+      installDates.keep(index, machine.appliedLog().installed());
+    }
+    return installDates;
   }
 
   private void pass(@Nullable Group group, long timeMillis) {

@@ -7,12 +7,14 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.confirm.log.InstalledChanges;
+import dev.tern.confirm.log.InstalledSpan;
 import dev.tern.input.Groups;
+import dev.tern.input.history.InstallDates;
 import dev.tern.input.history.Place;
+import dev.tern.input.history.Reach;
 import dev.tern.input.http.ApiException;
 import dev.tern.node.FeatureLevel;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,21 +36,41 @@ class EventFeedTest {
   private final Groups groups = new Groups(8 << 20);
   private final Set<Integer> held = new HashSet<>();
   private final Map<Integer, Long> groupOf = new HashMap<>();
-  private final EventFeed.Source source =
-      new EventFeed.Source(
-          groups.history,
-          group -> group,
-          _ -> true,
-          reach ->
-              completedFuture(
-                  !held.contains(reach.tenants().getFirst()) || reach.group() > this.heldThrough),
-          () ->
-              held.stream()
-                      .mapToLong(n -> groupOf.getOrDefault(n, Long.MAX_VALUE))
-                      .min()
-                      .orElse(Long.MAX_VALUE)
-                  - 1,
-          Runnable::run);
+  private final InstalledChanges recorded = new InstalledChanges();
+  private final List<InstallDates> members = List.of(new InstallDates(), new InstallDates());
+  private EventFeed.Source source = sourceAt(members.getFirst());
+  private long logIndex = 1;
+
+  private boolean record(Reach reach) {
+    if (!recorded.covers(reach.awaited())) {
+      List<InstalledSpan> spans = InstalledSpan.of(reach.awaited());
+      recorded.add(0, spans, InstalledChanges.SHARED_SPANS);
+      logIndex++;
+      members.forEach(dates -> dates.add(logIndex, 0, spans));
+    }
+    return true;
+  }
+
+  private EventFeed.Source sourceAt(InstallDates dates) {
+    return new EventFeed.Source(
+        groups.history,
+        group -> group,
+        _ -> true,
+        reach ->
+            completedFuture(
+                (!held.contains(reach.tenants().getFirst()) || reach.group() > heldThrough)
+                    && record(reach)),
+        () ->
+            held.stream()
+                    .mapToLong(n -> groupOf.getOrDefault(n, Long.MAX_VALUE))
+                    .min()
+                    .orElse(Long.MAX_VALUE)
+                - 1,
+        dates,
+        () -> CompletableFuture.runAsync(() -> dates.keep(logIndex, recorded), Runnable::run),
+        Runnable::run);
+  }
+
   private final long start = System.nanoTime();
   private String cursor = new EventCursor(7, new Place(1, 0), List.of()).toString();
   private int created;
@@ -279,7 +302,6 @@ class EventFeedTest {
   }
 
   @Test
-  @KnownBug("second-events-wait-past-a-full-cursor")
   void norOnceTheSetOfTenantsIsFullToo() {
     listIsShort = true;
     int count = TenantSet.MOST_BITS / 2 + 500;
@@ -290,7 +312,36 @@ class EventFeedTest {
     assertThat(drain()).hasSize(count);
     int late = count - 300;
     held.remove(late);
-    KnownBugs.demand(() -> assertThat(drain(100)).containsExactly("" + late));
+    assertThat(drain(100)).containsExactly("" + late);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void withThatSetFullNoEventIsMissedAmongMembersThatRestart(int seed) {
+    listIsShort = true;
+    int count = TenantSet.MOST_BITS / 2 + 1500;
+    IntStream.rangeClosed(1, count).forEach(held::add);
+    while (created < count) {
+      addGroup(100);
+    }
+    drain();
+    var random = new Random(seed);
+    Set<String> freed = new HashSet<>();
+    Set<String> told = new HashSet<>();
+    for (int step = 0; step < 150; step++) {
+      for (int n : random.ints(3, count - 1100, count).toArray()) {
+        held.remove(n);
+        freed.add("" + n);
+      }
+      source = sourceAt(members.get(random.nextInt(2)));
+      if (random.nextInt(30) == 0) {
+        source.dates().forget();
+      }
+      told.addAll(look(1 + random.nextInt(60), later()));
+      assertThat(told).isSubsetOf(freed);
+    }
+    told.addAll(drain(30));
+    assertThat(told).isEqualTo(freed);
   }
 
   @Test

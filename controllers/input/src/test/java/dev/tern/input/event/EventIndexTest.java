@@ -8,6 +8,7 @@ import dev.tern.config.Driver;
 import dev.tern.config.command.Command;
 import dev.tern.config.schema.Access;
 import dev.tern.input.history.GroupHistory;
+import dev.tern.input.history.InstallDates;
 import dev.tern.input.history.Place;
 import dev.tern.input.history.SavedChange;
 import dev.tern.input.http.ApiException;
@@ -17,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -116,6 +118,8 @@ class EventIndexTest {
             change -> ++read > 0 && interest.wants(change, decoded),
             _ -> completedFuture(true),
             history::newest,
+            new InstallDates(),
+            CompletableFuture::allOf,
             Runnable::run);
     EventFeed.Page page =
         new EventFeed(source, driver.machine.levels().current())
