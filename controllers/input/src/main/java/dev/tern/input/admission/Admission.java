@@ -133,14 +133,13 @@ public final class Admission {
   private final Map<Long, Waiter> byTicket = new ConcurrentHashMap<>();
   private final Queue<Runnable> messages = new ConcurrentLinkedQueue<>();
   private final BulkLane bulk = new BulkLane();
+  private final LateReading lateReading = new LateReading();
   private final AtomicLong room = new AtomicLong();
   private final AtomicInteger unsaved = new AtomicInteger();
   private final AtomicInteger saved = new AtomicInteger();
   private final AtomicBoolean serveDue = new AtomicBoolean();
   private volatile long written;
   private volatile boolean crowded;
-  private volatile long readLateSinceNanos;
-  private volatile boolean readsLate;
 
   private final Map<String, Payer> operators = new HashMap<>();
   private final Set<Payer> waiting = new LinkedHashSet<>();
@@ -198,14 +197,9 @@ public final class Admission {
   }
 
   /** The 429 for a change that is read too late to be worth parsing, or null. For any thread. */
-  public @Nullable Response screen(boolean byOperator, long unreadNanos, long nowNanos) {
-    boolean late = unreadNanos > Deadlines.READ_LATE;
-    if (late != readsLate) {
-      readLateSinceNanos = nowNanos;
-      readsLate = late;
-    }
-    if (unreadNanos > Deadlines.UNREAD
-        || (late && byOperator && nowNanos - readLateSinceNanos > Deadlines.CATCH_UP)) {
+  public @Nullable Response screen(
+      boolean byOperator, @Nullable String key, long unreadNanos, long nowNanos) {
+    if (lateReading.refuses(byOperator, key, unreadNanos, nowNanos)) {
       InputMetrics.STALE.inc();
       return UNREAD;
     }

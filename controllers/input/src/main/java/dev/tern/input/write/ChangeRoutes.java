@@ -109,7 +109,10 @@ public record ChangeRoutes(
     long unreadNanos = call.request().unreadNanos();
     if (configuration.ready()) {
       return admission.screen(
-          call.access().isOperator(), unreadNanos, call.request().arrivedNanos());
+          call.access().isOperator(),
+          call.idempotencyKey(),
+          unreadNanos,
+          call.request().arrivedNanos());
     }
     // The log would refuse it now, but may be ready by the time that it is proposed.
     return unreadNanos > Deadlines.UNREAD ? ApiException.waitedTooLong().response() : null;

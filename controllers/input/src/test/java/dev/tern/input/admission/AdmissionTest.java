@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -398,8 +399,22 @@ class AdmissionTest {
     KnownBugs.demand(() -> assertThat(refusedInTenSeconds).isLessThan(30_000));
   }
 
-  /** The controller reads 3,000 changes a second. */
+  @Test
+  void itTakesThoseThatHaveLongBeenReturningButNoMoreThanHalfOfAFlood() {
+    var _ = unparsed(3000, 500);
+    assertThat(unparsed(500, 500, i -> "old-" + i)).isEqualTo(500);
+    assertThat(unparsed(6000, 500, i -> "new-" + i)).isEqualTo(6000);
+    assertThat(unparsed(500, 2500, i -> "old-" + i)).isEqualTo(500);
+    assertThat(unparsed(500, 500, i -> "old-" + i)).isZero();
+    assertThat(unparsed(12_000, 500, i -> "old-" + i % 500)).isBetween(5000L, 6000L);
+  }
+
   private long unparsed(int changes, long unreadMs) {
+    return unparsed(changes, unreadMs, _ -> null);
+  }
+
+  /** The controller reads 3,000 changes a second. */
+  private long unparsed(int changes, long unreadMs, IntFunction<String> keys) {
     long refused = 0;
     for (int i = 0; i < changes; i++) {
       cluster.run(i % 3 == 0 ? 1 : 0);
@@ -407,7 +422,10 @@ class AdmissionTest {
           cluster
                       .node(0)
                       .screen(
-                          true, MILLISECONDS.toNanos(unreadMs), MILLISECONDS.toNanos(cluster.ms))
+                          true,
+                          keys.apply(i),
+                          MILLISECONDS.toNanos(unreadMs),
+                          MILLISECONDS.toNanos(cluster.ms))
                   == null
               ? 0
               : 1;
