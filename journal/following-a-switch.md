@@ -45,4 +45,4 @@ A cursor is the follower's whole state, so that any input controller can go on f
 | A digest of the waiting changes, and all told again when it differs | Every switch that returns would repeat the whole history to every follower |
 | The cursor names the waiting tenants | Chosen. It takes 2 bits for a tenant whose key adjoins the last. A tenant's recovery repeats only its own changes |
 
-[A limit remains](bugs/second-events-wait-past-a-full-cursor.md). So does the rule that a change which has left the history is told only once every switch has confirmed it, the zone's too.
+[Its limit was later ended](bugs/second-events-wait-past-a-full-cursor.md) by way of the log. The rule remains that a change which has left the history is told only once every switch has confirmed it, the zone's too.

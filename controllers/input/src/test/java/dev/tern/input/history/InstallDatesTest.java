@@ -18,7 +18,7 @@ class InstallDatesTest {
       var late = new InstallDates();
       early.keep(1, recorded);
       for (long index = 2; index < 40; index++) {
-        long last = 1 + random.nextInt(50);
+        long last = 1L + random.nextInt(50);
         long from = random.nextInt(20) == 0 ? 0 : Math.max(0, last - random.nextInt(4));
         var spans = List.of(new InstalledSpan(7, from, last));
         long through = random.nextLong(index / 2);
