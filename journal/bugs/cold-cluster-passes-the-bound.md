@@ -8,11 +8,24 @@ Status: open
 On four cores, `--scale 0.05 --rate 1500` had 789 late changes. Each had been refused, and all were installed within 10 s of the sending that was accepted. That is what [the guarantee](../../docs/guarantees.md#time) asks above the capacity.
 
 **Cause.** Until their code is compiled, the controllers have a fraction of their capacity. In that small run they read requests late for the first 8 s, and refused nearly all unparsed. So they did at 500 a second, which they bear once they are warm.
-A backlog that was left after that also fell on the heaviest payers alone, since lighter ones always went first.
+A backlog that was left after that also fell on the heaviest payers alone, since lighter ones always went first. And refusals before parsing took no account of age, so each retry was a new draw.
 
-**Fix.** Only the second cause is mended. Changes that have been refused for 2 to 10 s get up to half of the room, the oldest first. At full size, on a busy host, 79 changes were then late in one run, against 6,045 and 10,040 with 0.6.0.
+**Partial fix.** Changes that have been refused for 2 to 10 s get up to half of the room, the oldest first. At full size, on a busy host, 79 changes were then late in one run, against 6,045 and 10,040 with 0.6.0.
 For the first cause, requests that were up to a second late were parsed while the layers below had room. The first 20 s then saved half as many changes, in one run, and 188 were still late. That was dropped.
 
-**Cost.** In the first 10 s of an operator's flood whose clients retry with keys, lighter payers are sure of only half of the room.
+Now only those are parsed whose key was first refused over 2 s ago, and no more than are refused (`LateReading`). These are runs of `--scale 0.05 --rate 1500 --duration 20s`, on four cores of a busy host. It has not run at full size.
 
-**Test.** `AdmissionTest.aBacklogThatCanBeWorkedOffInTimeIsNotLeftToTheHeaviestPayerAlone` fails without the partial fix. `aControllerThatLongReadsLateStillTakesSomeChanges` is expected to fail.
+| | Changes over 10 s from their first sending | The slowest from its schedule, s |
+| --- | --- | --- |
+| before | 857, 587, 325 | 27, 23, 21 |
+| with no limit on those parsed | 11, 0 | 26, 22 |
+| as it is | 8, 0 | 28, 29 |
+
+The last column includes waits at the client, which sends a change only after those that it builds on. The first run passes the checker with `--overloaded`.
+
+**Why it stays open.** That run saved 14,600 changes in its first 20 s, and 15,000 were due in the first 10. No order serves them all in time.
+
+**Cost.** In the first 10 s of an operator's flood whose clients retry with keys, lighter payers are sure of only half of the room.
+In one pair of runs, a nearly cold cluster saved 429 changes a second of a flood with `LateReading`, and 586 without.
+
+**Test.** `AdmissionTest.aBacklogThatCanBeWorkedOffInTimeIsNotLeftToTheHeaviestPayerAlone` and `itTakesThoseThatHaveLongBeenReturningButNoMoreThanHalfOfAFlood` fail without the partial fixes. `aControllerThatLongReadsLateStillTakesSomeChanges` is expected to fail.
