@@ -182,6 +182,17 @@ class DoubtfulAnswersTest {
     assertThat(err.toString()).contains("at most 64 characters");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aNodeIsNotCalledSilentWhileItsReleaseMayKnowNoMap(int map) throws IOException {
+    String nodes =
+        "{'map':%d,'items':[{'name':'n','role':'logical','host':'h','port':1,'zone':'z','heard':false,'draining':false}]}"
+            .formatted(map)
+            .replace('\'', '"');
+    assertThat(run(exchange -> answer(exchange, 200, nodes), "node", "list")).isZero();
+    assertThat(out.toString()).contains(map == 0 ? "unknown" : "silent");
+  }
+
   @Test
   void applyListsWhatItSentThoughTheAnswerDoesNot() throws IOException {
     HttpHandler full = exchange -> answer(exchange, 200, "{\"group\":7,\"resources\":[]}");
