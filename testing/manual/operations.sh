@@ -1,7 +1,7 @@
 # shellcheck shell=bash disable=SC2154,SC2034,SC2004
 # The procedures of docs/operations.md, and a hypervisor's from docs/switches.md.
 
-copy_switch_certificate() { cp prod/tls/{ca.pem,"hv-$1".{pem,key}} "hv$1/files" && on "hv$1" 'cp files/* /etc/openvswitch'; }
+copy_switch_certificate() { hand_authority "hv$1" && cp "prod/tls/hv-$1".{pem,key} "hv$1/files" && on "hv$1" 'cp files/* /etc/openvswitch'; }
 
 # Takes the hypervisor's number. Its Open vSwitch is real, on a datapath of dummy ports.
 attach() {
@@ -49,6 +49,13 @@ deploy() {
   works deploy
 }
 
+# Takes a removed controller and its host. The hypervisor must then refuse its certificate.
+spread_revocations() {
+  copy_certificates
+  copy_switch_certificate 17
+  on hv17 "! openssl verify -CAfile /etc/openvswitch/ca.pem $WORK/$2/files/$1.pem >verdict 2>&1 && grep -q 'excluded subtree' verdict"
+}
+
 spread_certificates() {
   copy_certificates
   copy_switch_certificate 17
@@ -85,6 +92,7 @@ renew_nodes() {
       as_operator operations 'node add' 1 "/ drain /!d; s/chassis-0/$old/"
       as_operator operations 'node add' 1 "/ remove /!d; s/chassis-0/$old/"
       on "${stop[@]}"
+      spread_revocations "$old" "${stop[0]}"
     done
     works "new nodes on ctl$last_host"
   done
@@ -111,6 +119,9 @@ resize() {
   copy_cluster_file
   for each in $(nodes .inputs); do on "$(host "$each")" "echo TERN_CLUSTER=/etc/tern/$file >>/etc/tern/$each.env"; done
   restart_in_turn .inputs
+  operator 'tern certs --cluster prod/deployment.json --revoke-former'
+  read -r each unit <<<"$old"
+  spread_revocations "${unit#*@}" "$each"
   works resize
 }
 

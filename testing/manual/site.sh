@@ -116,8 +116,10 @@ operator() {
 }
 as_operator() { local commands && commands=$(block "$@") && operator "$commands"; }
 
+hand_authority() { if [[ -e prod/tls/ca.revoking ]]; then cp prod/tls/ca.revoking "$1/files/ca.pem"; else cp prod/tls/ca.pem "$1/files"; fi; }
 hand_over() {
-  cp prod/deployment.json prod/tls/ca.pem "$1/files"
+  cp prod/deployment.json "$1/files"
+  hand_authority "$1"
   for node in $(nodes); do [[ $(host "$node") != "$1" ]] || cp "prod/tls/$node".{pem,key} "$1/files"; done
 }
 copy_certificates() { for to in $(hosts); do hand_over "$to" && on "$to" 'install -m 600 -o tern files/*.pem files/*.key /etc/tern/tls/'; done; }

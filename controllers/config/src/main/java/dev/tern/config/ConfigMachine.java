@@ -28,6 +28,7 @@ import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.View;
 import dev.tern.config.schema.Views;
+import dev.tern.config.state.GroupTimes;
 import dev.tern.config.state.HistoryOpening;
 import dev.tern.config.state.HistoryStarts;
 import dev.tern.config.state.Image;
@@ -192,6 +193,11 @@ public final class ConfigMachine {
     return state.histories.all();
   }
 
+  /** Thread-safe. Loading a snapshot replaces it. */
+  public GroupTimes groupTimes() {
+    return state.times;
+  }
+
   /** Who runs each shard, or null if the log has yet to say. Thread-safe. */
   public @Nullable ShardMap map() {
     return state.map.get();
@@ -343,6 +349,9 @@ public final class ConfigMachine {
     }
     state.installed.reached(position().group());
     var applied = new Applied(results, group.close());
+    if (applied.group() != null && state.levels.current() >= state.times.since()) {
+      state.times.add(timeMillis);
+    }
     showApplied();
     return applied;
   }

@@ -165,7 +165,13 @@ public final class InputController implements AutoCloseable {
               loop,
               System::nanoTime);
       var meter = new Meter(admission, this::logReady);
-      var trail = new AuditTrail(data.resolve("audit"), history, tuning, System::currentTimeMillis);
+      var trail =
+          new AuditTrail(
+              data.resolve("audit"),
+              history,
+              machine::groupTimes,
+              tuning,
+              System::currentTimeMillis);
       var recent = new RecentGroups(data.resolve("recent"), history, machine::upPorts);
       var migrations = new FinishedMigrations(loop::nanoTime);
       var news = new GroupNews(installs, history);

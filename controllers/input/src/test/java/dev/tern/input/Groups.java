@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 public final class Groups {
   public final GroupHistory history;
   public long timeMillis;
-  private final ConfigMachine machine = new ConfigMachine();
+  public final ConfigMachine machine = new ConfigMachine();
 
   public Groups(long historyBytes) {
     this(historyBytes, System::nanoTime);

@@ -49,6 +49,10 @@ final class Heartbeats implements LinkHandler, Loop.Handle {
   }
 
   private boolean turnsAway(Link link) {
+    if (link.peerRevoked()) {
+      link.close(RevokedSubjects.REASON);
+      return true;
+    }
     if (holder == null || welcome.test(holder)) {
       return false;
     }

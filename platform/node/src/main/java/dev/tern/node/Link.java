@@ -21,4 +21,9 @@ public interface Link {
 
   /** Closes the link. No frame is delivered after this; {@link LinkHandler#closed} comes later. */
   void close(String reason);
+
+  /** Whether the other end's certificate has been revoked since this process started. */
+  default boolean peerRevoked() {
+    return false;
+  }
 }

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** Real threads, the real clock, and TCP through epoll. */
 public final class NettyHost implements Host, AutoCloseable {
   /** The TLS settings for each kind of link. */
-  record Contexts(SslContext listening, SslContext toController, SslContext toSwitch) {}
+  record Contexts(
+      SslContext listening,
+      SslContext toController,
+      SslContext toSwitch,
+      RevocationWatch revocations) {}
 
   private final @Nullable Tls tls;
   private final @Nullable Contexts contexts;
@@ -26,7 +30,11 @@ public final class NettyHost implements Host, AutoCloseable {
         tls,
         tls == null
             ? null
-            : new Contexts(tls.server(ClientAuth.REQUIRE), tls.client(), tls.switchClient()));
+            : new Contexts(
+                tls.server(ClientAuth.REQUIRE),
+                tls.client(),
+                tls.switchClient(),
+                new RevocationWatch(tls.authority())));
   }
 
   private NettyHost(@Nullable Tls tls, @Nullable Contexts contexts) {

@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,17 +27,21 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
   private static final long DELAYED_ACK_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
 
   private final Loop loop;
+  private final @Nullable RevocationWatch revocations;
   private final Framing framing;
   private final LinkHandler handler;
 
   /** Set while the link is open. */
   private @Nullable ChannelHandlerContext open;
 
+  private @Nullable RevokedSubjects passed;
   private boolean ended;
   private long sentAt;
 
-  NettyLink(Loop loop, Framing framing, LinkHandler handler) {
+  NettyLink(
+      Loop loop, NettyHost.@Nullable Contexts contexts, Framing framing, LinkHandler handler) {
     this.loop = loop;
+    revocations = contexts == null ? null : contexts.revocations();
     this.framing = framing;
     this.handler = handler;
   }
@@ -123,8 +128,27 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
 
   @Override
   public @Nullable Identity peer() {
-    SslHandler tls = open == null ? null : open.pipeline().get(SslHandler.class);
+    SslHandler tls = encryption();
     return tls == null ? null : Identity.of(tls.engine().getSession());
+  }
+
+  @Override
+  public boolean peerRevoked() {
+    SslHandler tls = encryption();
+    RevokedSubjects revoked = revocations == null ? null : revocations.latest();
+    if (tls == null || revoked == null || revoked.equals(passed)) {
+      return false;
+    }
+    try {
+      passed = revoked.include(tls.engine().getSession().getPeerCertificates()[0]) ? null : revoked;
+    } catch (SSLPeerUnverifiedException _) {
+      passed = null;
+    }
+    return passed == null;
+  }
+
+  private @Nullable SslHandler encryption() {
+    return open == null ? null : open.pipeline().get(SslHandler.class);
   }
 
   @Override

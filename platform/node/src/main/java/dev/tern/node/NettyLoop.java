@@ -105,7 +105,7 @@ final class NettyLoop implements Loop {
 
   @Override
   public void connect(Endpoint remote, Framing framing, LinkHandler handler) {
-    var link = new NettyLink(this, framing, handler);
+    var link = new NettyLink(this, tls, framing, handler);
     if (remote.tls() && tls == null) {
       link.ended("it needs TLS, and the cluster file names no certificates");
       return;
@@ -178,7 +178,8 @@ final class NettyLoop implements Loop {
             .handler(new Descriptors(Descriptors.FOR_LINKS))
             .childHandler(
                 pipeline(
-                    () -> listeningTls(local), () -> new NettyLink(this, framing, handlers.get())))
+                    () -> listeningTls(local),
+                    () -> new NettyLink(this, tls, framing, handlers.get())))
             .bind(local.host(), local.port());
     bound.addListener(
         done -> {

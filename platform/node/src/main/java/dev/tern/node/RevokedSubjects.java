@@ -23,19 +23,15 @@ import javax.net.ssl.TrustManagerFactory;
  * controllers. OpenSSL does so by itself, and the JDK does not.
  */
 final class RevokedSubjects extends PKIXCertPathChecker {
+  static final String REASON = "its certificate was revoked when it was removed";
+
   private static final String NAME_CONSTRAINTS = "2.5.29.30";
 
   private final List<X509CertSelector> allowed = new ArrayList<>();
 
-  private RevokedSubjects() {}
-
-  /** Trusts what the authorities have signed and not revoked. */
-  static TrustManagerFactory trusting(List<X509Certificate> authorities)
-      throws GeneralSecurityException, IOException {
+  static RevokedSubjects of(List<X509Certificate> authorities) throws IOException {
     var revocations = new RevokedSubjects();
-    Set<TrustAnchor> anchors = new HashSet<>();
     for (X509Certificate authority : authorities) {
-      anchors.add(new TrustAnchor(authority, null));
       byte[] constraints = authority.getExtensionValue(NAME_CONSTRAINTS);
       if (constraints != null) {
         var selector = new X509CertSelector();
@@ -43,9 +39,17 @@ final class RevokedSubjects extends PKIXCertPathChecker {
         revocations.allowed.add(selector);
       }
     }
+    return revocations;
+  }
+
+  /** Trusts what the authorities have signed and not revoked. */
+  static TrustManagerFactory trusting(List<X509Certificate> authorities)
+      throws GeneralSecurityException, IOException {
+    Set<TrustAnchor> anchors = new HashSet<>();
+    authorities.forEach(authority -> anchors.add(new TrustAnchor(authority, null)));
     var checks = new PKIXBuilderParameters(anchors, null);
     checks.setRevocationEnabled(false);
-    checks.addCertPathChecker(revocations);
+    checks.addCertPathChecker(of(authorities));
     var factory = TrustManagerFactory.getInstance("PKIX");
     factory.init(new CertPathTrustManagerParameters(checks));
     return factory;
@@ -57,11 +61,15 @@ final class RevokedSubjects extends PKIXCertPathChecker {
     return Arrays.copyOfRange(value, 2 + lengthBytes, value.length);
   }
 
+  boolean include(Certificate certificate) {
+    return !allowed.stream().allMatch(selector -> selector.match(certificate));
+  }
+
   @Override
   public void check(Certificate certificate, Collection<String> unresolved)
       throws CertPathValidatorException {
-    if (!allowed.stream().allMatch(selector -> selector.match(certificate))) {
-      throw new CertPathValidatorException("its certificate was revoked when it was removed");
+    if (include(certificate)) {
+      throw new CertPathValidatorException(REASON);
     }
   }
 

@@ -51,7 +51,7 @@ public record Tls(Path authority, Path certificate, Path key) {
         .orElseThrow();
   }
 
-  private static List<X509Certificate> read(Path file) {
+  static List<X509Certificate> read(Path file) {
     try (InputStream pem = Files.newInputStream(file)) {
       var all = CertificateFactory.getInstance("X.509").generateCertificates(pem);
       if (all.isEmpty()) {

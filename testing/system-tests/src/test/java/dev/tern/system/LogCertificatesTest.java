@@ -12,6 +12,7 @@ import dev.tern.consensus.net.Peers;
 import dev.tern.consensus.net.Pong;
 import dev.tern.launcher.Authority;
 import dev.tern.launcher.Ports;
+import dev.tern.launcher.Revoked;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
@@ -24,6 +25,7 @@ import dev.tern.node.Member;
 import dev.tern.node.NettyHost;
 import dev.tern.node.Tuning;
 import io.netty.buffer.ByteBuf;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -202,7 +204,39 @@ class LogCertificatesTest {
     }
   }
 
+  @Test
+  void aRunningControllerClosesALinkOnceItsAuthorityRevokesTheCaller() throws Exception {
+    try (Ports ports = Ports.reserve(Member.PORTS)) {
+      var server = new Member("input-0", "127.0.0.1", ports.base());
+      Authority.open(tls).issue(server, Role.INPUT);
+      Authority.open(tls).issue(new Member("caller", "127.0.0.1", 1), Role.LOGICAL);
+      ClusterFile file = cluster(server);
+      Endpoint groups = file.endpoint(server, Member.Service.GROUPS);
+      var opened = new CompletableFuture<Boolean>();
+      var refused = new CompletableFuture<Boolean>();
+      try (var serving = new NettyHost(file, server.name());
+          var calling = new NettyHost(file, "caller")) {
+        Loop listener = serving.newLoop("listener");
+        Loop dialer = calling.newLoop("dialer");
+        listener.execute(
+            () -> Links.serve(listener, groups, () -> reporting(opened, "was revoked", refused)));
+        dialer.execute(
+            () -> Links.dial(dialer, groups, () -> reporting(new CompletableFuture<>())));
+        assertThat(opened.get(60, TimeUnit.SECONDS)).isTrue();
+
+        Authority.revoke(tls, "caller");
+        Files.write(tls.resolve("ca.pem"), Files.readAllBytes(tls.resolve(Revoked.FILE)));
+        assertThat(refused).succeedsWithin(Duration.ofSeconds(60));
+      }
+    }
+  }
+
   private static LinkHandler reporting(CompletableFuture<Boolean> opened) {
+    return reporting(opened, "is not for this port", opened);
+  }
+
+  private static LinkHandler reporting(
+      CompletableFuture<Boolean> opened, String refusal, CompletableFuture<Boolean> refused) {
     return new LinkHandler() {
       @Override
       public void opened(Link link) {
@@ -214,8 +248,8 @@ class LogCertificatesTest {
 
       @Override
       public void closed(String reason) {
-        if (reason.contains("is not for this port")) {
-          opened.complete(false);
+        if (reason.contains(refusal)) {
+          refused.complete(false);
         }
       }
     };

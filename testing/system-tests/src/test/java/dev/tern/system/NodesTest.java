@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Node;
+import dev.tern.launcher.NodeEntries;
 import dev.tern.launcher.Processes;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
@@ -57,6 +58,7 @@ class NodesTest {
             add(cluster, file, Role.LOGICAL, "logical-2");
             add(cluster, file, Role.CHASSIS, "chassis-1");
             Path machines = copy(dir.resolve("tls"), dir.resolve("on-machines"));
+            Deployment.edit(file, text -> new NodeEntries(text, Role.LOGICAL).without("logical-1"));
             cluster.cli("node", "remove", "logical-0,logical-1", "--cluster=" + file).ok();
             await(
                 cluster,
@@ -74,6 +76,7 @@ class NodesTest {
             assertThat(cluster.client().send("DELETE", "/v1/nodes/logical-3", null, "k").status())
                 .isEqualTo(409);
             assertThat(lostKey).doesNotExist();
+            assertThat(dir.resolve("tls/logical-1.key")).as("struck out by hand").doesNotExist();
             copy(machines, dir.resolve("tls"));
             for (String node : List.of("input-0", "logical-3", "chassis-0")) {
               assertRefusesLogical0(ClusterFile.read(file).member(node));

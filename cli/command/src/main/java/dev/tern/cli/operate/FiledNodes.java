@@ -131,12 +131,12 @@ final class FiledNodes {
         limit);
     for (String name : names) {
       calls.remove(name);
+      String tls = file.tls();
+      if (tls != null) {
+        Authority.revoke(Path.of(tls), name);
+      }
       for (Role role : List.of(Role.LOGICAL, Role.CHASSIS)) {
         Deployment.edit(path, text -> new NodeEntries(text, role).without(name));
-      }
-      String tls = file.tls();
-      if (tls != null && lower.contains(name)) {
-        Authority.revoke(Path.of(tls), name);
       }
     }
     return "Now stop and disable "

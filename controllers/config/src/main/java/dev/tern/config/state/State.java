@@ -43,6 +43,7 @@ public final class State {
   public final SwitchMoves moves = new SwitchMoves();
   public final HistoryStarts histories = new HistoryStarts();
   public final LoggedMap map = new LoggedMap();
+  public final GroupTimes times = new GroupTimes();
   public final UpPorts upPorts;
   public final Tokens tokens = new Tokens();
   public final Spending spending = new Spending();
@@ -107,6 +108,7 @@ public final class State {
     sections.put(22, numbers.seats.freed);
     sections.put(45, new InstalledSection(installed));
     sections.put(30, map);
+    sections.put(31, times);
     return sections;
   }
 

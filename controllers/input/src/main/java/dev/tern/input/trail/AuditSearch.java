@@ -2,6 +2,7 @@ package dev.tern.input.trail;
 
 import dev.tern.config.command.TokenAct;
 import dev.tern.config.field.ResourceName;
+import dev.tern.config.state.GroupTimes;
 import dev.tern.input.history.Place;
 import dev.tern.input.history.SavedChange;
 import dev.tern.model.Kind;
@@ -88,6 +89,7 @@ public final class AuditSearch {
   public @Nullable Place next;
 
   private final Query query;
+  private final GroupTimes times;
   private long read;
   private long foundBytes;
 
@@ -99,8 +101,9 @@ public final class AuditSearch {
    *
    * @param end how far the trail has written
    */
-  AuditSearch(Query query, List<AuditFile> files, Point end) throws IOException {
+  AuditSearch(Query query, List<AuditFile> files, Point end, GroupTimes times) throws IOException {
     this.query = query;
+    this.times = times;
     if (!files.isEmpty()) {
       reached = Point.before(files.getFirst());
       if (reached.group > 0) {
@@ -111,7 +114,7 @@ public final class AuditSearch {
       AuditFile following = i + 1 < files.size() ? files.get(i + 1) : null;
       if (following == null
           || (following.firstGroup() > query.after.group()
-              && following.firstMillis() >= query.since)) {
+              && times.between(0, following.firstMillis()).until() >= query.since)) {
         search(files.get(i), end);
       } else {
         reached = Point.before(following);
@@ -173,9 +176,10 @@ public final class AuditSearch {
     }
   }
 
-  /** The two ends are in either order, since a leader's clock may have gone back between them. */
+  /** Takes the times on both sides of what is missing. */
   private void gap(long one, long other) {
-    var gap = new Gap(Math.min(one, other), Math.max(one, other));
+    GroupTimes.Span span = times.between(one, other);
+    var gap = new Gap(span.from(), span.until());
     if (gap.until >= query.since && gap.from <= query.until && !gaps.contains(gap)) {
       gaps.add(gap);
     }

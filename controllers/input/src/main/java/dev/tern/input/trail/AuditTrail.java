@@ -3,6 +3,7 @@ package dev.tern.input.trail;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tern.config.state.GroupTimes;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.SavedChange;
 import dev.tern.node.Disk;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,7 @@ public final class AuditTrail implements AutoCloseable {
 
   private final Path folder;
   private final GroupHistory history;
+  private final Supplier<GroupTimes> times;
   private final long mostBytes;
   private final long keptMillis;
   private final LongSupplier clock;
@@ -55,9 +58,15 @@ public final class AuditTrail implements AutoCloseable {
   private long lastGroup;
   private long lastMillis;
 
-  public AuditTrail(Path folder, GroupHistory history, Tuning tuning, LongSupplier clock) {
+  public AuditTrail(
+      Path folder,
+      GroupHistory history,
+      Supplier<GroupTimes> times,
+      Tuning tuning,
+      LongSupplier clock) {
     this.folder = folder;
     this.history = history;
+    this.times = times;
     this.mostBytes = tuning.get(Tunable.AUDIT_BYTES);
     this.keptMillis = tuning.get(Tunable.AUDIT_DAYS) * DAY_MILLIS;
     this.clock = clock;
@@ -89,7 +98,7 @@ public final class AuditTrail implements AutoCloseable {
       files = files();
       end = new AuditSearch.Point(lastGroup, lastMillis);
     }
-    return new AuditSearch(query, files, end);
+    return new AuditSearch(query, files, end, times.get());
   }
 
   private synchronized void attempt(boolean sync) {
@@ -127,7 +136,7 @@ public final class AuditTrail implements AutoCloseable {
               run.first() > lastGroup + 1,
               changes,
               lastMillis,
-              clock.getAsLong()));
+              Math.max(clock.getAsLong(), times.get().lastMillis())));
     }
   }
 

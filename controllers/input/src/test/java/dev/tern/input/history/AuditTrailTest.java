@@ -8,9 +8,9 @@ import dev.tern.input.trail.AuditSearch;
 import dev.tern.input.trail.AuditSearch.Gap;
 import dev.tern.input.trail.AuditTrail;
 import dev.tern.model.Kind;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Tuning;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +36,11 @@ class AuditTrailTest {
 
   private AuditTrail start() {
     return new AuditTrail(
-        dir, groups.history, new Tuning(Map.of("audit_bytes", 1L << 16)), () -> groups.timeMillis);
+        dir,
+        groups.history,
+        groups.machine::groupTimes,
+        new Tuning(Map.of("audit_bytes", 1L << 16)),
+        () -> groups.timeMillis);
   }
 
   private void change(long timeMillis) {
@@ -132,11 +137,14 @@ class AuditTrailTest {
       throws IOException {
     long now = 1000 * DAY;
     var tuning = new Tuning(Map.of("audit_bytes", 1L << 16));
-    var trail = new AuditTrail(dir, groups.history, tuning, () -> now);
+    var trail = new AuditTrail(dir, groups.history, groups.machine::groupTimes, tuning, () -> now);
     change(now);
     for (int i = 0; i < 300; i++) {
       trail.files();
-      trail = restarts ? new AuditTrail(dir, groups.history, tuning, () -> now) : trail;
+      trail =
+          restarts
+              ? new AuditTrail(dir, groups.history, groups.machine::groupTimes, tuning, () -> now)
+              : trail;
       change(now - behind + i);
     }
     assertThat(trail.files()).hasSizeGreaterThan(2);
@@ -247,7 +255,6 @@ class AuditTrailTest {
   }
 
   @Test
-  @KnownBug("audit-gap-misses-a-wrong-clocks-change")
   void aGapCoversTheChangesOfALeaderWhoseClockWasBehind() throws IOException {
     AuditTrail trail = start();
     for (long time : new long[] {2 * DAY, 4 * DAY, DAY, 6 * DAY}) {
@@ -258,6 +265,32 @@ class AuditTrailTest {
     Files.delete(trail.files().get(1).path());
     AuditSearch page = all(trail);
     assertThat(names(page)).containsExactly("t" + 2 * DAY, "t" + 6 * DAY);
-    KnownBugs.demand(() -> assertThat(page.gaps).anyMatch(gap -> gap.from() <= DAY));
+    assertThat(page.gaps).anyMatch(gap -> gap.from() <= DAY);
+  }
+
+  @Test
+  void aSearchForAnyChangesTimeFindsItOrAGapHoweverClocksJump() throws IOException {
+    var random = new Random(1);
+    var tuning = new Tuning(Map.of("audit_bytes", 1L << 17));
+    var trail = new AuditTrail(dir, groups.history, groups.machine::groupTimes, tuning, () -> 0);
+    List<Long> times = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      times.add((i + 10 + random.nextInt(-1, 2) * random.nextInt(4)) * DAY + i);
+      change(times.getLast());
+      if (random.nextInt(3) == 0) {
+        var snapshot = new ByteArrayOutputStream();
+        groups.machine.capture().writeTo(snapshot);
+        groups.machine.load(new ByteArrayInputStream(snapshot.toByteArray()));
+        groups.history.restart(groups.history.newest());
+      }
+      trail.files();
+    }
+    change(300 * DAY);
+    for (long time : times) {
+      var query = new AuditSearch.Query("", null, "", "", time, time, new Place(0, 0), 10);
+      assertAccountsFor(trail.search(query), time);
+    }
+    change(301 * DAY);
+    assertThat(search(trail, "", 301 * DAY, new Place(0, 0), 10).gaps).isEmpty();
   }
 }

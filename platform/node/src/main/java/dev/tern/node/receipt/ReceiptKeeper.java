@@ -29,14 +29,21 @@ public final class ReceiptKeeper {
   /** Past this, it serves without what its disk has, until that comes. */
   private static final long DISK_PATIENCE_SECONDS = 2;
 
+  /** A running member renews its card sooner. */
+  private static final long CARD_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final Loop loop;
   private final Receipts kept = new Receipts();
   private final List<String> inputs;
   private final @Nullable ReceiptFile file;
   private final Consumer<Member> leaders;
   private boolean restarted = true;
   private @Nullable CallingCard lastCard;
+  private long lastCardNanos;
 
-  private ReceiptKeeper(ClusterFile cluster, @Nullable Path folder, Consumer<Member> leaders) {
+  private ReceiptKeeper(
+      Loop loop, ClusterFile cluster, @Nullable Path folder, Consumer<Member> leaders) {
+    this.loop = loop;
     this.leaders = leaders;
     inputs = cluster.inputs().stream().map(Member::name).toList();
     file = folder == null ? null : new ReceiptFile(folder, kept);
@@ -55,7 +62,7 @@ public final class ReceiptKeeper {
       @Nullable Path folder,
       Consumer<Member> leaders) {
     Loop loop = host.newLoop("receipts");
-    var keeper = new ReceiptKeeper(cluster, folder, leaders);
+    var keeper = new ReceiptKeeper(loop, cluster, folder, leaders);
     if (keeper.file != null) {
       keeper.file.load().completeOnTimeout(null, DISK_PATIENCE_SECONDS, TimeUnit.SECONDS).join();
     }
@@ -68,10 +75,18 @@ public final class ReceiptKeeper {
     String name = card.caller().name();
     if (lastCard == null ? inputs.contains(name) : !lastCard.disowns(name, holder)) {
       lastCard = card;
+      lastCardNanos = loop.nanoTime();
       if (card.leads()) {
         leaders.accept(card.caller());
       }
     }
+  }
+
+  /** An old card proves nothing: the member may have been added again since. */
+  private boolean stillRemoved(String name, @Nullable Identity holder) {
+    return lastCard != null
+        && loop.nanoTime() - lastCardNanos < CARD_NANOS
+        && lastCard.disowns(name, holder);
   }
 
   private final class Caller implements LinkHandler {
@@ -90,7 +105,7 @@ public final class ReceiptKeeper {
       if (type == KEEP) {
         Receipt receipt = Receipt.readWhole(frame);
         requireCertificateOf(receipt.giver());
-        if (lastCard != null && lastCard.disowns(receipt.giver(), holder)) {
+        if (stillRemoved(receipt.giver(), holder)) {
           // Or a removed member's key could stop the real ones.
           receipt = receipt.withOpening(0);
         }

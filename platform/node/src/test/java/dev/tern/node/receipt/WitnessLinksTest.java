@@ -199,6 +199,23 @@ class WitnessLinksTest {
     assertThat(leaders).containsExactly("new");
   }
 
+  @Test
+  void aRemovedMembersReceiptIsKeptWholeOnlyOnceItMayHaveBeenAddedAgain() {
+    assertThat(giver.hearsWithin(SOON)).isTrue();
+    present("a", true, Map.of("b", 1L));
+    world.run(Duration.ofSeconds(10));
+    asker.give(receipt("b", 1, 1));
+    assertThat(asker.hearsWithin(SOON)).isTrue();
+    assertThat(asker.consultsWithin(SOON)).isTrue();
+    assertThat(asker.shown).containsExactly(receipt("b", 1, 1).withOpening(0));
+
+    giver.host.kill();
+    world.run(Duration.ofSeconds(4));
+    asker.give(receipt("b", 1, 2));
+    assertThat(asker.consultsWithin(SOON)).isTrue();
+    assertThat(asker.shown).contains(receipt("b", 1, 2));
+  }
+
   private void present(String name, boolean leads, Map<String, Long> removed) {
     giver.links.present(new CallingCard(layer(name).getFirst(), leads, removed));
     world.run(Duration.ofMillis(200));
