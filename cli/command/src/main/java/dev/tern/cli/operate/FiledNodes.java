@@ -5,9 +5,11 @@ import dev.tern.launcher.Authority;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.NodeCalls;
 import dev.tern.launcher.NodeEntries;
+import dev.tern.launcher.Revoked;
 import dev.tern.launcher.Role;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +49,10 @@ final class FiledNodes {
         node.path("name").asString(), node.path("host").asString(), node.path("port").asInt());
   }
 
+  private static String authorityIn(String tls) {
+    return Files.exists(Path.of(tls, Revoked.FILE)) ? Revoked.FILE + " as ca.pem" : "ca.pem";
+  }
+
   private boolean files(String name) {
     return file.members().stream().anyMatch(it -> it.name().equals(name));
   }
@@ -77,7 +83,8 @@ final class FiledNodes {
             path,
             tls == null
                 ? ""
-                : " and, from %s, ca.pem, %s.pem and %s.key".formatted(tls, name, name),
+                : " and, from %s, %s, %s.pem and %s.key"
+                    .formatted(tls, authorityIn(tls), name, name),
             at.host(),
             role,
             name);
