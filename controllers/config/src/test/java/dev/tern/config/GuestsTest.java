@@ -160,6 +160,22 @@ class GuestsTest {
   }
 
   @Test
+  void whoeverCameToAPairLastHasTheHighestTenure() {
+    String pair = "allowed_address_pairs: [{ip: '10.0.0.200'}]";
+    driver.accept(
+        "put port acme/first {subnet: 'web', " + pair + "}",
+        "put port bolt/first {subnet: 'web', " + pair + "}");
+    driver.accept("patch port acme/vm {instance_id: 'a', " + pair + "}");
+    driver.accept("patch port acme/vm {switch: 'hv-2'}");
+    driver.reload();
+    assertThat(port().tenure()).isEqualTo(2);
+    driver.accept("patch port acme/vm {instance_id: 'b'}");
+    assertThat(port().tenure()).isEqualTo(3);
+    driver.accept("patch port acme/vm {allowed_address_pairs: [{ip: '10.9.0.0/24'}]}");
+    assertThat(port().tenure()).isEqualTo(4);
+  }
+
+  @Test
   void onlySoManyPortsShareAnAddress() {
     String fields = " {subnet: 'web', allowed_address_pairs: [{ip: '10.0.0.200'}]}";
     driver.accept(

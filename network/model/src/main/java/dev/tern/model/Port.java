@@ -46,15 +46,18 @@ public record Port(
   private static final int LIMITS_TAG = 13;
   private static final int IP6_TAG = 14;
   private static final int FORERUNNERS_TAG = 15;
+  private static final int TENURE_TAG = 16;
 
   /**
    * What many ports lack, and then need no memory for.
    *
    * @param instance what its guest is told of itself
    * @param ip6 set just if its subnet has IPv6
+   * @param tenure higher than that of each port of its tenant whose guest came to its address pairs
+   *     earlier, or 0 for none
    */
-  public record Options(Instance instance, RateLimits limits, @Nullable IpAddress ip6) {
-    public static final Options NONE = new Options(Instance.NONE, RateLimits.NONE, null);
+  public record Options(Instance instance, RateLimits limits, @Nullable IpAddress ip6, int tenure) {
+    public static final Options NONE = new Options(Instance.NONE, RateLimits.NONE, null, 0);
   }
 
   public Port(
@@ -208,7 +211,18 @@ public record Port(
         ? this
         : with(
             new Options(
-                new Instance(its.hostname(), its.id(), its.project(), count), limits(), ip6()));
+                new Instance(its.hostname(), its.id(), its.project(), count),
+                limits(),
+                ip6(),
+                tenure()));
+  }
+
+  public Port withTenure(int tenure) {
+    return tenure == tenure() ? this : with(new Options(instance(), limits(), ip6(), tenure));
+  }
+
+  public int tenure() {
+    return options.tenure;
   }
 
   public Instance instance() {
@@ -312,6 +326,9 @@ public record Port(
     if (instance().forerunners() != 0) {
       out.writeByte(FORERUNNERS_TAG).writeInt(instance().forerunners());
     }
+    if (tenure() != 0) {
+      out.writeByte(TENURE_TAG).writeInt(tenure());
+    }
   }
 
   static Port read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -349,11 +366,14 @@ public record Port(
               pairs,
               migratingTo,
               Stream.concat(sources.stream(), Wire.readList(in, Binding::read).stream()).toList());
-      case INSTANCE_TAG -> with(new Options(Instance.read(in), limits(), ip6()));
-      case LIMITS_TAG -> with(new Options(instance(), RateLimits.read(in), ip6()));
+      case INSTANCE_TAG -> with(new Options(Instance.read(in), limits(), ip6(), tenure()));
+      case LIMITS_TAG -> with(new Options(instance(), RateLimits.read(in), ip6(), tenure()));
       case IP6_TAG ->
-          with(new Options(instance(), limits(), IpAddress.read(IpAddress.Family.IPV6, in)));
+          with(
+              new Options(
+                  instance(), limits(), IpAddress.read(IpAddress.Family.IPV6, in), tenure()));
       case FORERUNNERS_TAG -> withForerunners(in.readInt());
+      case TENURE_TAG -> withTenure(in.readInt());
       default -> null;
     };
   }

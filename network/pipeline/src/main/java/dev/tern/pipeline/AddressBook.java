@@ -26,7 +26,7 @@ final class AddressBook {
   static final int OWN_PRIORITY = AddressPair.SLOTS;
 
   /** Odd, so that all 16 bits go round, and far from the keys of the ports that are made next. */
-  private static final int INSTANCE_STRIDE = 0x9e37;
+  static final int STRIDE = 0x9e37;
 
   private AddressBook() {}
 
@@ -80,7 +80,7 @@ final class AddressBook {
 
   /** To those that remember its connections, a port's next instance is another port. */
   static Action identify(Port port, long mac) {
-    return identify(port.key() + INSTANCE_STRIDE * port.instance().forerunners(), mac);
+    return identify(port.key() + STRIDE * port.instance().forerunners(), mac);
   }
 
   static Action identify(int port, long mac) {

@@ -67,9 +67,6 @@ final class Connections {
    */
   static final Slice IN_TRANSIT = MatchField.CT_LABEL.slice(Packets.MULTICAST_BIT, 1);
 
-  /** Stands in the label for an address that no port has. */
-  private static final long NOBODY = Packets.GATEWAY_MAC | 0x04_0000;
-
   static final Slice MARKED_REVERSED = MatchField.CT_MARK.slice(OWNER.slice().bits(), 1);
 
   private Connections() {}
@@ -116,7 +113,6 @@ final class Connections {
     }
     rules.addAll(sides());
     rules.addAll(recall());
-    rules.addAll(nobody());
     rules.addAll(reopening());
     return rules;
   }
@@ -267,22 +263,6 @@ final class Connections {
             RIGHT.copyFrom(Aliases.low(MatchField.CT_IPV6_SRC)),
             Table.COMPARE.call(),
             orient));
-  }
-
-  /**
-   * No port has an address behind an appliance. Having heard from it still makes a switch sure, for
-   * as long as no port gets that address.
-   */
-  private static List<Rule> nobody() {
-    Match nameless = IDENTITY.is(0);
-    return List.of(
-        Table.VERDICT.rule(
-            4,
-            nameless.and(INBOUND.is(1)).and(ALLOWED.is(1)).and(Register.STORE.is(1)),
-            IDENTITY.set(NOBODY),
-            Table.VERDICT.call()),
-        Table.REMOTE.rule(2, nameless.with(LABEL, NOBODY), Register.SURE.set(1)),
-        Table.REMOTE.rule(1, Match.ANY.with(LABEL, NOBODY)));
   }
 
   private static Rule orient(int inbound, int reply, int reversed) {

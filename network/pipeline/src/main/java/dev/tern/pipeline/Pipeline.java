@@ -45,6 +45,7 @@ public final class Pipeline {
                   LinkMessages.base(),
                   GuestServices.base(),
                   SharedAddresses.base(),
+                  PairHolders.base(),
                   Sizes.fragmentsKeptTogether(),
                   List.of(Connections.countingWhatLeaves()),
                   Associations.calledInvalid(),

@@ -246,6 +246,7 @@ final class Roles {
         Table.ROLE.rule(4, theirs, findHeir),
         Table.HEIR.rule(2, INGRESS.is(1), JUDGE, VERDICT),
         Table.HEIR.rule(3, toAnother.and(Register.DIFFERENT.is(0)), inBothParts),
+        Table.HEIR.rule(5, toAnother.and(PairHolders.WITH_NOBODY), inBothParts),
         Table.HEIR.rule(4, toAnother.and(leaving), inBothParts),
         // An appliance passes on to one port what it had from another, and will hear from both.
         // This packet claims nothing, so if the entry is backwards, the answer to it says so.

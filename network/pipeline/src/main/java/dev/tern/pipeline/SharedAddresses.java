@@ -27,7 +27,6 @@ import java.util.List;
  * agent learns whether its port has the address or stands by. A move thus needs no controller.
  */
 final class SharedAddresses {
-  private static final long PREFIX_MASK = 0xffff_0000_0000L;
   private static final long SHARED_PREFIX = Question.SHARED_MACS;
   private static final long SLOT_PREFIX = Packets.TO_A_SLOT.value(ETH_DST);
   private static final Slice SLOT_BYTE = ETH_DST.slice(Integer.SIZE, Byte.SIZE);
@@ -40,8 +39,9 @@ final class SharedAddresses {
 
   private SharedAddresses() {}
 
-  private static Match isShared(MatchField mac) {
-    return Match.ANY.with(mac, SHARED_PREFIX, PREFIX_MASK);
+  static Match isShared(Slice mac) {
+    return Match.ANY.with(
+        mac.field().slice(Integer.SIZE, Short.SIZE), SHARED_PREFIX >>> Integer.SIZE);
   }
 
   static List<Rule> base() {
@@ -56,7 +56,7 @@ final class SharedAddresses {
         // A frame for another IP than the MAC's has the shared address as its next hop.
         Table.FORWARD.rule(
             2,
-            Packets.IP.and(isShared(ETH_DST)),
+            Packets.IP.and(isShared(ETH_DST.all())),
             Register.LEFT.set(0),
             Register.RIGHT.set(0),
             Register.LEFT.copyFrom(ETH_DST.slice(0, Integer.SIZE)),
@@ -68,8 +68,8 @@ final class SharedAddresses {
             Table.FILTER.call()),
         Table.READDRESS.rule(1, Register.DIFFERENT.is(1)),
         // A load balancer may pick one of the ports by its MAC.
-        Table.READDRESS.rule(1, isShared(Register.MAC.slice().field()).and(Register.PAIRED.is(1))),
-        new Rule(Table.LOCATE.id(), 0, isShared(ETH_DST), copies),
+        Table.READDRESS.rule(1, isShared(Register.MAC.slice()).and(Register.PAIRED.is(1))),
+        new Rule(Table.LOCATE.id(), 0, isShared(ETH_DST.all()), copies),
         Table.HOLDER.rule(
             Register.LOOKING.is(0),
             Action.set(Register.IDENTITY.bits(ETH_DST.bits(), Short.SIZE), 0)),
@@ -101,12 +101,16 @@ final class SharedAddresses {
   }
 
   /**
-   * The slot gives the priority of the address's rule, since all its ports have one. To a gateway
-   * the address is that of the port in the first slot, so its connections end when it changes
-   * hands.
+   * The slot gives the priority of the address's rule, since all its ports have one. See {@link
+   * PairHolders} for its identity. If its ports have no tenure, a gateway knows it by the one in
+   * the first slot.
    */
   static List<UniversalRule> span(Port port, Port.Binding binding, int network, AddressPair pair) {
     int ip = pair.range().base();
+    Action identity =
+        port.tenure() == 0
+            ? AddressBook.identify(port, mac(pair))
+            : Register.IDENTITY.set(mac(pair));
     return List.of(
         UniversalRule.shared(
             port.tenant(),
@@ -114,7 +118,7 @@ final class SharedAddresses {
                 AddressPair.SLOTS - 1 - pair.slot(),
                 AddressBook.address(network, ip),
                 UnfilteredFragments.towards(
-                    port, AddressBook.identify(port, mac(pair)), Table.HOLDER.call()))),
+                    port, identity, Table.HOLDER.call(), Table.TENURE.call()))),
         Switching.located(port.tenant(), 0, toSlot(network, pair), binding, offer(port, binding)));
   }
 

@@ -67,6 +67,8 @@ final class Translations {
   /** Anybody on the way may send these about a connection, so they leave its entry as it is. */
   private static final List<Integer> ICMP_ERRORS = List.of(3, 4, 5, 11, 12);
 
+  private static final Action BEHIND = Table.BEHIND.call();
+
   private static final Action KNOWN =
       new Action.Ct(
           false, false, Register.ZONE.slice(), 0, Table.TRACKED.id(), List.of(Action.Nat.KNOWN));
@@ -87,7 +89,7 @@ final class Translations {
         new ArrayList<>(
             List.of(
                 Table.REWRITE.rule(2, Register.LOOKING.is(1), Table.ADDRESSES.call()),
-                Table.DEPART.rule(IP, lookingUp(MatchField.IP_SRC, Table.TRANSLATE.call())),
+                Table.DEPART.rule(IP, lookingUp(MatchField.IP_SRC, BEHIND, Table.TRANSLATE.call())),
                 // No tracker makes an entry for a SYN-ACK.
                 Table.TRANSLATE.rule(
                     4,
@@ -281,7 +283,7 @@ final class Translations {
         Table.DEPART.rule(
             1,
             Packets.TCP_SYN,
-            lookingUp(MatchField.IP_SRC, Register.OPENING.set(1), Table.TRANSLATE.call())),
+            lookingUp(MatchField.IP_SRC, BEHIND, Register.OPENING.set(1), Table.TRANSLATE.call())),
         Table.CONNECTION.rule(
             8,
             Tracking.NOT_VALID
@@ -352,6 +354,7 @@ final class Translations {
         IP.and(zone).withCtState(CtState.REPLY, 0),
         lookingUp(
             MatchField.IP_DST,
+            BEHIND,
             NETWORK.set(0),
             Register.LEFT.copyFrom(IDENTITY),
             Register.RIGHT.copyFrom(Tracking.LABEL),
@@ -359,13 +362,13 @@ final class Translations {
             Table.SENDER.call()));
   }
 
-  /** A floating IP's zone serves one port, and so needs no label. */
+  /** A floating IP's zone serves one port. Its label matters only to {@link PairHolders}. */
   static List<Rule> floating(Match zone, int outside, int inside) {
     return List.of(
         Table.TRANSLATE.rule(
             3,
             OUT.and(zone).and(VouchedRole.REPLY.made()),
-            commit(new Action.Nat(/* source= */ true, outside), NOTE_OUTSIDE_OPENER)),
+            commit(new Action.Nat(/* source= */ true, outside), NOTE_OUTSIDE_OPENER, NOTE_SENDER)),
         Table.TRANSLATE.rule(
             1,
             IN.and(zone),

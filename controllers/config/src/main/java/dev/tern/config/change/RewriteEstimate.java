@@ -492,7 +492,7 @@ final class RewriteEstimate {
    */
   private boolean sameRules(Resource before, Resource after) {
     return before
-            instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _, Port.Options(_, _, _))
+            instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _, Port.Options(_, _, _, _))
         ? sameAddress((Port) before, (Port) after) && sameLocation((Port) before, (Port) after)
         : store.sameFields(before, after);
   }
@@ -502,6 +502,7 @@ final class RewriteEstimate {
     return old.ip() == now.ip()
         && old.securityGroups().equals(now.securityGroups())
         && old.instance().equals(now.instance())
+        && old.tenure() == now.tenure()
         && (old.subnet() == now.subnet() || !now.instance().named())
         && sameInterface(old, now);
   }

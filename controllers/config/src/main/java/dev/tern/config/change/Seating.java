@@ -4,6 +4,7 @@ import dev.tern.config.field.Field;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
+import dev.tern.config.numbers.Cursors;
 import dev.tern.config.numbers.FreedAhead;
 import dev.tern.config.numbers.Identities;
 import dev.tern.config.numbers.ReleasedOfports;
@@ -13,6 +14,8 @@ import dev.tern.config.state.State;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.Store;
 import dev.tern.config.table.SmallMap;
+import dev.tern.model.AddressPair;
+import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
@@ -26,13 +29,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Settles the interface ids, seats and zones of one change's ports. Each switch's seats are given
- * out in a ring, and a released one is held back as an ofport is. A zone is a port's first seat on
- * the switch, so that number stays the port's even when it moves to another seat.
+ * Settles the interface ids, tenures, seats and zones of one change's ports. Each switch's seats
+ * are given out in a ring, and a released one is held back as an ofport is. A zone is a port's
+ * first seat on the switch, so that number stays the port's even when it moves to another seat.
  */
 public final class Seating {
   private final Store store;
   private final Seats seats;
+  private final Cursors tenures;
   private final ReleasedOfports departures;
   private final Identities identities;
   private final Courtesy courtesy;
@@ -52,6 +56,7 @@ public final class Seating {
 
   private final SmallMap kept = new SmallMap();
   private final SmallMap last = new SmallMap();
+  private final SmallMap lastTenures = new SmallMap();
 
   /** The switches on which a search has found no seat. */
   private final SmallMap full = new SmallMap();
@@ -59,6 +64,7 @@ public final class Seating {
   public Seating(State state) {
     this.store = state.store;
     this.seats = state.numbers.seats;
+    this.tenures = state.numbers.tenures.last();
     this.departures = state.numbers.ofports;
     this.identities = state.identities();
     this.courtesy = new Courtesy(state.levels);
@@ -105,6 +111,7 @@ public final class Seating {
         draft.continued() instanceof Port was
             ? written.withForerunners(was.instance().forerunners() + (old == null ? 1 : 0))
             : written;
+    port = port.pairs().isEmpty() ? port : port.withTenure(tenure(port, old));
     String given = draft.fields().get(PortSchema.IFACE_ID);
     String ifaceId = given != null ? given : identities.ifaceId(port.key(), revision);
     Binding wanted = port.binding();
@@ -144,6 +151,23 @@ public final class Seating {
     }
     boolean left = old.instance().givesWayTo(port.instance().id());
     return left && level >= FeatureLevel.SOUND ? null : old;
+  }
+
+  /** A port's tenure begins anew whenever its guest comes to an address pair. */
+  private int tenure(Port port, @Nullable Port old) {
+    if (old != null && old.subnet() == port.subnet() && ranges(old).containsAll(ranges(port))) {
+      return old.tenure();
+    }
+    int latest = lastTenures.getOrDefault(port.tenant(), tenures.getOrDefault(port.tenant(), 0));
+    if (level < FeatureLevel.SOUND || latest == Integer.MAX_VALUE) {
+      return 0;
+    }
+    lastTenures.put(port.tenant(), latest + 1);
+    return latest + 1;
+  }
+
+  private static List<Cidr> ranges(Port port) {
+    return port.pairs().stream().map(AddressPair::range).toList();
   }
 
   /** Gives a seated port its bindings for a migration, if it has any. */
@@ -237,6 +261,7 @@ public final class Seating {
       }
     }
     seats.last.putAll(last);
+    tenures.putAll(lastTenures);
   }
 
   /** A seat that equalled the ofport would look like that of a port plugged by number. */

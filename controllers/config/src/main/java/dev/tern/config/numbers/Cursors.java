@@ -7,7 +7,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** For each subnet or switch, where allocation stopped in its ring of numbers. */
+/** For each subnet, switch or tenant, where allocation stopped among its numbers. */
 public final class Cursors {
   /** Each is one higher here, since a table takes 0 for nothing. */
   private SharedTable<Void> places = SharedTable.ofNumbers();
@@ -22,6 +22,10 @@ public final class Cursors {
   /** For a {@code LookAhead}. */
   public long touch(int scope) {
     return places.touch(scope);
+  }
+
+  boolean isEmpty() {
+    return places.size() == 0;
   }
 
   void put(int scope, int place) {

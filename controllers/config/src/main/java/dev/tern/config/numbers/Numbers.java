@@ -38,6 +38,7 @@ public final class Numbers {
   public final ReleasedAddresses addresses;
   public final HeldRanges ranges;
   public final FreedAhead freedKeys;
+  public final Tenures tenures;
   private final Map<Kind, KeySpace> spaces;
 
   public Numbers() {
@@ -49,6 +50,7 @@ public final class Numbers {
         new ReleasedAddresses(),
         new HeldRanges(),
         new FreedAhead(),
+        new Tenures(new Cursors()),
         spaces(kind -> new KeySpace(kind == Kind.NETWORK ? LAST_VNI : Integer.MAX_VALUE)));
   }
 
@@ -60,6 +62,7 @@ public final class Numbers {
       ReleasedAddresses addresses,
       HeldRanges ranges,
       FreedAhead freedKeys,
+      Tenures tenures,
       Map<Kind, KeySpace> spaces) {
     this.lastOffsets = lastOffsets;
     this.lastOfports = lastOfports;
@@ -68,6 +71,7 @@ public final class Numbers {
     this.addresses = addresses;
     this.ranges = ranges;
     this.freedKeys = freedKeys;
+    this.tenures = tenures;
     this.spaces = spaces;
   }
 
@@ -111,6 +115,8 @@ public final class Numbers {
     }
     if (deleted instanceof Subnet) {
       lastOffsets.remove(deleted.key());
+    } else if (deleted.kind() == Kind.TENANT) {
+      tenures.last().remove(deleted.key());
     } else if (deleted instanceof Switch node) {
       lastOfports.remove(deleted.key());
       seats.last.remove(deleted.key());
@@ -190,6 +196,7 @@ public final class Numbers {
         addresses.copy(),
         ranges.copy(),
         freedKeys.copy(),
+        tenures.copy(),
         spaces(kind -> keys(kind).copy()));
   }
 

@@ -303,7 +303,8 @@ public final class PortSchema extends Schema<Port> {
                 it.fields().getOr(INSTANCE_ID, ""),
                 it.fields().getOr(PROJECT_ID, "")),
             limits(it.fields().getOr(LIMITS, Fields.EMPTY)),
-            it.fields().get(IP6)));
+            it.fields().get(IP6),
+            /* tenure= */ 0));
   }
 
   private static RateLimits limits(Fields given) {

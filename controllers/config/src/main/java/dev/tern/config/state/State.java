@@ -106,6 +106,7 @@ public final class State {
     sections.put(20, numbers.ranges);
     sections.put(21, numbers.freedKeys);
     sections.put(22, numbers.seats.freed);
+    sections.put(23, numbers.tenures);
     sections.put(45, new InstalledSection(installed));
     sections.put(30, map);
     sections.put(31, times);

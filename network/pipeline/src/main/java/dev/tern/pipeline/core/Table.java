@@ -108,7 +108,7 @@ public enum Table {
   PREFIXES(Question.PREFIXES, "Finds the router that has an IPv6 prefix on an uplink"),
   TARGET(84, "Looks up the address that a neighbour solicitation asks for"),
   TURN(85, "Contests the entry that fragments from the middle of a TCP connection have made"),
-  BEHIND(86, "Finds the appliance that a solicited outside address is routed to"),
+  BEHIND(86, "Finds, for a gateway, the appliance that an address is routed to"),
   PORTLESS(
       87, "Sends a copy of what leaves a router with no ports, to find who last sent the like"),
   LAST_SENDER(88, "If another address did, has the copy pose as a reply"),
@@ -136,6 +136,8 @@ public enum Table {
   MARKED(110, "Lets a member's answer or an error have any balancer's mark"),
   STAY(111, "Keeps a pin that requests still follow, though another member answers"),
   DISOWN(112, "Makes an answer unproven, if its client called another listener"),
+  TENURE(113, "Adds to a paired address's identity the port that came to it last"),
+  SUCCESSOR(114, "Has a gateway vouch for no flow that a shared address had before that"),
   FROM_INTERFACE(InterfaceMap.FROM, "The agent's. Loads the mark of an interface's label"),
   TO_INTERFACE(InterfaceMap.TO, "The agent's. Sends the packet to the interface with the mark"),
   NEIGHBOURS(Question.NEIGHBOURS, "The agent's. Loads the MAC of an address behind an uplink"),

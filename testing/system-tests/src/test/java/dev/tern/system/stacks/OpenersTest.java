@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
-import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.stacks.RawFlow.Wire;
@@ -321,23 +320,6 @@ class OpenersTest extends AtAGateway {
     assertThat(talk.asks().arrives(1)).isTrue();
     forget("hv-0");
     KnownBugs.demand(() -> assertThat(talk.answers().passes()).isTrue());
-  }
-
-  @Test
-  @KnownBug("flows-of-a-pair-pass-to-its-heir")
-  void aPortsNextInstanceInheritsNoFlowOfItsAddressPair() {
-    Vm vm = silent("vm", "10.0.1.2", "hv-0", ALL_OUT);
-    Vm peer = silent("peer", "10.0.1.3", "hv-2", ALL_IN);
-    vm.port().patch("'instance_id':'first','allowed_address_pairs':[{'ip':'10.9.0.0/24'}]");
-    Datagram ask = packet(Kind.UDP, new End(vm.port().mac(), "10.9.0.1", 9), peer.port().end(53));
-    var talk =
-        new Talk(
-            new RawFlow(UDP, ask, Wire.of(vm), Wire.of(peer)),
-            new RawFlow(UDP, ask.reply(), Wire.of(peer), Wire.of(vm)));
-    talk.isOpen();
-    vm.port().patch("'instance_id':'next'").awaitUp();
-    Talk.between(UDP, vm, 10, peer).isOpen();
-    KnownBugs.demand(() -> assertThat(talk.answers().arrives(1)).isFalse());
   }
 
   @Test

@@ -24,7 +24,7 @@ record RawFlow(int protocol, Datagram datagram, Wire from, Wire to) {
   }
 
   /** A host outside that has no stack to answer with. */
-  private static final String STRANGER = "198.51.100.8";
+  static final String STRANGER = "198.51.100.8";
 
   private static final int FRAGMENT_BYTES = 600;
 

@@ -1,0 +1,158 @@
+package dev.tern.pipeline;
+
+import static dev.tern.pipeline.core.Packets.IP;
+import static dev.tern.pipeline.core.Register.ADDRESS;
+import static dev.tern.pipeline.core.Register.DIFFERENT;
+import static dev.tern.pipeline.core.Register.IDENTITY;
+import static dev.tern.pipeline.core.Register.INBOUND;
+import static dev.tern.pipeline.core.Register.INGRESS;
+import static dev.tern.pipeline.core.Register.LEAVING;
+import static dev.tern.pipeline.core.Register.LEFT;
+import static dev.tern.pipeline.core.Register.LOOKING;
+import static dev.tern.pipeline.core.Register.SURE;
+import static dev.tern.pipeline.core.Register.UNKNOWN;
+
+import dev.tern.model.AddressPair;
+import dev.tern.model.Cidr;
+import dev.tern.model.Port;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.CtState;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Rule;
+import dev.tern.openflow.Slice;
+import dev.tern.pipeline.core.Aliases;
+import dev.tern.pipeline.core.Packets;
+import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Steps;
+import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
+import dev.tern.pipeline.core.VouchedRole;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Who has an address that ports only list among their pairs. Its connections must survive a move
+ * between those ports, and yet pass to no guest that came later. So it is known by the port with
+ * the highest {@link Port#tenure}: while that stays the same, no holder is newer than the
+ * connection.
+ *
+ * <p>A rule's priority picks that port, so the order starts afresh after 65,535 tenures of a
+ * tenant. All IPv6 ranges of a network count as one address, their alias.
+ */
+final class PairHolders {
+  /** Stands in the label for an address that no port has. */
+  private static final long NOBODY = Packets.GATEWAY_MAC | 0x04_0000;
+
+  private static final int RANKS = 0xffff;
+  private static final Slice HOLDER = IDENTITY.bits(MatchField.ETH_SRC.bits(), Short.SIZE);
+  private static final Slice LABELLED_MAC = MatchField.CT_LABEL.slice(0, MatchField.ETH_SRC.bits());
+  private static final Action ADD_HOLDER = Table.TENURE.call();
+  private static final List<Action> AS_NOBODY = List.of(IDENTITY.set(NOBODY), ADD_HOLDER);
+
+  /** No appliance gets a shared address's packets. */
+  private static final Match UNSHARED =
+      Match.ANY.with(Register.MAC.bits(Integer.SIZE, Short.SIZE), NOBODY >>> Integer.SIZE);
+
+  static final Match WITH_NOBODY = Match.ANY.with(LABELLED_MAC, NOBODY);
+
+  private PairHolders() {}
+
+  static List<Rule> base() {
+    return Stream.concat(atAPort().stream(), atAGateway().stream()).toList();
+  }
+
+  /**
+   * No port has an address behind an appliance. Having heard from it still makes a switch sure, for
+   * as long as no port gets that address.
+   */
+  private static List<Rule> atAPort() {
+    Match nameless = IDENTITY.is(0);
+    Match again = nameless.and(WITH_NOBODY);
+    List<Action> compare =
+        Steps.of(
+            AS_NOBODY, LEFT.copyFrom(IDENTITY), IDENTITY.set(0), SURE.set(1), Table.COMPARE.call());
+    Match ours = WITH_NOBODY.and(UNKNOWN.is(0)).and(INGRESS.is(0)).and(SURE.is(1));
+    return List.of(
+        Table.VERDICT.rule(
+            4,
+            nameless.and(INBOUND.is(1)).and(Register.ALLOWED.is(1)).and(Register.STORE.is(1)),
+            AS_NOBODY,
+            Table.VERDICT.call()),
+        // What came through an appliance may be answered through the gateway.
+        Table.REMOTE.rule(3, again.with(MatchField.ETH_DST, Packets.EXIT_MAC), SURE.set(1)),
+        Table.REMOTE.rule(2, again.and(INBOUND.is(1)), compare, UNKNOWN.copyFrom(DIFFERENT)),
+        Table.REMOTE.rule(2, again.and(INBOUND.is(0)), compare),
+        Table.REMOTE.rule(1, WITH_NOBODY),
+        // The opener calls the new holder, whose fragments could not teach the entry.
+        Table.ROLE.rule(
+            6,
+            ours.and(INBOUND.is(0)).and(DIFFERENT.is(1)),
+            AS_NOBODY,
+            Register.STORE.set(1),
+            VouchedRole.OPENER.make(),
+            Table.JUDGE.call(),
+            Table.VERDICT.call()));
+  }
+
+  /** The zone of a shared address's floating IP outlives its holders. */
+  private static List<Rule> atAGateway() {
+    Match shared = IP.and(SharedAddresses.isShared(LABELLED_MAC)).withCtState(CtState.TRACKED, 0);
+    Match unproven = shared.and(LEAVING.is(1)).and(VouchedRole.UNPROVEN_REPLY.made());
+    Action[] compare = {
+      LEFT.copyFrom(IDENTITY),
+      Register.RIGHT.copyFrom(Tracking.LABEL),
+      DIFFERENT.set(0),
+      Table.COMPARE.call()
+    };
+    return List.of(
+        behind(),
+        Table.HOLDER.rule(
+            1,
+            shared.and(Register.TRANSLATING.is(1)).and(LOOKING.is(0)).and(VouchedRole.REPLY.made()),
+            Steps.of(List.of(ADD_HOLDER), compare),
+            Table.SUCCESSOR.call()),
+        Table.SUCCESSOR.rule(DIFFERENT.is(1), DIFFERENT.set(0), VouchedRole.EITHER.make()),
+        Table.TRANSLATED.rule(
+            5, unproven.and(SURE.is(0)), List.of(compare), SURE.set(1), Table.TRANSLATED.call()),
+        Table.TRANSLATED.rule(5, unproven.and(SURE.is(1)).and(DIFFERENT.is(1))));
+  }
+
+  /** The holders are on the network to which the router would send a packet for the address. */
+  private static Rule behind() {
+    List<Action> find =
+        Steps.keeping(
+            List.of(
+                ADDRESS.copyTo(MatchField.IP_DST),
+                LOOKING.set(1),
+                Table.ROUTE.call(),
+                LOOKING.set(0)),
+            MatchField.IP_DST.all(),
+            IDENTITY.slice(),
+            ADDRESS.slice());
+    return Table.BEHIND.rule(
+        0,
+        IP.and(IDENTITY.is(Packets.GATEWAY_MAC)),
+        Steps.keeping(Steps.of(find, ADD_HOLDER), Register.NETWORK.slice()));
+  }
+
+  /** The port's rules for its span. */
+  static Stream<Rule> of(Port port, int network) {
+    int tenure = port.tenure();
+    // These bits are clear. Matching some keeps apart the keys of two rules with one priority.
+    Match own = Register.NETWORK.is(network).with(HOLDER.field(), 0, HOLDER.place(tenure / RANKS));
+    long holder = ((long) port.key() * AddressBook.STRIDE + tenure) % RANKS + 1;
+    return port.pairs().stream()
+        .filter(_ -> tenure != 0)
+        .map(AddressPair::range)
+        .map(range -> range.first().isV6() ? new Cidr((int) Aliases.NONE, Integer.SIZE) : range)
+        .distinct()
+        .map(
+            range ->
+                Table.TENURE.rule(
+                    tenure % RANKS,
+                    Packets.within(
+                        range.single() ? own : own.and(UNSHARED), ADDRESS.slice().field(), range),
+                    Action.set(HOLDER, holder)));
+  }
+}

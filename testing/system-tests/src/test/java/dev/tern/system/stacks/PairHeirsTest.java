@@ -1,0 +1,132 @@
+package dev.tern.system.stacks;
+
+import static dev.tern.system.stacks.Rules.ALL_IN;
+import static dev.tern.system.stacks.Rules.ALL_OUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.system.packets.Datagram.End;
+import dev.tern.system.packets.Datagram.Kind;
+import dev.tern.system.stacks.RawFlow.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A flow of an address pair belongs to the guests that had the pair, and to no later one. */
+@RealStacks
+class PairHeirsTest extends AtAGateway {
+  private static final int UDP = 17;
+  private static final String SHARED = "10.0.1.100";
+  private static final String FLOATED = "10.0.1.101";
+  private static final String BEHIND = "10.9.0.1";
+  private static final String PAIRS =
+      "'allowed_address_pairs':[{'ip':'%s'},{'ip':'%s'},{'ip':'10.9.0.0/24'}]"
+          .formatted(SHARED, FLOATED);
+
+  @ParameterizedTest(name = "a new port: {0}")
+  @ValueSource(booleans = {false, true})
+  void anHeirGetsNoAnswers(boolean newPort) {
+    List<Vm> peers = estate();
+    Vm vm = holder("vm", "10.0.1.2", "hv-0", ALL_OUT);
+    calls(vm, peers, 9).forEach(Talk::isOpen);
+    assertThat(calls(vm, peers, 19)).allMatch(talk -> talk.asks().arrives(1));
+    if (newPort) {
+      vm.port().delete();
+      vm = holder("heir", "10.0.1.2", "hv-0", ALL_OUT);
+    } else {
+      vm.port().patch("'instance_id':'next'").awaitUp();
+    }
+    calls(vm, peers, 29).forEach(Talk::isOpen);
+    for (int source : List.of(9, 19)) {
+      assertThat(calls(vm, peers, source)).noneMatch(talk -> talk.answers().passes());
+      calls(vm, peers, source).forEach(Talk::isOpen);
+    }
+  }
+
+  @Test
+  void anHeirAnswersNoCallThatItDidNotGet() {
+    List<Vm> peers = estate();
+    peers.forEach(peer -> peer.port().allow(ALL_OUT));
+    Vm vm = holder("vm", "10.0.1.2", "hv-0", ALL_IN);
+    List<Talk> talks =
+        List.of(
+            call(vm, SHARED, 9, peers.getFirst()).reversed(),
+            call(vm, BEHIND, 9, peers.getLast()).reversed(),
+            callOut(vm, FLOATED, Outside.floating(45_000)).reversed());
+    talks.forEach(Talk::isOpen);
+    vm.port().patch("'instance_id':'next'").awaitUp();
+    call(vm, BEHIND, 29, peers.getLast()).reversed().isOpen();
+    assertThat(talks).noneMatch(talk -> talk.answers().passes());
+    talks.forEach(Talk::isOpen);
+  }
+
+  @Test
+  void answersFollowTheAddressToAPortThatHadThePairToo() {
+    List<Vm> peers = estate();
+    Vm vm = holder("vm", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm spare = holder("spare", "10.0.1.4", "hv-2", ALL_OUT);
+    assertThat(calls(vm, peers, 9)).allMatch(talk -> talk.asks().arrives(1));
+    vm.port().delete();
+    routeTo("10.0.1.4");
+    assertThat(calls(spare, peers, 9)).allMatch(talk -> talk.answers().arrives(1));
+  }
+
+  /** Returns a neighbour and a routed peer. An older holder stays in the first slots. */
+  private static List<Vm> estate() {
+    Vm neighbour = site.vm("red", "neighbour", "10.0.1.3", "hv-2", ALL_OUT);
+    assertThat(neighbour.pings(Outside.FAR, 56)).isTrue();
+    neighbour.run("ip address flush dev eth0");
+    neighbour.port().allow(ALL_IN);
+    holder("elder", "10.0.1.5", "hv-1");
+    var _ = new Port(site, "red", "vip", FLOATED);
+    outside.floatTo("vip");
+    routeTo("10.0.1.2");
+    return List.of(neighbour, silent("routed", "10.0.2.3", "hv-2", ALL_IN, ALL_OUT));
+  }
+
+  private static void routeTo(String ip) {
+    site.install(
+        "{'op':'patch','kind':'router','tenant':'red','name':'r','routes':[{'destination':'10.9.0.0/24','nexthop':'%s'}]}"
+            .formatted(ip));
+  }
+
+  private static Vm holder(String name, String ip, String switchName, String... rules) {
+    Vm vm = silent(name, ip, switchName, rules);
+    vm.port().patch("'instance_id':'first'," + PAIRS);
+    return vm;
+  }
+
+  private static List<Talk> calls(Vm vm, List<Vm> peers, int source) {
+    var talks = new ArrayList<Talk>();
+    for (Vm peer : peers) {
+      talks.add(call(vm, SHARED, source, peer));
+      talks.add(call(vm, BEHIND, source, peer));
+    }
+    talks.add(callOut(vm, SHARED, Outside.router(45_000 + source)));
+    talks.add(callOut(vm, BEHIND, Outside.router(46_000 + source)));
+    talks.add(callOut(vm, FLOATED, Outside.floating(47_000 + source)));
+    return talks;
+  }
+
+  private static Talk call(Vm vm, String ip, int source, Vm peer) {
+    boolean routed = !peer.port().gateway().equals(vm.port().gateway());
+    var own = new End(vm.port().mac(), ip, source);
+    String arp = ip.equals(SHARED) ? "0e:74:0a:00:01:64" : own.mac();
+    End server = peer.port().end(53);
+    return new Talk(
+        flow(own, routed ? new End(GATEWAY_MAC, peer.port().ip(), 53) : server, vm, Wire.of(peer)),
+        flow(server, new End(routed ? GATEWAY_MAC : arp, ip, source), peer, Wire.of(vm)));
+  }
+
+  private static Talk callOut(Vm vm, String ip, End seenAs) {
+    var stranger = new End(GATEWAY_MAC, RawFlow.STRANGER, 53);
+    return new Talk(
+        flow(new End(vm.port().mac(), ip, seenAs.port()), stranger, vm, Wire.of(outside)),
+        RawFlow.inward(UDP, outside, 53, vm, seenAs));
+  }
+
+  private static RawFlow flow(End source, End target, Vm sender, Wire to) {
+    return new RawFlow(UDP, packet(Kind.UDP, source, target), Wire.of(sender), to);
+  }
+}
