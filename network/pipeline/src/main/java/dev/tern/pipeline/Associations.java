@@ -118,7 +118,8 @@ final class Associations {
   }
 
   private static Action[] askAbout(MatchField remote) {
-    return ask(
+    return before(
+        ask(PairHolders.load(Association.HOLDER)),
         ADDRESS.copyFrom(remote),
         INGRESS.set(1),
         JUDGE,
@@ -132,7 +133,7 @@ final class Associations {
 
   /** It is judged again, in the part that the agent has found. The tracker's entry is a guess. */
   private static Action[] pass(Action store) {
-    return new Action[] {JUDGE, UNREAD.set(0), store, IDENTITY.set(0), Table.VERDICT.call()};
+    return new Action[] {Register.GROUP.set(0), JUDGE, UNREAD.set(0), store, IDENTITY.set(0), Table.VERDICT.call()};
   }
 
   /**

@@ -136,6 +136,12 @@ final class PairHolders {
         Steps.keeping(Steps.of(find, ADD_HOLDER), Register.NETWORK.slice()));
   }
 
+  /** Loads who came to the address last, if no port has it. */
+  static Action[] load(Slice into) {
+    return Steps.keeping(Steps.of(AS_NOBODY, Action.move(HOLDER, into)), IDENTITY.slice())
+        .toArray(Action[]::new);
+  }
+
   /** The port's rules for its span. */
   static Stream<Rule> of(Port port, int network) {
     int tenure = port.tenure();

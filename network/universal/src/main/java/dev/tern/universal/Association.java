@@ -32,6 +32,9 @@ public final class Association {
   /** Who has the other end's address, with its MAC in the low bits, or 0. */
   public static final Slice PEER = MatchField.METADATA.all();
 
+  /** If nobody has that address: who came to it last, of those that have it in a pair, or 0. */
+  public static final Slice HOLDER = MatchField.REG5.slice(0, 16);
+
   /** The tracker has read this packet's ports after all. */
   public static final Slice PORTS_SEEN = MatchField.REG4.slice(24, 1);
 

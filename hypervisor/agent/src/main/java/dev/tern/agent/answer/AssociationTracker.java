@@ -39,7 +39,7 @@ final class AssociationTracker {
   private record Key(
       long owner, int protocol, boolean ipv6, Bits address, Bits remote, int ports) {}
 
-  private record Memory(KnownPart part, long peer, long usedAt) {}
+  private record Memory(KnownPart part, long peer, long holder, long usedAt) {}
 
   private final Outbox out;
   private final Allowances allowances;
@@ -108,14 +108,16 @@ final class AssociationTracker {
             datagram.ipv6() ? remote : new Bits(0, packet.get(Question.ADDRESS)),
             inbound ? Integer.rotateLeft(ports, Short.SIZE) : ports);
     long peer = packet.get(Association.PEER);
+    long holder = peer == 0 ? packet.get(Association.HOLDER) : 0;
     if (!inbound) {
       peer = (peer & ~MAC) | Headers.mac(Unpooled.wrappedBuffer(packet.frame()), 0);
     }
     Memory memory = zone.get(key);
     if (memory == null
         || now - memory.usedAt > IDLE_MILLIS
-        || (memory.peer != 0 && memory.peer != peer)) {
-      memory = new Memory(KnownPart.UNKNOWN, 0, now);
+        || (memory.peer != 0 && memory.peer != peer)
+ || (holder != 0 && memory.holder != holder)) {
+      memory = new Memory(KnownPart.UNKNOWN, 0, holder, now);
     }
 
     var may =
@@ -127,7 +129,7 @@ final class AssociationTracker {
             : memory.part.send(may);
     KnownPart known = pass == null ? memory.part : pass.known();
     if (known != KnownPart.UNKNOWN) {
-      keep(zone, key, new Memory(known, inbound && pass != null ? peer : memory.peer, now));
+      keep(zone, key, new Memory(known, inbound && pass != null ? peer : memory.peer, memory.holder, now));
     }
     return pass;
   }

@@ -75,6 +75,9 @@ final class Conversation {
   /** The labels and instances of deleted ports that a switch may still believe in. */
   private final Set<String> formerClients = new HashSet<>();
 
+  /** The same of the ports that had the client's address among their pairs when it sent. */
+  private final Set<String> sharers = new HashSet<>();
+
   /** The switches on which its client has run, in order. */
   private final List<String> journey = new ArrayList<>();
 
@@ -112,7 +115,7 @@ final class Conversation {
     identities = identities();
   }
 
-  /** A connection from an address pair belongs to all the ports that list the address. */
+  /** A connection from an address pair belongs to those that listed the address when it was used. */
   private boolean isClient(Machine port) {
     Optional<Machine> own =
         switch (client) {
@@ -125,8 +128,7 @@ final class Conversation {
             .filter(
                 each ->
                     (each.label().equals(port.label()) && each.instance().equals(port.instance()))
-                        || port.pairs(opening.family()).stream()
-                            .anyMatch(pair -> Range.within(opening.from().address(), pair)))
+                        || sharers.contains(port.label() + port.instance()))
             .isPresent();
   }
 
@@ -314,6 +316,12 @@ final class Conversation {
     List<Way> all = choice.narrow(possible);
     List<Way> ways = all.stream().filter(way -> !way.bare).toList();
     verdicts.before(ways, reply);
+    if (!reply || !established) {
+      world.switches().stream()
+          .flatMap(each -> world.view(each).machines().stream())
+          .filter(port -> port.lists(opening.family(), opening.from().address()))
+          .forEach(port -> sharers.add(port.label() + port.instance()));
+    }
     var fate = new Fate(all, way -> verdict(way, reply));
     Entry entry =
         world

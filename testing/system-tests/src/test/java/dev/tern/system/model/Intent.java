@@ -139,6 +139,15 @@ public final class Intent {
       return pairs().stream().filter(family::has).toList();
     }
 
+    boolean lists(Family family, String address) {
+      return pairs(family).stream().anyMatch(pair -> Range.within(address, pair));
+    }
+
+    /** It changes when a guest comes to an address pair. */
+    String tenure() {
+      return label() + instance() + text(port, "subnet") + pairs();
+    }
+
     @Override
     public String toString() {
       return tenant() + "/" + name();

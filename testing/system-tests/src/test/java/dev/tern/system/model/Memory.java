@@ -1,5 +1,6 @@
 package dev.tern.system.model;
 
+import java.util.Optional;
 import dev.tern.system.Rack;
 import dev.tern.system.model.Station.Kind;
 import java.time.Duration;
@@ -84,7 +85,7 @@ final class Memory {
               station.name(),
               station.identity(),
               station.switchName(),
-              stations.get(i ^ 1).identity(),
+              stations.get(i ^ 1).identity() + lastHolder(way, i ^ 1),
               seen.from().address(),
               seen.to().address(),
               way.balanced() && i >= stations.size() - 2
@@ -94,6 +95,14 @@ final class Memory {
     upsets += now.equals(keys) ? 0 : 1;
     keys = now;
     drop(key -> !keys.contains(key));
+  }
+
+  /** A partner cannot tell who asked, once another guest has come to an address pair. */
+  private String lastHolder(Way way, int end) {
+    Optional<Intent.Machine> port =
+        end == 0 ? way.sender : way.receiver.filter(_ -> end == stations.size() - 1);
+    String address = (end == 0 ? way.sent.from() : way.packet.to()).address();
+    return port.map(each -> way.world.lastHolder(each, way.family(), address)).orElse("");
   }
 
   /** Whether a switch may have let it expire. A slow machine thus only ends conversations early. */

@@ -1,5 +1,6 @@
 package dev.tern.system.model;
 
+import java.util.Comparator;
 import static dev.tern.system.model.Intent.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +73,10 @@ public final class World {
   private final Map<String, String> moved = new HashMap<>();
   private final Map<String, Machine> lastSeen = new HashMap<>();
   private final Map<Object, Object> claims = new HashMap<>();
+
+  /** The ports with address pairs, in the order in which their guests came to those. */
+  private final List<String> tenures = new ArrayList<>();
+
   private JsonNode lastGroup = Json.MAPPER.valueToTree(1);
   private Intent intent;
 
@@ -233,6 +238,10 @@ public final class World {
     story.add(new Event(round, brief(ops), tenants.contains("") ? List.of() : tenants));
     intent = intent.after(site.client(), name -> tenants.contains(name) || tenants.contains(""));
     intent.machines().forEach(port -> lastSeen.put(port.label(), port));
+    List<String> now =
+        intent.machines().stream().filter(port -> !port.pairs().isEmpty()).map(Machine::tenure).toList();
+    tenures.retainAll(now);
+    now.stream().filter(each -> !tenures.contains(each)).forEach(tenures::add);
     features.forEach(feature -> feature.saved(this));
     moved.entrySet().removeIf(each -> !lastSeen(each.getKey()).places().contains(each.getValue()));
     listener.changed();
@@ -289,6 +298,16 @@ public final class World {
   /** These ports and outside addresses have new zones, on whatever switch. */
   public void renewed(List<String> stationNames) {
     switches().forEach(each -> listener.forgot(each, stationNames::contains, true));
+  }
+
+  /** Of the ports that share this one's address, the last to come. It is "" for its own. */
+  String lastHolder(Machine port, Family family, String address) {
+    return intent
+        .live(port.tenant(), port.network())
+        .filter(each -> each.lists(family, address) && !address.equals(port.address(family)))
+        .map(Machine::tenure)
+        .max(Comparator.comparingInt(tenures::indexOf))
+        .orElse("");
   }
 
   /** The switch has lost its tracked connections. */

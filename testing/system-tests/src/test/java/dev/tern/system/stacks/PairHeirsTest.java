@@ -103,6 +103,9 @@ class PairHeirsTest extends AtAGateway {
       talks.add(call(vm, SHARED, source, peer));
       talks.add(call(vm, BEHIND, source, peer));
     }
+    for (Talk each : List.copyOf(talks.subList(0, 2))) {
+      talks.add(new Talk(asSctp(each.asks()), asSctp(each.answers())));
+    }
     talks.add(callOut(vm, SHARED, Outside.router(45_000 + source)));
     talks.add(callOut(vm, BEHIND, Outside.router(46_000 + source)));
     talks.add(callOut(vm, FLOATED, Outside.floating(47_000 + source)));
@@ -124,6 +127,10 @@ class PairHeirsTest extends AtAGateway {
     return new Talk(
         flow(new End(vm.port().mac(), ip, seenAs.port()), stranger, vm, Wire.of(outside)),
         RawFlow.inward(UDP, outside, 53, vm, seenAs));
+  }
+
+  private static RawFlow asSctp(RawFlow flow) {
+    return new RawFlow(132, flow.datagram(), flow.from(), flow.to());
   }
 
   private static RawFlow flow(End source, End target, Vm sender, Wire to) {
