@@ -133,7 +133,9 @@ final class Associations {
 
   /** It is judged again, in the part that the agent has found. The tracker's entry is a guess. */
   private static Action[] pass(Action store) {
-    return new Action[] {Register.GROUP.set(0), JUDGE, UNREAD.set(0), store, IDENTITY.set(0), Table.VERDICT.call()};
+    return new Action[] {
+      Register.GROUP.set(0), JUDGE, UNREAD.set(0), store, IDENTITY.set(0), Table.VERDICT.call()
+    };
   }
 
   /**

@@ -222,6 +222,7 @@ final class Connections {
         2,
         match,
         Table.NOTE.call(),
+        Table.OWN_PORT.call(),
         JUDGED.set(1),
         Action.set(STAMP, 1),
         Register.SERVICE_PORT.set(0),

@@ -17,6 +17,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
+import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.VouchedRole;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,9 @@ final class Guesses {
 
   static final long CONTESTED = TWO_WAY + 1;
 
+  /** {@link IcmpErrors} uses the rest of such an identity. */
+  static final Match IS_CONTESTED = Match.ANY.with(Tracking.LABELLED_MAC, CONTESTED);
+
   /** Above the rules of {@link Roles} for an entry that is not a guess. */
   private static final int PRIORITY = 8;
 
@@ -44,7 +48,7 @@ final class Guesses {
     Match guess = Register.UNKNOWN.is(0).and(INGRESS.is(0)).withCtState(0, CtState.RELATED);
     Match in = guess.and(INBOUND.is(1));
     Match unvouched = in.and(VouchedRole.EITHER.made()).and(Register.ONLY_REPLY.is(0));
-    Match contested = in.with(LABEL, CONTESTED);
+    Match contested = in.and(IS_CONTESTED);
     Match opener = contested.and(VouchedRole.OPENER.made());
     Match whole = Register.FRAGMENTED.is(0);
     Match outside = IDENTITY.is(Packets.EXIT_MAC);
@@ -67,7 +71,7 @@ final class Guesses {
                     IDENTITY.set(TWO_WAY),
                     Table.VERDICT.call()),
                 Table.REMOTE.rule(1, Match.ANY.with(LABEL, TWO_WAY)),
-                Table.REMOTE.rule(1, Match.ANY.with(LABEL, CONTESTED)),
+                Table.REMOTE.rule(1, IS_CONTESTED),
                 Table.ROLE.rule(PRIORITY, unvouched.with(LABEL, TWO_WAY), contest),
                 Table.ROLE.rule(
                     PRIORITY,
@@ -91,11 +95,11 @@ final class Guesses {
                 Table.ROLE.rule(PRIORITY, opener, ALLOWED.set(0), orSwapped, Table.VERDICT.call()),
                 Table.ROLE.rule(
                     PRIORITY,
-                    guess.and(INBOUND.is(0)).with(LABEL, CONTESTED),
+                    guess.and(INBOUND.is(0)).and(IS_CONTESTED),
                     inBothParts(both, orSwapped, Register.SURE.set(1))),
                 Table.ROLE.rule(
                     PRIORITY,
-                    Register.UNKNOWN.is(0).withCtState(CtState.RELATED, 0).with(LABEL, CONTESTED),
+                    Register.UNKNOWN.is(0).withCtState(CtState.RELATED, 0).and(IS_CONTESTED),
                     inBothParts(both)),
                 // What an appliance passes on meets its entry from the other side.
                 Table.ROLE.rule(
@@ -104,7 +108,7 @@ final class Guesses {
                         .is(0)
                         .and(INGRESS.is(1))
                         .withCtState(0, CtState.RELATED)
-                        .with(LABEL, CONTESTED),
+                        .and(IS_CONTESTED),
                     inBothParts(both)),
                 Table.PEERS.rule(1, Match.ANY.with(MatchField.ETH_DST, Packets.EXIT_MAC))));
     // A gateway has no rules to lose, and only repeats what it has heard.

@@ -61,7 +61,7 @@ final class IcmpErrors {
   private IcmpErrors() {}
 
   static List<Rule> base() {
-    return Stream.concat(byTheNote().stream(), byTheQuote().stream()).toList();
+    return Stream.of(byTheNote(), contested(), byTheQuote()).flatMap(List::stream).toList();
   }
 
   private static List<Rule> byTheQuote() {
@@ -117,6 +117,35 @@ final class IcmpErrors {
             SecurityGroups.ERROR_PRIORITY,
             UNREADABLE.and(NOTED.is(0)),
             PROTOCOL.set(0),
+            Table.GROUPS.call()));
+  }
+
+  /**
+   * A contested connection is judged in both parts. The note has the remote port, and the identity
+   * has room for the port's own.
+   */
+  private static List<Rule> contested() {
+    int offset = MatchField.ETH_SRC.bits();
+    Slice own = Register.IDENTITY.bits(offset, Short.SIZE);
+    Match storing =
+        Tracking.VALID.and(Register.STORE.is(1)).and(Register.IDENTITY.is(Guesses.CONTESTED));
+    return List.of(
+        Table.OWN_PORT.rule(
+            storing.and(Register.FIRST_INBOUND.is(0)),
+            Action.move(MatchField.CT_TP_SRC.all(), own)),
+        Table.OWN_PORT.rule(
+            storing.and(Register.FIRST_INBOUND.is(1)),
+            Action.move(MatchField.CT_TP_DST.all(), own)),
+        Table.CHECK.rule(
+            SecurityGroups.ERROR_PRIORITY + 1,
+            UNREADABLE
+                .and(Guesses.IS_CONTESTED)
+                .and(Register.INGRESS.is(1))
+                .and(Register.FILTERED.is(1))
+                .with(Fragment.NOT_LATER),
+            PROTOCOL.copyFrom(NOTED_PROTOCOL),
+            SERVICE_PORT.copyFrom(MatchField.CT_LABEL.slice(offset, Short.SIZE)),
+            Table.DIGITS.call(),
             Table.GROUPS.call()));
   }
 

@@ -11,6 +11,7 @@ import static dev.tern.pipeline.core.Register.LEFT;
 import static dev.tern.pipeline.core.Register.LOOKING;
 import static dev.tern.pipeline.core.Register.SURE;
 import static dev.tern.pipeline.core.Register.UNKNOWN;
+import static dev.tern.pipeline.core.Tracking.LABELLED_MAC;
 
 import dev.tern.model.AddressPair;
 import dev.tern.model.Cidr;
@@ -46,7 +47,6 @@ final class PairHolders {
 
   private static final int RANKS = 0xffff;
   private static final Slice HOLDER = IDENTITY.bits(MatchField.ETH_SRC.bits(), Short.SIZE);
-  private static final Slice LABELLED_MAC = MatchField.CT_LABEL.slice(0, MatchField.ETH_SRC.bits());
   private static final Action ADD_HOLDER = Table.TENURE.call();
   private static final List<Action> AS_NOBODY = List.of(IDENTITY.set(NOBODY), ADD_HOLDER);
 

@@ -116,7 +116,7 @@ final class AssociationTracker {
     if (memory == null
         || now - memory.usedAt > IDLE_MILLIS
         || (memory.peer != 0 && memory.peer != peer)
- || (holder != 0 && memory.holder != holder)) {
+        || (holder != 0 && memory.holder != holder)) {
       memory = new Memory(KnownPart.UNKNOWN, 0, holder, now);
     }
 
@@ -129,7 +129,10 @@ final class AssociationTracker {
             : memory.part.send(may);
     KnownPart known = pass == null ? memory.part : pass.known();
     if (known != KnownPart.UNKNOWN) {
-      keep(zone, key, new Memory(known, inbound && pass != null ? peer : memory.peer, memory.holder, now));
+      keep(
+          zone,
+          key,
+          new Memory(known, inbound && pass != null ? peer : memory.peer, memory.holder, now));
     }
     return pass;
   }

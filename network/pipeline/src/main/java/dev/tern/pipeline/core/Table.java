@@ -138,6 +138,7 @@ public enum Table {
   DISOWN(112, "Makes an answer unproven, if its client called another listener"),
   TENURE(113, "Adds to a paired address's identity the port that came to it last"),
   SUCCESSOR(114, "Has a gateway vouch for no flow that a shared address had before that"),
+  OWN_PORT(115, "Adds the port's own port number to the label of a contested connection"),
   FROM_INTERFACE(InterfaceMap.FROM, "The agent's. Loads the mark of an interface's label"),
   TO_INTERFACE(InterfaceMap.TO, "The agent's. Sends the packet to the interface with the mark"),
   NEIGHBOURS(Question.NEIGHBOURS, "The agent's. Loads the MAC of an address behind an uplink"),

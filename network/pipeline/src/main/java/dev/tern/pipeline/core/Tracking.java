@@ -23,6 +23,8 @@ public final class Tracking {
 
   public static final Slice LABEL = MatchField.CT_LABEL.slice(0, Long.SIZE);
 
+  public static final Slice LABELLED_MAC = MatchField.CT_LABEL.slice(0, MatchField.ETH_SRC.bits());
+
   public static final Slice MARKED_OWNER =
       MatchField.CT_MARK.slice(0, Register.OWNER.slice().bits());
 

@@ -115,7 +115,9 @@ final class Conversation {
     identities = identities();
   }
 
-  /** A connection from an address pair belongs to those that listed the address when it was used. */
+  /**
+   * A connection from an address pair belongs to those that listed the address when it was used.
+   */
   private boolean isClient(Machine port) {
     Optional<Machine> own =
         switch (client) {

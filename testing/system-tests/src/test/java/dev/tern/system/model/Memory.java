@@ -1,6 +1,5 @@
 package dev.tern.system.model;
 
-import java.util.Optional;
 import dev.tern.system.Rack;
 import dev.tern.system.model.Station.Kind;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;

@@ -1,6 +1,5 @@
 package dev.tern.system.model;
 
-import java.util.Comparator;
 import static dev.tern.system.model.Intent.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import dev.tern.system.Rack;
 import dev.tern.system.model.Intent.Machine;
 import dev.tern.system.stacks.Site;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -239,7 +239,10 @@ public final class World {
     intent = intent.after(site.client(), name -> tenants.contains(name) || tenants.contains(""));
     intent.machines().forEach(port -> lastSeen.put(port.label(), port));
     List<String> now =
-        intent.machines().stream().filter(port -> !port.pairs().isEmpty()).map(Machine::tenure).toList();
+        intent.machines().stream()
+            .filter(port -> !port.pairs().isEmpty())
+            .map(Machine::tenure)
+            .toList();
     tenures.retainAll(now);
     now.stream().filter(each -> !tenures.contains(each)).forEach(tenures::add);
     features.forEach(feature -> feature.saved(this));

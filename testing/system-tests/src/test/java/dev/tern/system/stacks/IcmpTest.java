@@ -7,11 +7,10 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static dev.tern.system.stacks.Rules.PINGS_IN;
 import static dev.tern.system.stacks.Rules.in;
+import static dev.tern.system.stacks.Rules.out;
 import static dev.tern.system.stacks.Site.PATIENCE_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
@@ -97,13 +96,9 @@ class IcmpTest extends AtAGateway {
   }
 
   @Test
-  @KnownBug("contested-connection-loses-errors")
   void errorsPassBothWaysForTcpThatBothSwitchesHaveForgotten() {
-    String[] tcp = {
-      "{'direction':'ingress','protocol':'tcp'}", "{'direction':'egress','protocol':'tcp'}"
-    };
-    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", tcp);
-    Vm server = site.vm("red", "server", "10.0.1.3", "hv-2", tcp);
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", in("tcp", 4_000), out("tcp", 53));
+    Vm server = site.vm("red", "server", "10.0.1.3", "hv-2", in("tcp", 53), out("tcp", 4_000));
     Connection open = client.connect("tcp", 4_000, server, 53);
     Datagram ask = packet(Kind.ACK, client.port().end(4_000), server.port().end(53));
     BooleanSupplier bothAreTold =
@@ -117,8 +112,7 @@ class IcmpTest extends AtAGateway {
     Site.await("errors pass at first", bothAreTold);
     forget("hv-0", "hv-2");
     assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
-    boolean told = bothAreTold.getAsBoolean();
-    KnownBugs.demand(() -> assertThat(told).isTrue());
+    Site.await("errors still pass", bothAreTold);
   }
 
   private static Connection.Way answersWithTooMuch(String rule, int service) {
