@@ -1,13 +1,26 @@
-# Flows from an address pair pass to a port's next instance
+# Flows from an address pair passed to a port's next instance
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the fixes for guests.
 
-**How it showed.** A guest opened UDP flows from a shared address and from a range among its pairs. With no ingress rule, the port's next instance got the answers. So did a new port with the same pairs. Both need an egress rule that allows the flow.
+**How it showed.** A guest opened UDP flows from a shared address and from a range among its pairs. With no ingress rule, the port's next instance got the answers. So did a new port with the same pairs. Both needed an egress rule that allows the flow.
 
-**Cause.** Peers know such an address by no port's identity, so that its connections survive a move between ports. They go on vouching for it.
+**Cause.** Peers knew such an address by no port's identity, so that its connections would survive a move between ports. They went on vouching for it.
 
-**Fix.** None was built. [The fix for a port's own addresses](next-instance-inherits-flows.md) does not reach these. Give the next instance other pairs.
+**Fix.** A port gets a tenure, the next number of its tenant, whenever its guest comes to a pair. Peers, gateways and agents know the address by the holder with the highest tenure, which a rule's priority picks.
+While that holder stays the same, none is newer than the flow. So answers still follow the address between ports that both had the pair.
 
-**Test.** `OpenersTest.aPortsNextInstanceInheritsNoFlowOfItsAddressPair`, which is expected to fail.
+| Rejected, by reasoning alone | Why |
+| --- | --- |
+| Name the port in the first slot, as gateways did | It misses an heir in any other slot, and ranges have no slots |
+| Name the port that sent | A routed frame does not carry it, and a move would end its connections |
+| Hash all of an address's slots | It takes 16 look-ups for each group that is tried, and does nothing for ranges |
+| The heir refuses every answer that it does not know | It cannot tell those from the answers that follow a migration or a move |
+
+**Cost.** One more rule for each pair on the span, and five stored bytes for such a port. When a holder comes, or the newest goes, peers forget the address's connections until they next hear from it. The holder that has them still knows them.
+If both ends use such addresses, both forget. All IPv6 ranges of a network count as one address. A server does not vouch for answers that return through an appliance on another network than the request came from.
+
+**Limits.** It takes effect at feature level 8. A priority has 16 bits, so the order starts afresh after 65,535 tenures of one tenant: a holder from before that hides later ones, until it leaves. One heir in 65,535 has its forerunner's identity.
+
+**Test.** `PairHeirsTest`. Its three cases of heirs fail without the fix, and the fourth guards the move. The packet model now forbids answers to a later holder, and no longer counts on a peer's memory once a holder has come.

@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** A port counts the instances that have left it, and that count changes the identity by which peers and gateways know it. Its floating IP gets a new zone.
 A hash of the id needs no stored count, but would have changed every identity at the upgrade, and when a running guest first gets an id.
 
-Flows from [address pairs still pass](flows-of-a-pair-pass-to-its-heir.md). A balancer's client knows only the balancer. So a member's next instance may answer a client that had called, if its own ingress rules allow that call. It would get that client's next request anyway.
+Flows from address pairs [have a fix of their own](flows-of-a-pair-pass-to-its-heir.md). A balancer's client knows only the balancer. So a member's next instance may answer a client that had called, if its own ingress rules allow that call. It would get that client's next request anyway.
 
 **Cost.** Five more stored bytes for such a port. Like the new seat, it takes effect at feature level 8.
 

@@ -37,7 +37,7 @@ class RulesVersionTest {
     METADATA_AND_NAMES("60161c2929b1446e", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "7d76d77403a371f1",
+        "369c9d74b71f6e16",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -51,17 +51,17 @@ class RulesVersionTest {
 
     DELIVERY_AND_MIGRATION("e27ee6b620793648", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
-    SHARED_ADDRESSES("dd22fcb8f6a73a2a", EnumSet.range(Table.SHARER, Table.HOLDER)),
+    SHARED_ADDRESSES("e2486910fefd223f", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
         "895cbf57d9b66bcd", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
     SIZES("46349ac27c335d3c", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
-    QUESTIONS("8ee80452511163a2", Table.ASK, Table.ASKED, Table.RESUME),
+    QUESTIONS("1d2d4e057a6677f6", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "ce9819a66ce6ff4f",
+        "78a23a37aa9162d4",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("621c89b2399bad68", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("7ef69120ab7df808"),
+    CONNECTIONS("1e7f9012f5bf569b"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

@@ -80,7 +80,7 @@ class RuleBoundsTest {
           .forEach(rule -> rule.appendTo(text));
     }
     assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
-        .isEqualTo("e4ef7d521ffccd29");
+        .isEqualTo("530ab7c9a68b9c3d");
   }
 
   /** Stored logs were accepted and refused by these figures. */
