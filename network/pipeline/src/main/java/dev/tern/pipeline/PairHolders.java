@@ -50,10 +50,6 @@ final class PairHolders {
   private static final Action ADD_HOLDER = Table.TENURE.call();
   private static final List<Action> AS_NOBODY = List.of(IDENTITY.set(NOBODY), ADD_HOLDER);
 
-  /** No appliance gets a shared address's packets. */
-  private static final Match UNSHARED =
-      Match.ANY.with(Register.MAC.bits(Integer.SIZE, Short.SIZE), NOBODY >>> Integer.SIZE);
-
   static final Match WITH_NOBODY = Match.ANY.with(LABELLED_MAC, NOBODY);
 
   private PairHolders() {}
@@ -107,10 +103,10 @@ final class PairHolders {
     };
     return List.of(
         behind(),
-        Table.HOLDER.rule(
-            1,
+        Table.FORMER.rule(
+            0,
             shared.and(Register.TRANSLATING.is(1)).and(LOOKING.is(0)).and(VouchedRole.REPLY.made()),
-            Steps.of(List.of(ADD_HOLDER), compare),
+            List.of(compare),
             Table.SUCCESSOR.call()),
         Table.SUCCESSOR.rule(DIFFERENT.is(1), DIFFERENT.set(0), VouchedRole.EITHER.make()),
         Table.TRANSLATED.rule(
@@ -142,15 +138,38 @@ final class PairHolders {
         .toArray(Action[]::new);
   }
 
-  /** The port's rules for its span. */
-  static Stream<Rule> of(Port port, int network) {
+  /**
+   * The port's rule for a shared address. Among ports with no tenure the first slot wins, and only
+   * a gateway tells them apart.
+   */
+  static Rule sharing(Port port, int network, AddressPair pair, long mac) {
+    int ranks = RANKS - AddressPair.SLOTS;
+    int tenure = port.tenure();
+    // A network's key leaves these bits clear, so the slot can keep apart rules with one priority.
+    long unmatched = tenure < ranks ? 0 : (pair.slot() + 1L) << Packets.NETWORK_BITS;
+    Slice key = Register.NETWORK.slice();
+    Action identity =
+        tenure == 0 ? AddressBook.identify(port, mac) : AddressBook.identify(holder(port), mac);
+    return Table.SHARED.rule(
+        AddressPair.SLOTS + (tenure == 0 ? -1 - pair.slot() : tenure % ranks),
+        ADDRESS
+            .is(Packets.unsigned(pair.range().base()))
+            .with(key.field(), network, key.mask() & ~unmatched),
+        UnfilteredFragments.towards(port, identity, (tenure == 0 ? Table.HOLDER : Table.FORMER).call()));
+  }
+
+  private static int holder(Port port) {
+    return (int) (((long) port.key() * AddressBook.STRIDE + port.tenure()) % RANKS + 1);
+  }
+
+  /** Its rules for its other pairs. */
+  static Stream<Rule> of(Port port, int network, List<AddressPair> shared) {
     int tenure = port.tenure();
     // These bits are clear. Matching some keeps apart the keys of two rules with one priority.
     Match own = Register.NETWORK.is(network).with(HOLDER.field(), 0, HOLDER.place(tenure / RANKS));
-    long holder = ((long) port.key() * AddressBook.STRIDE + tenure) % RANKS + 1;
     return port.pairs().stream()
-        .filter(_ -> tenure != 0)
         .map(AddressPair::range)
+        .filter(range -> tenure != 0 && shared.stream().noneMatch(each -> each.range().equals(range)))
         .map(range -> range.first().isV6() ? new Cidr((int) Aliases.NONE, Integer.SIZE) : range)
         .distinct()
         .map(
@@ -158,7 +177,7 @@ final class PairHolders {
                 Table.TENURE.rule(
                     tenure % RANKS,
                     Packets.within(
-                        range.single() ? own : own.and(UNSHARED), ADDRESS.slice().field(), range),
-                    Action.set(HOLDER, holder)));
+                        own, ADDRESS.slice().field(), range),
+                    Action.set(HOLDER, holder(port))));
   }
 }

@@ -100,25 +100,9 @@ final class SharedAddresses {
         .toList();
   }
 
-  /**
-   * The slot gives the priority of the address's rule, since all its ports have one. See {@link
-   * PairHolders} for its identity. If its ports have no tenure, a gateway knows it by the one in
-   * the first slot.
-   */
   static List<UniversalRule> span(Port port, Port.Binding binding, int network, AddressPair pair) {
-    int ip = pair.range().base();
-    Action identity =
-        port.tenure() == 0
-            ? AddressBook.identify(port, mac(pair))
-            : Register.IDENTITY.set(mac(pair));
     return List.of(
-        UniversalRule.shared(
-            port.tenant(),
-            Table.ADDRESSES.rule(
-                AddressPair.SLOTS - 1 - pair.slot(),
-                AddressBook.address(network, ip),
-                UnfilteredFragments.towards(
-                    port, identity, Table.HOLDER.call(), Table.TENURE.call()))),
+        UniversalRule.shared(port.tenant(), PairHolders.sharing(port, network, pair, mac(pair))),
         Switching.located(port.tenant(), 0, toSlot(network, pair), binding, offer(port, binding)));
   }
 
