@@ -45,7 +45,7 @@ final class AddressBook {
         // Only an appliance can send a probe, and an answer would make it give up its own address.
         Table.ARP.rule(1, Packets.ARP.with(MatchField.ARP_SPA, 0)),
         Table.ADDRESSES.rule(Match.ANY, Table.SHARED.call()),
-Table.ADDRESSES.rule(1, Register.NETWORK.is(0), Register.IDENTITY.set(Packets.EXIT_MAC)),
+        Table.ADDRESSES.rule(1, Register.NETWORK.is(0), Register.IDENTITY.set(Packets.EXIT_MAC)),
         Table.ARP_REPLY.rule(2, Register.DIFFERENT.is(1)),
         Table.ARP_REPLY.rule(1, Register.MAC.is(0)),
         Table.ARP_REPLY.rule(

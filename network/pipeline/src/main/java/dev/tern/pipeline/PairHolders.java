@@ -155,7 +155,8 @@ final class PairHolders {
         ADDRESS
             .is(Packets.unsigned(pair.range().base()))
             .with(key.field(), network, key.mask() & ~unmatched),
-        UnfilteredFragments.towards(port, identity, (tenure == 0 ? Table.HOLDER : Table.FORMER).call()));
+        UnfilteredFragments.towards(
+            port, identity, (tenure == 0 ? Table.HOLDER : Table.FORMER).call()));
   }
 
   private static int holder(Port port) {
@@ -169,15 +170,15 @@ final class PairHolders {
     Match own = Register.NETWORK.is(network).with(HOLDER.field(), 0, HOLDER.place(tenure / RANKS));
     return port.pairs().stream()
         .map(AddressPair::range)
-        .filter(range -> tenure != 0 && shared.stream().noneMatch(each -> each.range().equals(range)))
+        .filter(
+            range -> tenure != 0 && shared.stream().noneMatch(each -> each.range().equals(range)))
         .map(range -> range.first().isV6() ? new Cidr((int) Aliases.NONE, Integer.SIZE) : range)
         .distinct()
         .map(
             range ->
                 Table.TENURE.rule(
                     tenure % RANKS,
-                    Packets.within(
-                        own, ADDRESS.slice().field(), range),
+                    Packets.within(own, ADDRESS.slice().field(), range),
                     Action.set(HOLDER, holder(port))));
   }
 }

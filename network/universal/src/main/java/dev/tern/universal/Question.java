@@ -134,6 +134,18 @@ public enum Question {
   public static final Slice MAC = MatchField.METADATA.slice(0, 48);
   public static final Slice MTU = MatchField.REG7.slice(0, 16);
 
+  /** The packet is on its way out through a gateway. */
+  public static final Slice LEAVING = MatchField.REG4.slice(15, 1);
+
+  /** With {@link #ORPHAN}: the flow is rather shut because a second guest has sent the like. */
+  public static final Slice DISPUTED = MatchField.REG4.slice(21, 1);
+
+  /** The source of the entries that hold who last sent with no ports. Nothing comes in for it. */
+  public static final long ANY_GUEST = 0x7f00_0001L;
+
+  /** The mark of a disputed flow. */
+  public static final Slice SHUT = MatchField.CT_MARK.slice(6, 1);
+
   private final int code;
 
   Question(int code) {

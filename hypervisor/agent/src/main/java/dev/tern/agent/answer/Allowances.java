@@ -50,7 +50,8 @@ final class Allowances {
         switch (question) {
           case ASSOCIATION -> like(packet, Question.ASKER, Question.CODE, Association.STRANGER);
           case BALANCED -> like(packet, Question.ASKER, Question.CODE, Balanced.BY_AGENT);
-          case ORPHAN -> like(packet, Question.ASKER, Question.CODE);
+          case ORPHAN ->
+              like(packet, Question.ASKER, Question.CODE, Question.DISPUTED, Question.LEAVING);
           case QUOTE -> like(packet, Question.ASKER, Question.CODE, Question.NETWORK);
           case SOLICITED ->
               like(packet, Question.ASKER, Question.CODE, MatchField.IN_PORT.all())

@@ -64,7 +64,17 @@ final class GatewayAnswers {
     desk.answers(Question.RIVAL, rivals::heard);
     desk.answers(Question.PING_ID, (packet, _) -> PingIds.answer(packet, desk.out));
 
-    desk.answers(Question.ORPHAN, new Orphans(desk.out, onKernel)::end);
+    var orphans = new Orphans(desk.out, onKernel);
+    var disputes = new Disputes(desk.out);
+    desk.answers(
+        Question.ORPHAN,
+        (packet, now) -> {
+          if (packet.get(Question.DISPUTED) == 1) {
+            disputes.heard(packet, now);
+          } else {
+            orphans.end(packet, now);
+          }
+        });
     desk.ticks(addresses::busy, addresses::tick);
     desk.ticks(rivals::busy, rivals::tick);
     desk.ticks(neighbours::busy, neighbours::tick);

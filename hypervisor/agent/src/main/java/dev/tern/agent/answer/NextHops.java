@@ -35,6 +35,10 @@ final class NextHops {
   private static final int MOST_PACKETS = 16;
   private static final int MOST_KNOWN = 4096;
   private static final long WAIT_MILLIS = 500;
+
+  /** It is asked again meanwhile. */
+  private static final long ROUTERS_WAIT_MILLIS = 5000;
+
   private static final long REFRESH_MILLIS = 2000;
   private static final long SILENCE_MILLIS = 30_000;
 
@@ -172,7 +176,7 @@ final class NextHops {
   }
 
   void tick(long now) {
-    wanted.values().removeIf(each -> now - each.since > WAIT_MILLIS);
+    wanted.entrySet().removeIf(each -> now - each.getValue().since > patienceWith(each.getKey()));
     if (Math.abs(now - refreshedAt) >= REFRESH_MILLIS) {
       refreshedAt = now;
       Predicate<Hop> used =
@@ -180,6 +184,10 @@ final class NextHops {
       known.entrySet().removeIf(each -> !refresh(each.getKey(), each.getValue(), used, now));
       askForRouters();
     }
+  }
+
+  private long patienceWith(Hop hop) {
+    return isRouter(hop) ? ROUTERS_WAIT_MILLIS : WAIT_MILLIS;
   }
 
   private boolean isRouter(Hop hop) {

@@ -104,6 +104,19 @@ class NextHopsTest {
   }
 
   @Test
+  void aPacketWaitsForARouterThatAnswersOnlyTheSecondRequest() {
+    addresses.tableHas(
+        List.of(giving(Question.OUTSIDE, OWN_IP, OWN_MAC).withCookie(HOP).encode()), NOW);
+    Match toRouter = giving(Question.NEIGHBOURS, HOP, 0).match();
+    byte[] frame = Headers.ip(0, OWN_MAC, 9, OWN_IP, 50, Unpooled.buffer().writeLong(7));
+    hops.wanted(new PacketIn(0, frame, toRouter, new byte[1]), NOW);
+    hops.tick(NOW + 2500);
+    byte[] answer = Headers.arpRequest(OWN_MAC, 0x52, HOP, OWN_IP);
+    hops.found(new PacketIn(0, answer, toRouter, new byte[1]), NOW + 2600);
+    assertThat(ByteBufUtil.hexDump(out.bytes())).contains(ByteBufUtil.hexDump(frame));
+  }
+
+  @Test
   void theRouterIsAskedForThoughNoPacketWaits() {
     addresses.tableHas(
         List.of(giving(Question.OUTSIDE, OWN_IP, OWN_MAC).withCookie(HOP).encode()), NOW);

@@ -47,7 +47,7 @@ public enum Register {
   FRAGMENTED(MatchField.REG4.slice(12, 1), "The packet came in fragments"),
   ARRIVING(MatchField.REG4.slice(13, 1), "The port is migrating to this switch"),
   TRANSLATING(MatchField.REG4.slice(14, 1), "The packet is crossing a gateway"),
-  LEAVING(MatchField.REG4.slice(15, 1), "It is on its way out"),
+  LEAVING(Question.LEAVING, "It is on its way out"),
   LOOKING(
       MatchField.REG4.slice(16, 1), "The rules ask who has an address or a pin, and send nothing"),
   FORWARDED(
@@ -57,7 +57,7 @@ public enum Register {
   RENUMBERED(MatchField.REG4.slice(19, 1), "It is a ping to which the agent has given another id"),
   NARROWING(MatchField.REG4.slice(20, 1), "It is routed to a network with a smaller MTU"),
   NOTED(
-      MatchField.REG4.slice(21, 1),
+      Question.DISPUTED,
       "The label has the port number that is being judged, or a gateway's mark the opener"),
   PAIRED(MatchField.REG4.slice(22, 1), "The port that sends it has address pairs"),
   UNREAD(Association.UNREAD, "The tracker does not read its ports, so the agent must"),

@@ -45,7 +45,8 @@ public enum Table {
   SHARER(25, "Passes a packet for a shared address to one of its ports, unless that stands by"),
   PAIR_MAC(26, "Addresses the frame to the MAC of an address pair"),
   COPY(27, "Passes on a packet for a shared address, unless the port sent it itself"),
-  HOLDER(28, "Leaves a port with no tenure out of a shared address's identity, except for a gateway"),
+  HOLDER(
+      28, "Leaves a port with no tenure out of a shared address's identity, except for a gateway"),
   PARTNER(29, "Has an unfiltered port's fragment tracked, if the other end is a filtered port"),
   FILTER(30, "Sends the packet to the tracker"),
   TRACKED(31, "Takes it back, and checks that it belongs to this visit"),

@@ -89,7 +89,7 @@ final class Narrator {
       case LISTENER -> "no load balancer listens for " + describe(packet);
       case GATEWAY, PING -> router(packet) + " answers only pings";
       case NEXT_HOP -> "the next hop " + address(packet) + " is on no subnet of " + router(packet);
-      case ADDRESSES -> resolving(packet) ? NOBODY + address(packet) + on(packet) : null;
+      case SHARED -> resolving(packet) ? NOBODY + address(packet) + on(packet) : null;
       case LOCATE -> NOBODY + mac(packet.get(MatchField.ETH_DST)) + on(packet);
       case ENTRANCE -> address(packet) + " leads to a subnet with no way out to that network";
       case INWARD -> "only replies come in at the address of " + router(packet);
@@ -162,7 +162,7 @@ final class Narrator {
       case DHCP, ADMIT, ADMIT6, LINK -> name + " sends " + describe(packet);
       case ROUTER -> name + " is on " + names.of(Kind.ROUTER, ((Subnet) cause.resource()).router());
       case ROUTE -> route(cause, packet.destination());
-      case ADDRESSES -> {
+      case ADDRESSES, SHARED -> {
         String role =
             cause.resource() instanceof Port port
                 ? port.ip() == packet.get(Register.ADDRESS) ? " is " : " is shared by "

@@ -6,14 +6,17 @@ import dev.tern.system.Fabric.Frame;
 import dev.tern.system.Fabric.Plug;
 import dev.tern.system.Rack;
 import dev.tern.system.stacks.Site;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -63,6 +66,7 @@ public final class Ledger {
   private final Fabric fabric;
   private final Map<Integer, Entry> numbered = new HashMap<>();
   private final List<Arrival> unnumbered = new ArrayList<>();
+  private final Set<List<Object>> segments = new HashSet<>();
   private List<Entry> latest = List.of();
   private int serials;
 
@@ -78,6 +82,30 @@ public final class Ledger {
   public boolean wasSentAt(int serial, Plug plug) {
     return numbered.containsKey(serial)
         && numbered.get(serial).frames.stream().anyMatch(frame -> frame.plug().equals(plug));
+  }
+
+  /** Whether this TCP segment answers one that its receiver has sent in IPv4. */
+  public boolean answersItsReceiver(Frame frame) {
+    return ends(frame, true)
+        .filter(
+            ends -> names(frame.plug()).anyMatch(name -> segments.contains(List.of(name, ends))))
+        .isPresent();
+  }
+
+  /** A port may be plugged in anew before a frame for it is read. */
+  private Stream<Object> names(Plug plug) {
+    return Stream.concat(Stream.of(plug), world.plugging().label(plug).stream());
+  }
+
+  private static Optional<List<Number>> ends(Frame frame, boolean swapped) {
+    ByteBuffer bytes = ByteBuffer.wrap(frame.bytes());
+    if (bytes.limit() < 38 || bytes.getChar(12) != 0x0800 || bytes.get(23) != 6) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        List.of(
+            Long.rotateLeft(bytes.getLong(26), swapped ? Integer.SIZE : 0),
+            Integer.rotateLeft(bytes.getInt(34), swapped ? Short.SIZE : 0)));
   }
 
   /** For a packet that has been {@linkplain #number numbered}. */
@@ -153,6 +181,10 @@ public final class Ledger {
   }
 
   private void exchange(List<Frame> frames) {
+    for (Frame frame : frames) {
+      names(frame.plug())
+          .forEach(name -> ends(frame, false).ifPresent(ends -> segments.add(List.of(name, ends))));
+    }
     var answers = new ArrayList<Frame>();
     for (Frame frame : fabric.send(frames)) {
       Optional<Entry> entry =

@@ -146,16 +146,18 @@ class GatewayTest extends AtAGateway {
   }
 
   @Test
-  @KnownBug("shared-portless-flow-stays-shut")
   void aTunnelGoesOnOnceTheGuestThatSharedItIsGone() {
     Vm first = reachingOut("hv-0", ALL_OUT);
     Vm second = silent("second", "10.0.1.3", "hv-1", ALL_OUT);
     assertThat(RawFlow.outward(50, first, 1, outside, 1).arrives(1)).isTrue();
     assertThat(RawFlow.outward(50, second, 2, outside, 2).passes()).isFalse();
     second.port().delete();
-    assertThat(RawFlow.outward(50, first, 1, outside, 1).arrives(1)).isTrue();
-    boolean answered = RawFlow.inward(50, outside, 1, first, Outside.router(1)).passes();
-    KnownBugs.demand(() -> assertThat(answered).isTrue());
+    Site.await(
+        "the first guest is answered",
+        () -> {
+          var _ = RawFlow.outward(50, first, 1, outside, 1).passes();
+          return RawFlow.inward(50, outside, 1, first, Outside.router(1)).passes();
+        });
   }
 
   @Test
