@@ -37,7 +37,7 @@ class RulesVersionTest {
     METADATA_AND_NAMES("60161c2929b1446e", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "369c9d74b71f6e16",
+        "efeb3f9914903bd9",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -51,7 +51,7 @@ class RulesVersionTest {
 
     DELIVERY_AND_MIGRATION("e27ee6b620793648", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
-    SHARED_ADDRESSES("e2486910fefd223f", EnumSet.range(Table.SHARER, Table.HOLDER)),
+    SHARED_ADDRESSES("dd22fcb8f6a73a2a", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
         "895cbf57d9b66bcd", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
@@ -61,7 +61,7 @@ class RulesVersionTest {
     QUESTIONS("1d2d4e057a6677f6", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "78a23a37aa9162d4",
+        "22437e75d4594733",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("621c89b2399bad68", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("1e7f9012f5bf569b"),
+    CONNECTIONS("dbb6e4039df6f7d6"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

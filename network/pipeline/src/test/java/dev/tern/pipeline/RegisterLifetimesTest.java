@@ -48,8 +48,11 @@ class RegisterLifetimesTest {
   private static final List<Lifetime> LIFETIMES =
       List.of(
           new Lifetime(
-              Register.REMOTE_GROUP, "ADDRESSES GROUP FILTER FORWARD", "ALLOW PARTNER", "SIZED"),
-          new Lifetime(Register.MEASURED_IN, "SIZED", "FILTER", "ADDRESSES GROUP FILTER"),
+              Register.REMOTE_GROUP,
+              "ADDRESSES SHARED GROUP FILTER FORWARD",
+              "ALLOW PARTNER",
+              "SIZED"),
+          new Lifetime(Register.MEASURED_IN, "SIZED", "FILTER", "ADDRESSES SHARED GROUP FILTER"),
           new Lifetime(
               Register.SERVICE_PORT,
               "GATEWAY CONNECTION VERDICT ROLE CHECK SERVICE READ_FLOW ARRIVE LISTENER TARGET_PORT SERVED STAY",

@@ -80,7 +80,7 @@ class RuleBoundsTest {
           .forEach(rule -> rule.appendTo(text));
     }
     assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
-        .isEqualTo("530ab7c9a68b9c3d");
+        .isEqualTo("1d0fef579f2f501c");
   }
 
   /** Stored logs were accepted and refused by these figures. */

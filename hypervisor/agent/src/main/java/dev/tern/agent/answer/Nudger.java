@@ -91,10 +91,14 @@ final class Nudger {
     }
     var source = new Source(Integer.parseInt(open.group(5)), address(open.group(1)));
     Guest guest = guests.get(source);
-    if (guest == null || sentByZone.merge(source.zone, 1, Integer::sum) > MOST_OF_A_PORT) {
+    int peer = address(open.group(2));
+    // Another port may have called it from an address that they share.
+    boolean called = guests.containsKey(new Source(source.zone, peer));
+    if (guest == null
+        || called
+        || sentByZone.merge(source.zone, 1, Integer::sum) > MOST_OF_A_PORT) {
       return false;
     }
-    int peer = address(open.group(2));
     ByteBuf tcp = Unpooled.buffer().writeInt(peer).writeInt(source.ip);
     tcp.writeShort(TCP).writeShort(TCP_BYTES);
     tcp.writeShort(Integer.parseInt(open.group(4))).writeShort(Integer.parseInt(open.group(3)));

@@ -84,7 +84,7 @@ public final class Ledger {
         && numbered.get(serial).frames.stream().anyMatch(frame -> frame.plug().equals(plug));
   }
 
-  /** Whether this TCP segment answers one that its receiver has sent in IPv4. */
+  /** Whether this TCP segment answers one that its receiver has sent or got, in IPv4. */
   public boolean answersItsReceiver(Frame frame) {
     return ends(frame, true)
         .filter(
@@ -92,9 +92,16 @@ public final class Ledger {
         .isPresent();
   }
 
+  private void noteSegment(Frame frame) {
+    ends(frame, false)
+        .ifPresent(ends -> names(frame.plug()).forEach(name -> segments.add(List.of(name, ends))));
+  }
+
   /** A port may be plugged in anew before a frame for it is read. */
   private Stream<Object> names(Plug plug) {
-    return Stream.concat(Stream.of(plug), world.plugging().label(plug).stream());
+    Optional<String> label = world.plugging().label(plug);
+    Optional<String> port = label.flatMap(world.intent()::labelled).map(Object::toString);
+    return Stream.concat(Stream.of(plug), Stream.concat(label.stream(), port.stream()));
   }
 
   private static Optional<List<Number>> ends(Frame frame, boolean swapped) {
@@ -181,12 +188,10 @@ public final class Ledger {
   }
 
   private void exchange(List<Frame> frames) {
-    for (Frame frame : frames) {
-      names(frame.plug())
-          .forEach(name -> ends(frame, false).ifPresent(ends -> segments.add(List.of(name, ends))));
-    }
+    frames.forEach(this::noteSegment);
     var answers = new ArrayList<Frame>();
     for (Frame frame : fabric.send(frames)) {
+      noteSegment(frame);
       Optional<Entry> entry =
           world
               .features(Family.class)

@@ -247,10 +247,11 @@ final class Verdicts {
   /** Whether the stations know enough to pass a packet that the rules allow. */
   private boolean carried(Way way, boolean reply) {
     Body body = way.sent.body();
+    // A flow may still be pinned to a removed member, until an answer that is vouched for.
     if (reply
         && way.balanced()
         && !memory.serverHolds()
-        && (way.inPieces() || !memory.callerHolds())) {
+        && (way.inPieces() || !memory.callerHolds() || (inherited && !memory.pinned()))) {
       return false;
     }
     if (body.isError()) {
