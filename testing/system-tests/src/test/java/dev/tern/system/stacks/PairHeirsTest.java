@@ -4,6 +4,8 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.stacks.RawFlow.Wire;
@@ -72,6 +74,20 @@ class PairHeirsTest extends AtAGateway {
     assertThat(calls(spare, peers, 9)).allMatch(talk -> talk.answers().arrives(1));
   }
 
+  @Test
+  @KnownBug("next-hop-without-the-pair-gets-its-flows")
+  void anHeirWithoutThePairGetsNoAnswers() {
+    Vm peer = silent("routed", "10.0.2.3", "hv-2", ALL_IN);
+    Vm vm = holder("vm", "10.0.1.2", "hv-0", ALL_OUT);
+    holder("spare", "10.0.1.4", "hv-2", ALL_OUT);
+    routeTo("10.0.1.2");
+    Talk talk = call(vm, BEHIND, 9, peer);
+    talk.isOpen();
+    vm.port().patch("'instance_id':'next','allowed_address_pairs':[]").awaitUp();
+    boolean strayed = talk.answers().arrives(1);
+    KnownBugs.demand(() -> assertThat(strayed).isFalse());
+  }
+
   /** Returns a neighbour and a routed peer. An older holder stays in the first slots. */
   private static List<Vm> estate() {
     Vm neighbour = site.vm("red", "neighbour", "10.0.1.3", "hv-2", ALL_OUT);
@@ -104,7 +120,7 @@ class PairHeirsTest extends AtAGateway {
       talks.add(call(vm, BEHIND, source, peer));
     }
     for (Talk each : List.copyOf(talks.subList(0, 2))) {
-      talks.add(new Talk(asSctp(each.asks()), asSctp(each.answers())));
+      talks.add(new Talk(asUdpLite(each.asks()), asUdpLite(each.answers())));
     }
     talks.add(callOut(vm, SHARED, Outside.router(45_000 + source)));
     talks.add(callOut(vm, BEHIND, Outside.router(46_000 + source)));
@@ -129,8 +145,8 @@ class PairHeirsTest extends AtAGateway {
         RawFlow.inward(UDP, outside, 53, vm, seenAs));
   }
 
-  private static RawFlow asSctp(RawFlow flow) {
-    return new RawFlow(132, flow.datagram(), flow.from(), flow.to());
+  private static RawFlow asUdpLite(RawFlow flow) {
+    return new RawFlow(136, flow.datagram(), flow.from(), flow.to());
   }
 
   private static RawFlow flow(End source, End target, Vm sender, Wire to) {
