@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** It finds the change that took the last ports away in the switch's events, and waits for those. I first meant to wait for every port of the targets, but one stopped guest there would then fail each drain of an empty switch. A change that has left the history is not found.
 
+The first version took the switch's last event, whatever it was. The tester of this fix hid the drain behind a port that was made and deleted, and had it wait for a disabled port.
+
 **Test.** `RepeatedCommandsTest`.

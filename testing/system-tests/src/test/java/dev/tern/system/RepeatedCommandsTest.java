@@ -62,6 +62,8 @@ class RepeatedCommandsTest {
 
       cluster.cli("chaos", "mend").ok();
       commands.forEach(command -> assertThat(run(cluster, command, "60s")).isZero());
+      cluster.cli("apply", "-f", tenant("c", "hv-0")).ok();
+      assertThat(run(cluster, List.of("delete", "-f", tenant("c", "hv-0")), "60s")).isZero();
       assertThat(cluster.cli("drain", "hv-0", "--wait-up", "--timeout=2s").exitCode())
           .as("no guest has plugged the drained ports in")
           .isEqualTo(5);

@@ -7,27 +7,32 @@ import dev.tern.client.TernClient;
 import java.net.URLEncoder;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Finds, in an empty switch's events, the change that took its last ports away. */
+/** Finds, in an empty switch's events, the last change that moved ports away. */
 record LastDeparture(TernClient client, String switchName) {
-  /** That change's ports which are now on another switch. None, if it has left the history. */
+  /** That change's ports which could be up on another switch. None, if it has left the history. */
   List<ObjectNode> boundPorts() {
-    JsonNode last = MissingNode.getInstance();
+    long lastGroup = 0;
+    List<ObjectNode> last = List.of();
     String place = "from=" + oldestGroup();
     while (true) {
       JsonNode page = events("resources=true&wait=500ms&" + place).orThrow().json();
       if (page.path("events").isEmpty()) {
-        return last.path("ops")
-            .valueStream()
-            .filter(op -> op.path("resource").has("switch"))
-            .map(ObjectNode.class::cast)
-            .toList();
+        return last.stream().filter(op -> op.at("/resource/enabled").asBoolean(true)).toList();
       }
       for (JsonNode event : page.path("events")) {
-        boolean later = event.path("group").asLong() >= last.path("group").asLong(0);
-        last = later && !event.path("ops").isEmpty() ? event : last;
+        List<ObjectNode> moved =
+            event
+                .path("ops")
+                .valueStream()
+                .filter(op -> op.path("resource").has("switch"))
+                .map(ObjectNode.class::cast)
+                .toList();
+        if (!moved.isEmpty() && event.path("group").asLong() >= lastGroup) {
+          lastGroup = event.path("group").asLong();
+          last = moved;
+        }
       }
       place = "cursor=" + URLEncoder.encode(page.path("cursor").asString(), UTF_8);
     }
