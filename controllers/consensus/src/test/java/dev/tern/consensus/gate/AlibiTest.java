@@ -2,6 +2,8 @@ package dev.tern.consensus.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.receipt.Receipt;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,5 +57,16 @@ class AlibiTest {
     alibi.shown(Receipt.of(1, "d", true, 2, 5, 7, 3).withOpening(opening));
     var disk = new Promises(1, 1, "", new LogEnd(1, 3));
     assertThat(alibi.lacked(disk, List.of("a", "b", "c"))).hasSize(counts ? 1 : 0);
+  }
+
+  /** Without TLS, no witness knows that a was removed, so its receipt keeps the opening. */
+  @Test
+  @KnownBug("removed-machines-stop-the-cluster")
+  void aHistoryThatRemovedMachinesBeganRefutesNobody() {
+    var alibi = new Alibi(_ -> false);
+    alibi.shown(Receipt.of(1, "a", false, 2_000_002, 5, 7, 3).withOpening(9));
+    var disk = new Promises(1, 4, "", new LogEnd(4, 30));
+    List<Receipt> lacked = alibi.lacked(disk, List.of("d", "e", "f"));
+    KnownBugs.demand(() -> assertThat(lacked).isEmpty());
   }
 }
