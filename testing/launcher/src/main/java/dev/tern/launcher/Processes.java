@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Starts, finds and signals the processes of nodes, on Linux.
@@ -163,20 +162,22 @@ public final class Processes {
   }
 
   private static List<String> identity(long pid) {
-    return longOptions(Stream.of(read(pid, "cmdline").split("\0", 0)));
+    return longOptions(List.of(read(pid, "cmdline").split("\0", 0)));
   }
 
   private static List<String> identity(List<String> command) {
-    List<String> identity = longOptions(command.stream());
+    List<String> identity = longOptions(command);
     if (identity.isEmpty()) {
       throw new IllegalArgumentException("a node's command needs a long option: " + command);
     }
     return identity;
   }
 
-  private static List<String> longOptions(Stream<String> words) {
-    return words
+  /** A lower controller's data folder is left out, since one of 0.6.0 runs without it. */
+  private static List<String> longOptions(List<String> words) {
+    return words.stream()
         .dropWhile(word -> !word.startsWith("--"))
+        .takeWhile(word -> !word.equals("--data") || words.contains(Role.INPUT.toString()))
         .filter(word -> !word.equals(FOUND))
         .map(word -> word.replace(Layout.OLD_TIER_FILE, Deployment.FILE))
         .toList();

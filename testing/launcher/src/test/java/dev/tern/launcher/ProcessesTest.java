@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,19 @@ class ProcessesTest {
       Processes.kill(List.of(first));
     }
     assertThat(Processes.running(List.of(running))).isEmpty();
+  }
+
+  @Test
+  void aLowerControllerIsFoundThoughItsCommandHasGainedADataFolder() throws IOException {
+    Node older = Processes.start(List.of(follower("older"))).getFirst();
+    try {
+      Node renewed =
+          older.withCommand(
+              Stream.concat(older.command().stream(), Stream.of("--data", older.data())).toList());
+      assertThat(Processes.running(List.of(renewed))).containsExactly(renewed);
+    } finally {
+      Processes.kill(List.of(older));
+    }
   }
 
   @Test
