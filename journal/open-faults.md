@@ -59,8 +59,10 @@ All of these draw both families and balancers. The rules changed twice after `96
 
 ## The suite on the kernel datapath
 
-At `28de0b6c`, `tools/kernel-test` ran every class but the packet model in one piece: in three guests on six busy cores, in 39 minutes. Of 354 tests, 313 passed, 38 were skipped or expected to fail, and **3 failed**.
-`Ipv6Test`, `NoisyNeighbourTest` and `BalancerTest` passed, and the last did again on the rules and agent of `32cabed2`.
+With the rules and agent of `b70d6b08`, `tools/kernel-test` ran every class but the packet model in one piece: in three guests on six busy cores, in 61 minutes.
+Of 414 tests, 363 passed, 51 were skipped or expected to fail, and none failed. The rules for address pairs and shared flows, and the agent's services, changed afterwards.
+
+The run before, at `28de0b6c`, had three failures in 354 tests. None came again.
 
 | Failed | Why |
 | --- | --- |

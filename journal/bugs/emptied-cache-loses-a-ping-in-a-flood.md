@@ -4,7 +4,7 @@ Status: open
 
 **Found by** the flood test, once it emptied the kernel's cache.
 
-**How it showed.** During a flood of new flows, and after `ovs-dpctl del-flows`, another tenant's gateway ping got no answer. That was one run, under emulation on busy cores.
+**How it showed.** During a flood of new flows, and after `ovs-dpctl del-flows`, another tenant's gateway ping got no answer. That was one run, under emulation on busy cores. It did not come again in the next run of the whole suite.
 
 **Cause.** Unknown. The switch may have been so far behind that the guest gave up its ARP request.
 

@@ -22,4 +22,15 @@ The table itself still goes back.
 That last way exists: a `flow_limit` in the database could refuse the dump until the agent lifts it. But nobody may be there to set it when the switch stops, so it would have to stand all the time, and it would refuse the controllers' rules as well.
 A rule that spoils every dump, with the agent putting back its own copy, would keep both promises. It would have the agent save every table after every change, and `ovs-ctl restart` report an error each time. That was not built, since the older rules pass no packet.
 
+**Tried.** `ovs-save` keeps no meters, so one rule that names a meter spoils the dump, unless the agent adds that meter first. It would do so only for the newest rules, and needs no copy of them.
+`experiments/switch-alone/spoiled_dump.py` restarts a bare Open vSwitch 3.1 by the steps of `ovs-ctl`, with a stand-in for the agent:
+
+| The agent | Restarts in which the rules came back |
+| --- | --- |
+| is down | 0 of 10, in each of five runs |
+| dials every 20 ms | 40 of 40, in each of four runs |
+| dials every 100 ms | 17 of 40 |
+
+So it keeps old rules out, but `ovs-ctl` does not wait, and (2) would hang on a race. An agent that is a tenth of a second late would leave a whole hypervisor dark until a controller comes. That is worse than old rules that pass nothing, so it is not in the agent.
+
 **Test.** `SavedRulesTest.theTableDoesNotGoBack` is expected to fail.
