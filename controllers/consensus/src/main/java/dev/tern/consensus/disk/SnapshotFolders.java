@@ -101,29 +101,48 @@ final class SnapshotFolders extends LocalSnapshotStorage {
 
   /** JRaft first calls this as it starts, just after {@link Recovery} has checked the list. */
   @Override
-  public @Nullable SnapshotReader open() {
-    long index = getLastSnapshotIndex();
+  public synchronized @Nullable SnapshotReader open() {
     try {
-      if (index != 0) {
-        mendList(index);
+      mendNewestList();
+      while (true) {
+        SnapshotReader reader = super.open();
+        // The damage may have come just before JRaft read the list.
+        if (!mendNewestList()) {
+          return reader;
+        }
+        if (reader != null) {
+          reader.close();
+        }
       }
     } catch (IOException e) {
-      if (index == getLastSnapshotIndex()) {
-        LOG.error("cannot mend the snapshot in {}: {}", folder.snapshot(index), e.toString());
-        return null;
-      }
+      LOG.error("cannot mend the snapshot in {}: {}", folder.snapshots(), e.toString());
+      return null;
     }
-    return super.open();
   }
 
-  private synchronized void mendList(long index) throws IOException {
+  /** Returns whether it was damaged or gone. */
+  private boolean mendNewestList() throws IOException {
+    long index = getLastSnapshotIndex();
+    try {
+      return index != 0 && mendList(index);
+    } catch (IOException e) {
+      if (index == getLastSnapshotIndex()) {
+        throw e;
+      }
+      return true; // A newer snapshot has replaced its folder.
+    }
+  }
+
+  private boolean mendList(long index) throws IOException {
     Path file = listIn(folder.snapshot(index));
     byte[] found = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
     byte[] sound = lists.computeIfAbsent(index, _ -> found);
-    if (!Arrays.equals(found, sound)) {
-      Durable.replace(file, sound);
-      LOG.warn("{} was damaged, and has been written again", file);
+    if (Arrays.equals(found, sound)) {
+      return false;
     }
+    Durable.replace(file, sound);
+    LOG.warn("{} was damaged, and has been written again", file);
+    return true;
   }
 
   @Override

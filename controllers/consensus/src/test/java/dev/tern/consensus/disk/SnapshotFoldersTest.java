@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One bit flips in each byte of a snapshot's list in turn. */
 class SnapshotFoldersTest {
+  private static final int INDEX_AT = 36;
   private static final SnapshotMeta META =
       SnapshotMeta.newBuilder()
           .setLastIncludedIndex(1100)
@@ -79,6 +82,19 @@ class SnapshotFoldersTest {
       flip(position);
       assertOffersTheTruth();
       assertThat(list).hasBinaryContent(sound);
+    }
+  }
+
+  /** A leader opens its snapshot over and over while a member that needs it is down. */
+  @Test
+  void soItDoesIfTheBitFlipsInTheMiddleOfAnOffer() throws IOException {
+    for (int round = 0; round < 200; round++) {
+      var flipped = CompletableFuture.runAsync(() -> Uncheck.run(() -> flip(INDEX_AT)));
+      while (!flipped.isDone()) {
+        assertOffersTheTruth();
+      }
+      flipped.join();
+      assertOffersTheTruth();
     }
   }
 
