@@ -144,8 +144,9 @@ def say_installed_early(history, arrivals):
 
 @breaks("events", OF_RECORD)
 def repeat_an_event(history, arrivals):
-    page = middle(page for page in history.lines["events"] if page.events)
-    page.events.append(page.events[0])
+    """The very first, since a later one may be from a time in which the manual allows repeats."""
+    page = next(page for page in history.lines["events"] if page.events)
+    page.events.insert(0, page.events[0])
 
 
 @breaks("events", OF_RECORD)
