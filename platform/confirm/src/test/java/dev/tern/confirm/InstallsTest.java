@@ -503,6 +503,13 @@ class InstallsTest {
     assertThat(pending(10, 7).installed()).isFalse();
     assertThat(pending(11, 8).installed()).isFalse();
     assertThat(pending(11, 7).installed()).isTrue();
+
+    log = new AppliedLog(CLUSTER, 12, List.of());
+    new Replica(0, 1)
+        .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(Lack.ANY_TENANT, 0, 12))
+        .at(12, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(11, 7).installed()).as("after a replica has loaded again").isTrue();
   }
 
   @Test

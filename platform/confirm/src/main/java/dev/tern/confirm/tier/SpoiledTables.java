@@ -1,6 +1,7 @@
 package dev.tern.confirm.tier;
 
 import dev.tern.confirm.log.AwaitedChange;
+import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.ReplicaView;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -11,10 +12,13 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +34,8 @@ final class SpoiledTables {
   /** For each of them, how far its accuser had come. */
   private final Int2LongMap accusedAt = new Int2LongOpenHashMap();
 
-  /** If that is gone, the word of a later replica, which tells what tenants have left since. */
-  private final Int2ObjectMap<LaggingSwitch> since = new Int2ObjectOpenHashMap<>();
+  /** If that is gone, the tenants that have left since, each with its last group there. */
+  private final Int2ObjectMap<Map<Integer, Long>> leftAt = new Int2ObjectOpenHashMap<>();
 
   /** Those, and the switches that a replica calls wrong in vain, as long as another has the say. */
   private final IntSet suspects = new IntOpenHashSet();
@@ -91,20 +95,34 @@ final class SpoiledTables {
   }
 
   private void followTenants(int switchKey, List<ReplicaView> views) {
-    LaggingSwitch latest = null;
     if (!known.containsKey(switchKey)) {
       accusedAt.remove(switchKey);
-    } else if (views.stream().noneMatch(view -> view.accuses(switchKey))) {
-      latest =
-          views.stream()
-              .filter(view -> view.head() >= accusedAt.get(switchKey))
-              .max(Comparator.comparingLong(ReplicaView::head))
-              .map(view -> view.lagging(switchKey))
-              .orElse(null);
+      leftAt.remove(switchKey);
+    } else if (views.stream().anyMatch(view -> view.accuses(switchKey))) {
+      leftAt.remove(switchKey);
+    } else {
+      views.stream()
+          .filter(view -> view.head() >= accusedAt.get(switchKey))
+          .max(Comparator.comparingLong(ReplicaView::head))
+          .map(view -> view.lagging(switchKey))
+          .ifPresent(this::noteLeavers);
     }
-    if (!Objects.equals(
-        latest, latest == null ? since.remove(switchKey) : since.put(switchKey, latest))) {
-      changed.accept(switchKey);
+  }
+
+  /** A replica that loaded after a tenant had left does not know when that was. */
+  private void noteLeavers(LaggingSwitch entry) {
+    Set<Integer> named = entry.lacks().stream().map(Lack::tenant).collect(Collectors.toSet());
+    Map<Integer, Long> before = leftAt.getOrDefault(entry.key(), Map.of());
+    Map<Integer, Long> now = new HashMap<>();
+    for (int tenant : known.get(entry.key()).spoiled()) {
+      long through = entry.carriedThrough(tenant);
+      if (through != Lack.OPEN) {
+        now.put(tenant, named.contains(tenant) ? through : before.getOrDefault(tenant, through));
+      }
+    }
+    if (!now.equals(before)) {
+      leftAt.put(entry.key(), now);
+      changed.accept(entry.key());
     }
   }
 
@@ -135,8 +153,8 @@ final class SpoiledTables {
     for (int tenant : change.tenants()) {
       if (tenant != AwaitedChange.SYSTEM_TENANT) {
         for (int key : byTenant.getOrDefault(tenant, IntSet.of())) {
-          LaggingSwitch later = since.get(key);
-          if (later == null || change.reachesBackTo(later.carriedThrough(tenant))) {
+          if (change.reachesBackTo(
+              leftAt.getOrDefault(key, Map.of()).getOrDefault(tenant, Lack.OPEN))) {
             found.add(known.get(key));
           }
         }
