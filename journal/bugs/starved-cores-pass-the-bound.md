@@ -6,6 +6,7 @@ Status: open
 
 **How it showed.** Changes took up to 21 s when the controllers shared a few cores with clients and other work. With the audit at `--scale 0.05` and an idle second cluster on four cores, they took up to 30 s, and some 13 s with no 429.
 In an overload in which the leader also died, 429s came after up to 7.2 s.
+At CI's size, on four cores beside a build and a test of real switches, three overloads had 429s after up to 12.7, 7.4 and 5.4 s, and a change took 21 s. So CI still gives the audit free cores.
 
 **Cause.** Admission goes by the speed of the last seconds, and [what it has let through cannot be refused](sudden-slowdown-passes-the-bound.md) when the controllers lose their cores.
 Each input controller may also have 256 changes on their way to the log at any speed. One that is found large can be refused only once it has come back from there.
