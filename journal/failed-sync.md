@@ -24,3 +24,5 @@ This path has no test with a failing device.
 
 **Wrong guess.** We expected to need `dm-flakey` and a virtual machine. A sparse loop file on a full tmpfs fails
 just the blocks that were never written, and the test takes 0.2 s.
+
+**`tern restore`** was suspected of ignoring two failed syncs of folders. `strace` failed each of its nine syncs in turn, with `EIO` and with `ENOSPC`, and the command exited with 1 every time.

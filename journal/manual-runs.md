@@ -47,3 +47,9 @@ The first two are of `24d3cad4`, and the others of earlier commits.
 | `begin_upgrade`, from 0.3.0 | A hypervisor that only the new manual had attached never had a port up. The old tier needs 0.3.0's database listener, which the manual now says |
 
 `tern_input_unserved_logical_shards` was suspected of staying at 1 beside a tier of 0.3.0. The run now checks both such gauges after each step, and that passed.
+
+## For 0.7.0
+
+The script now installs `ca.revoking` after each removal, and checks that the hypervisor's file refuses the removed certificate.
+With an archive from shortly before `6d853747`, these passed in calm: `replace`, `grow`, `twin`, `resize`, `renew_nodes`, `certificates`, `trust`, `lose_disks`, `go_back`, `put_back`, `go_on_from_absent` and `restore`.
+The other procedures, the upgrades and `--kill` were not run.
