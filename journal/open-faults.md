@@ -60,7 +60,7 @@ All of these draw both families and balancers. The rules changed twice after `96
 ## The suite on the kernel datapath
 
 With the rules and agent of `b70d6b08`, `tools/kernel-test` ran every class but the packet model in one piece: in three guests on six busy cores, in 61 minutes.
-Of 414 tests, 363 passed, 51 were skipped or expected to fail, and none failed. The rules for address pairs and shared flows, and the agent's services, changed afterwards.
+Of 414 tests, 363 passed, 51 were skipped or expected to fail, and none failed. The rules for address pairs and shared flows, and the agent's services, changed afterwards. At `c2ceb8e4`, only `GatewayTest`, `GuestsTest` and `OpenersTest` ran again, and passed.
 
 The run before, at `28de0b6c`, had three failures in 354 tests. None came again.
 
