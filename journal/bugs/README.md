@@ -6,19 +6,16 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 ## Open
 
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
-- [audit-gap-misses-a-wrong-clocks-change](audit-gap-misses-a-wrong-clocks-change.md): A change that the audit trail lacks can lie outside its gaps, if a leader's clock was wrong
+- [atomic-fragment-is-lost-at-a-balancer](atomic-fragment-is-lost-at-a-balancer.md): On the user-space datapath, a whole IPv6 datagram with a fragment header is lost at a balancer
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
 - [cold-cluster-passes-the-bound](cold-cluster-passes-the-bound.md): A fresh cluster that is offered 20,000 changes a second can refuse some for over 10 s
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
-- [contested-connection-loses-errors](contested-connection-loses-errors.md): A TCP connection that both switches have forgotten can lose its ICMP errors
-- [copy-that-grows-hides-the-loss](copy-that-grows-hides-the-loss.md): An old copy whose members are changed before a witness is in reach can hide its loss
 - [cut-zone-gets-many-refused](cut-zone-gets-many-refused.md): In a region, a zone that is cut off costs 7 s and many 429s
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [emptied-cache-loses-a-ping-in-a-flood](emptied-cache-loses-a-ping-in-a-flood.md): On the kernel datapath, a flood can cost another tenant a packet if the cache is emptied by hand
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [fault-beyond-an-uplink-causes-no-failover](fault-beyond-an-uplink-causes-no-failover.md): A gateway is not replaced for a fault beyond its uplink's live link
 - [filtering-stalls-tcp-that-had-fragments](filtering-stalls-tcp-that-had-fragments.md): On the kernel datapath, a TCP connection stalls when its port becomes filtered, if its handshake ended in fragments
-- [flows-of-a-pair-pass-to-its-heir](flows-of-a-pair-pass-to-its-heir.md): Flows from an address pair pass to a port's next instance
 - [forged-flood-holds-up-its-targets-strangers](forged-flood-holds-up-its-targets-strangers.md): A flood from forged addresses holds up its target's new associations and IPv6 errors
 - [giant-tables-take-long-to-read](giant-tables-take-long-to-read.md): After all chassis controllers restart, a very large tenant's own changes can pass 10 s
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
@@ -28,6 +25,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [lost-pin-is-drawn-again](lost-pin-is-drawn-again.md): A balanced connection can lose its member with its pin
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [networkd-stops-renewing](networkd-stops-renewing.md): A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
+- [next-hop-without-the-pair-gets-its-flows](next-hop-without-the-pair-gets-its-flows.md): A route's next hop gets an appliance's answers though it lacks the pair
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member or witness is in reach
 - [openers-fragments-teach-no-gateway](openers-fragments-teach-no-gateway.md): A gateway learns no opener from the fragments of a switch that has forgotten too
@@ -38,15 +36,13 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [protocol-58-in-ipv4-passes-no-group](protocol-58-in-ipv4-passes-no-group.md): IPv4 packets of protocol 58 pass no gateway, and their fragments no group
 - [purge-in-a-flood-ends-the-switch](purge-in-a-flood-ends-the-switch.md): Purging the kernel's cache by hand in a flood can end Open vSwitch 3.1
 - [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
+- [removed-machines-stop-the-cluster](removed-machines-stop-the-cluster.md): Removed input controllers that start again can stop the cluster
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
-- [restarted-table-differed-once](restarted-table-differed-once.md): Once, a restarted switch's table differed from its earlier copy
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
-- [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of tenants held up, a second event can wait for another tenant's switch
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
-- [shared-portless-flow-stays-shut](shared-portless-flow-stays-shut.md): One packet of GRE or ESP stops another guest's tunnel through the same router, for as long as that retries
 - [slow-disks-delay-the-election](slow-disks-delay-the-election.md): With a very slow disk, the first change after a leader's crash can miss the 10 s
 - [starved-cores-pass-the-bound](starved-cores-pass-the-bound.md): On cores that other work fills, a change can take over 10 s
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
@@ -54,8 +50,9 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unfiltered-member-loses-largest-udp](unfiltered-member-loses-largest-udp.md): On the user-space datapath, an unfiltered member of a balancer loses its own datagrams of over 32 fragments
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
 - [unlisted-gateway-without-agent-keeps-serving](unlisted-gateway-without-agent-keeps-serving.md): After a restore, a lost gateway that nobody lists again serves its old tenant if it cannot hear the new one
-- [unplugged-device-is-still-fed](unplugged-device-is-still-fed.md): A device that is taken off the bridge gets its port's packets while nobody can strike it out
+- [unwitnessed-restart-needs-a-controller](unwitnessed-restart-needs-a-controller.md): After an `ovs-ctl restart` that no agent saw, guests wait for a controller
 - [virtio-gets-no-tcp-in-user-space](virtio-gets-no-tcp-in-user-space.md): On the user-space datapath, a virtio NIC with its default offloads gets no TCP
+- [virtual-ip-in-a-crowded-range-is-dark](virtual-ip-in-a-crowded-range-is-dark.md): Under Neutron, a virtual IP in a pair's range can still get no packets
 
 ## Fixed
 
@@ -83,11 +80,13 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [attach-again-cuts-switch-off](attach-again-cuts-switch-off.md): Running `tern-attach` again left a hypervisor with no listener
 - [attach-replace-leaves-bridge-unusable](attach-replace-leaves-bridge-unusable.md): `tern-attach --replace` succeeded, and the switch never got a rule
 - [audit-gap-hides-missing-changes](audit-gap-hides-missing-changes.md): The audit trail lacked changes outside the gaps that it listed
+- [audit-gap-misses-a-wrong-clocks-change](audit-gap-misses-a-wrong-clocks-change.md): A change that the audit trail lacks can lie outside its gaps, if a leader's clock was wrong
 - [audit-hides-changes-after-clock-step](audit-hides-changes-after-clock-step.md): After the leader's clock was behind, the audit trail omitted or deleted changes whose times were right
 - [audit-omits-tokens](audit-omits-tokens.md): The audit trail did not tell who issued a token, so one operator could act under another's name
 - [auto-prefix-ends-all-input-controllers](auto-prefix-ends-all-input-controllers.md): One `cidr6: auto` ended all input controllers, and again at each start
 - [backup-carries-adoption](backup-carries-adoption.md): A restored cluster took switches over with no `tern adopt`
 - [backup-ends-every-input-controller](backup-ends-every-input-controller.md): One backup ran all three input controllers out of memory
+- [backup-never-gives-up](backup-never-gives-up.md): `tern backup` starts again without end if each download is cut
 - [blank-file-is-pruned](blank-file-is-pruned.md): `--prune` deleted what a blank file had described
 - [blank-tenants-opens-network](blank-tenants-opens-network.md): A blank `tenants:` opened a private external network to every tenant
 - [bulk-lane-outruns-admission](bulk-lane-outruns-admission.md): One tenant's large parts made another's changes take 13 s, with no 429
@@ -97,16 +96,21 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [capital-ids-lose-rules](capital-ids-lose-rules.md): A rule that named its group in capitals never reached Tern
 - [certs-overwrites-authority-key](certs-overwrites-authority-key.md): `tern certs` overwrote the authority's key if `ca.pem` was missing
 - [certs-passes-void-certificate](certs-passes-void-certificate.md): `tern certs` said that a node had its certificate, though that was void
+- [change-of-members-hides-the-loss](change-of-members-hides-the-loss.md): A change of members at a lost entry's index hides the loss
 - [check-fails-after-forced-recovery](check-fails-after-forced-recovery.md): `tern check` and `tern load` failed after any recovery
 - [check-misses-unrecorded-history](check-misses-unrecorded-history.md): `tern check` reported broken promises after two recoveries with nothing recorded between them
 - [checker-excuses-any-refusal](checker-excuses-any-refusal.md): The checker started a change's 10 s again at any 429 or 503
 - [chunked-retry-outlives-its-key](chunked-retry-outlives-its-key.md): A chunked or long retry could outlive its key, and was applied again
 - [chunked-uploads-share-one-room](chunked-uploads-share-one-room.md): One tenant's chunked uploads got everyone's chunked changes refused
+- [cleared-gateway-cuts-off-router](cleared-gateway-cuts-off-router.md): Clearing one Neutron subnet's gateway cut its whole router off from the outside
 - [clock-behind-repeats-history](clock-behind-repeats-history.md): With the clock five minutes behind, a second recovery repeated the lost history's numbers
 - [cold-copies-hide-the-loss](cold-copies-hide-the-loss.md): Old copies of disks that run on before a witness is in reach can hide their loss for good
 - [command-succeeds-in-vain](command-succeeds-in-vain.md): `tern adopt NAME --from`, and an `apply` that went on, exited with 0 in vain
 - [commands-list-nothing-for-an-abridged-answer](commands-list-nothing-for-an-abridged-answer.md): `apply` and `drain` list no resources if the answer has none
+- [confirmed-release-waits-for-dead-switch](confirmed-release-waits-for-dead-switch.md): A release that a switch had confirmed waited for good if that switch then died
 - [contested-association-believes-a-new-gateway](contested-association-believes-a-new-gateway.md): A revoked SCTP association went on after a migration and a later failover
+- [contested-connection-loses-errors](contested-connection-loses-errors.md): A TCP connection that both switches had forgotten lost its ICMP errors
+- [copy-that-grows-hides-the-loss](copy-that-grows-hides-the-loss.md): An old copy whose members are changed before a witness is in reach can hide its loss
 - [crash-loop-is-never-replaced](crash-loop-is-never-replaced.md): A node that crashes in a loop keeps its shards
 - [crashed-client-cannot-reconnect-from-its-port](crashed-client-cannot-reconnect-from-its-port.md): A crashed client could not connect again from the same port
 - [crossed-announcements-leave-no-owner](crossed-announcements-leave-no-owner.md): Two announcements at once left a shared address with no owner
@@ -117,6 +121,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [cut-off-member-holds-its-waits](cut-off-member-holds-its-waits.md): An input controller that is cut off holds its waiting clients until their timeout
 - [cut-off-replica-counts-as-spare](cut-off-replica-counts-as-spare.md): The status counted on controllers whose links were cut
 - [cut-off-shard-gets-all-refused](cut-off-shard-gets-all-refused.md): A chassis shard that had lost only the logical layer got every tenant refused
+- [damage-in-mid-offer-stops-the-leader](damage-in-mid-offer-stops-the-leader.md): Damage to a snapshot's list in the middle of an offer stops the leader
 - [damaged-audit-file-shows-no-gap](damaged-audit-file-shows-no-gap.md): A damaged audit file ends the trail, and no gap is listed
 - [damaged-sole-member-goes-back](damaged-sole-member-goes-back.md): A sole member serves a log that was cut at damage
 - [database-reset-stops-delivery](database-reset-stops-delivery.md): After a reset of the database's machine, no change reached Tern
@@ -145,9 +150,11 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [dns-answers-are-lost-or-wrong](dns-answers-are-lost-or-wrong.md): Three kinds of DNS answer are lost or wrong
 - [drain-ends-migration-early](drain-ends-migration-early.md): `drain` cut off a migrating guest, with no `--force`
 - [drain-leaves-only-a-cut-replica](drain-leaves-only-a-cut-replica.md): A drain leaves a shard to a replica that reaches no switch
+- [drain-prints-a-move-that-is-none](drain-prints-a-move-that-is-none.md): `drain --force` prints a cancelled migration as a move
 - [drain-unguarded-in-mid-upgrade](drain-unguarded-in-mid-upgrade.md): In an upgrade, a command cut off a running guest with no `--force`, and `drain` called a busy switch empty
 - [drained-switch-still-relays](drained-switch-still-relays.md): `tern drain` called a switch empty that still relayed for a migrated port
 - [dropped-offer-leaves-member-behind](dropped-offer-leaves-member-behind.md): A restarted member stayed behind for good after a failed copy of a snapshot
+- [dry-run-recounts-a-switch](dry-run-recounts-a-switch.md): A dry run that deleted a switch and put it again counted all its base rules twice
 - [dry-run-shows-balancers-to-compute-token](dry-run-shows-balancers-to-compute-token.md): A compute token could read any tenant's balancers
 - [early-adopt-reports-success](early-adopt-reports-success.md): `adopt --all --wait` exited with 0, having adopted nothing
 - [early-end-of-migration-needs-no-force](early-end-of-migration-needs-no-force.md): Ending a migration too early cut off a running guest, with no `--force`
@@ -160,6 +167,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [evidence-of-old-disks-is-forgotten](evidence-of-old-disks-is-forgotten.md): A restart of the input controllers erased the evidence that their disks were old
 - [expired-lower-layers-count-as-installing](expired-lower-layers-count-as-installing.md): With expired certificates in the lower layers, the status said `installing: true`
 - [export-cannot-rebuild-tenant](export-cannot-rebuild-tenant.md): An export of a legal state could not make its tenant again
+- [export-fails-on-its-own-parts](export-fails-on-its-own-parts.md): An edited export was refused halfway, for what its own first part had changed
 - [export-rerun-is-refused](export-rerun-is-refused.md): The advised rerun of a large export got 412
 - [export-with-emoji-crashes-apply](export-with-emoji-crashes-apply.md): `apply` crashed on Tern's own export
 - [external-network-deleted-beside-lost-rules](external-network-deleted-beside-lost-rules.md): After a restore, an external network's deletion read as installed while its gateway held lost rules
@@ -179,6 +187,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [flood-behind-the-bulk-lane-is-refused-late](flood-behind-the-bulk-lane-is-refused-late.md): In an overload, a controller that had room took 4.5 s to refuse
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
 - [flow-outlives-its-floating-ip](flow-outlives-its-floating-ip.md): A guest with no egress rule went on through its router's address when its floating IP was deleted
+- [flows-of-a-pair-pass-to-its-heir](flows-of-a-pair-pass-to-its-heir.md): Flows from an address pair passed to a port's next instance
 - [followers-cover-the-evidence](followers-cover-the-evidence.md): Followers overwrite the receipts that refute their log
 - [forced-drain-leaves-arriving-port](forced-drain-leaves-arriving-port.md): `drain --force` left a port that was migrating to the switch, and exited with 0
 - [forged-claim-shuts-a-router](forged-claim-shuts-a-router.md): One forged frame on an external network shut a router
@@ -204,16 +213,19 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [gateway-takes-a-neighbours-reply-for-a-call](gateway-takes-a-neighbours-reply-for-a-call.md): A flow between two floating IPs that is first answered after a failover gets only that answer
 - [gateway-with-dead-uplink-is-not-replaced](gateway-with-dead-uplink-is-not-replaced.md): A gateway whose uplink had lost its link kept its tenants
 - [gateway-without-agent-takes-tenants-back](gateway-without-agent-takes-tenants-back.md): Tenants were moved back to a gateway that had no agent
+- [generated-client-closes-an-open-network](generated-client-closes-an-open-network.md): A generated Java client that writes an open network back closes it
 - [generated-patch-changes-other-fields](generated-patch-changes-other-fields.md): A generated client's patch changed fields that its caller had not named
 - [get-all-by-label-omits-tenant](get-all-by-label-omits-tenant.md): `get all -l` left out a tenant that had the label
 - [giant-tables-stay-unchecked](giant-tables-stay-unchecked.md): After a takeover, an edit to one of many giant tables was repaired late
 - [given-up-newcomer-stops-power-on](given-up-newcomer-stops-power-on.md): A newcomer that never joined stopped the cluster at a later loss of power
 - [gone-heir-holds-up-changes](gone-heir-holds-up-changes.md): A gone switch held up older changes for good, if it had been registered again
+- [group-is-installed-before-its-repeat](group-is-installed-before-its-repeat.md): A group read as installed while a change in it did not
 - [group-is-read-without-barrier](group-is-read-without-barrier.md): A member with no majority told how a group stands from its old state
 - [growth-leaves-no-receipt](growth-leaves-no-receipt.md): A change of members leaves no receipt
 - [guarded-comparison-deletes](guarded-comparison-deletes.md): A comparison that said it deleted nothing deleted a router and a group
 - [hairpin-from-service-port-goes-dark](hairpin-from-service-port-goes-dark.md): A member that called its UDP balancer from the service's port went dark
 - [half-cut-shard-gets-all-refused](half-cut-shard-gets-all-refused.md): A chassis shard whose only logical controller is cut off gets every tenant refused
+- [half-made-feeder-stays](half-made-feeder-stays.md): A feeder that an agent left half made stays for ever if the agent's files are lost
 - [healed-partition-darkens-shared-address](healed-partition-darkens-shared-address.md): A shared address went dark when its backup's partition healed
 - [heir-at-same-address-blocks-node-add](heir-at-same-address-blocks-node-add.md): An input controller at a removed one's address blocks every new node
 - [heir-never-follows-new-map](heir-never-follows-new-map.md): An heir keeps the map of a leader that it no longer hears
@@ -314,11 +326,13 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [network-status-is-stale](network-status-is-stale.md): A network's `ERROR` for a refused group did not follow its ports
 - [new-agent-forgets-next-hops](new-agent-forgets-next-hops.md): A new agent made its gateway ask for every next hop again
 - [new-datapath-id-calls-revocation-installed](new-datapath-id-calls-revocation-installed.md): A revocation was called installed when its switch got a new datapath id
+- [new-domain-disables-ports](new-domain-disables-ports.md): A new `dns_domain` in Neutron disabled running ports that had a full `dns_name`
 - [new-field-breaks-stored-confirmations](new-field-breaks-stored-confirmations.md): An upgraded input controller ends on 0.6.0's file of confirmations
 - [new-node-gets-removed-nodes-key](new-node-gets-removed-nodes-key.md): A new node is certified with a lost machine's key
 - [new-port-inherits-nat-connections](new-port-inherits-nat-connections.md): A new port got a deleted port's traffic through a closed group
 - [new-port-inherits-pairs-connections](new-port-inherits-pairs-connections.md): A new port got a deleted port's replies from outside, if the address was a pair
 - [new-switch-after-restore-is-foreign](new-switch-after-restore-is-foreign.md): After a restore or a recovery, a switch that was registered later got no changes
+- [new-tenant-reads-former-names](new-tenant-reads-former-names.md): A tenant that is made again in one change reads the former one's names
 - [newer-disks-are-doubted](newer-disks-are-doubted.md): Putting the newer disks back stopped the cluster again, which the manual did not say
 - [next-hop-frozen-after-ovs-restart](next-hop-frozen-after-ovs-restart.md): After `ovs-ctl restart`, a gateway never followed its next hop's MAC
 - [next-instance-gets-former-metadata](next-instance-gets-former-metadata.md): A port's next instance gets the former one's metadata
@@ -327,6 +341,8 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [no-gateway-turns-dhcp-off](no-gateway-turns-dhcp-off.md): On a Neutron subnet with no gateway, Nova told guests not to use DHCP
 - [node-list-is-stale](node-list-is-stale.md): The list of nodes misses acknowledged changes
 - [node-lost-in-upgrade-stops-healing](node-lost-in-upgrade-stops-healing.md): One dead node holds up an upgrade, the healing and its own removal
+- [node-removed-in-mid-replacement-stays-valid](node-removed-in-mid-replacement-stays-valid.md): A node that is removed between `sign` and `retire` keeps a valid certificate
+- [nudge-for-a-sharers-call](nudge-for-a-sharers-call.md): After a failover, a guest was nudged about a connection that another had opened
 - [null-guard-is-no-guard](null-guard-is-no-guard.md): A guard that was null or blank counted as no guard
 - [null-in-rule-allows-everyone](null-in-rule-allows-everyone.md): `remote_cidr: null` in the API opened a port to everyone
 - [null-names-a-tenant](null-names-a-tenant.md): `tenant: null` at the top of a file named a tenant called "null"
@@ -348,6 +364,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-tier-hides-overload](old-tier-hides-overload.md): In the middle of an upgrade, nothing was refused under overload
 - [older-backup-carries-adoption](older-backup-carries-adoption.md): A backup of 0.4.0 or earlier carried its adoptions into the restored cluster
 - [older-members-400-hides-a-saved-change](older-members-400-hides-a-saved-change.md): In the middle of an upgrade, a command reported a saved change as refused
+- [older-nodes-are-called-silent](older-nodes-are-called-silent.md): In an upgrade from 0.5.0, `tern node list` called serving nodes silent
 - [older-ports-mac-meets-a-slot](older-ports-mac-meets-a-slot.md): An older port with a reserved MAC could still get colliding rules
 - [older-tier-disowns-switch-after-restore](older-tier-disowns-switch-after-restore.md): After a restore in the middle of an upgrade, a new switch got no changes
 - [one-cut-link-stops-healing](one-cut-link-stops-healing.md): One cut link at the leader stops the healing
@@ -370,6 +387,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [owner-keeps-address-its-agent-missed](owner-keeps-address-its-agent-missed.md): An owner that kept a shared address configured never yielded to an announcement that its agent had missed
 - [owner-sheds-quarantine](owner-sheds-quarantine.md): A project lifted a quarantine by changing `device_owner`
 - [packet-too-big-outlives-a-revocation](packet-too-big-outlives-a-revocation.md): A revoked IPv6 client can still send its server Packet Too Big
+- [padded-protocol-gets-500](padded-protocol-gets-500.md): Neutron answered 500 to a rule for protocol `006`
 - [pair-reads-back-unwritable](pair-reads-back-unwritable.md): An address pair read back as a value that was refused
 - [parallel-edits-lose-a-node](parallel-edits-lose-a-node.md): Two `tern node` commands at once could lose an edit of the cluster file
 - [parts-clash-past-one-change](parts-clash-past-one-change.md): `apply --in-parts` could still give away an outside address or `ofport` that a later part names
@@ -383,6 +401,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [paused-node-misses-new-sole-input](paused-node-misses-new-sole-input.md): A lower controller that misses the replacement of a sole input controller needs a restart
 - [paused-server-blocks-other-projects](paused-server-blocks-other-projects.md): A Neutron server that hung within a request held up other projects' requests
 - [paused-switch-stalls-others](paused-switch-stalls-others.md): One paused switch got every other tenant refused for 7 s
+- [paused-witness-disowns-returned-member](paused-witness-disowns-returned-member.md): A witness that missed a member's return weakens its receipts
 - [pipelined-change-outlives-its-key](pipelined-change-outlives-its-key.md): A change that was pipelined behind long polls was applied again after its key had expired
 - [pipelined-change-refused-when-idle](pipelined-change-refused-when-idle.md): On an idle cluster, a change that was pipelined behind a wait got 429
 - [port-stays-up-while-no-chassis-is-heard](port-stays-up-while-no-chassis-is-heard.md): While no chassis controller of its shard was heard, a dead guest's port read as up
@@ -424,6 +443,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [rejoined-port-never-stands-by](rejoined-port-never-stands-by.md): A former owner got a shared address's packets beside the new one, for good
 - [relay-ends-while-sender-lags](relay-ends-while-sender-lags.md): A sender that lagged for over a minute after a migration lost all its packets
 - [relay-spoils-http-answers](relay-spoils-http-answers.md): The metadata relay and health checks break small rules of HTTP
+- [removal-revokes-nothing](removal-revokes-nothing.md): `tern node remove` revokes nothing if the cluster file already lacks the node
 - [removed-certificate-drives-switch](removed-certificate-drives-switch.md): A removed input controller's certificate could read and write any switch
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that missed a removal listens to the removed member
 - [removed-member-keeps-its-say](removed-member-keeps-its-say.md): A removed input controller kept its say in the log until the others restarted
@@ -434,9 +454,12 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [removed-nodes-take-the-cluster-back](removed-nodes-take-the-cluster-back.md): Removed nodes took the cluster back
 - [renewed-switch-still-called-expired](renewed-switch-still-called-expired.md): A switch whose certificate was renewed in time was called expired
 - [repair-misses-operators-tenant](repair-misses-operators-tenant.md): `diff` and `repair` overlooked a tenant that an operator had made
+- [repeat-beside-an-edit-says-installed](repeat-beside-an-edit-says-installed.md): A repeated `apply --wait` succeeded too early if it also undid someone else's edit
 - [repeat-says-not-applied](repeat-says-not-applied.md): The repeat after exit 4 said that a saved change was not applied
 - [repeat-skips-former-datapath-with-no-port](repeat-skips-former-datapath-with-no-port.md): A repeated change of `datapath_id` said installed before a former machine with no port had been emptied
+- [repeated-drain-forgets-its-ports](repeated-drain-forgets-its-ports.md): A repeated `drain --wait-up` succeeds while its ports are down
 - [repeated-merge-key-drops-rule](repeated-merge-key-drops-rule.md): A forgotten `-` between two `<<` lines saved one mixed rule
+- [repeated-node-add-starts-nothing](repeated-node-add-starts-nothing.md): A local `tern node add` that was killed succeeded when repeated, and started nothing
 - [repeated-prune-says-installed](repeated-prune-says-installed.md): A repeated `apply --prune --wait` succeeded while its deletions still waited
 - [repeated-revocation-needs-room](repeated-revocation-needs-room.md): With no room for answers, a repeated revocation gets a 429
 - [repeated-sign-names-the-wrong-step](repeated-sign-names-the-wrong-step.md): A repeated `--replace-authority sign` told the operator to run `add`
@@ -459,6 +482,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [restart-forgets-port-events](restart-forgets-port-events.md): After a rolling restart, a cursor that was seconds old got 410 everywhere
 - [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client could not connect to the outside from its old port after a failover
 - [restarted-input-reports-no-fatal-loss](restarted-input-reports-no-fatal-loss.md): A restarted input controller reports no fatal loss
+- [restarted-table-differed-once](restarted-table-differed-once.md): Once, a restarted switch's table differed from its earlier copy
 - [restarts-put-healing-off](restarts-put-healing-off.md): A few general restarts put healing off for minutes
 - [resting-numbers-fill-heap](resting-numbers-fill-heap.md): Moves of many ports ran the input controllers of a healthy cluster out of memory
 - [restore-drops-guard-of-running-guests](restore-drops-guard-of-running-guests.md): Between a restore and the adoption, running guests could be cut off without `--force`
@@ -467,6 +491,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [restore-on-other-machines-fails-tls](restore-on-other-machines-fails-tls.md): A restore onto other machines never started with TLS
 - [resumed-gateway-draws-traffic-it-drops](resumed-gateway-draws-traffic-it-drops.md): A gateway that woke from a pause drew its former tenants' traffic
 - [resumed-leader-appends-to-its-own-log](resumed-leader-appends-to-its-own-log.md): A leader that resumed from its memory kept entries that conflicted with the true log
+- [resumed-upgrade-loses-the-old-tier](resumed-upgrade-loses-the-old-tier.md): After `tern up`, a local cluster's interrupted upgrade from 0.6.0 never ends
 - [retired-gateway-escapes-the-upgrade](retired-gateway-escapes-the-upgrade.md): An outside address passed to another tenant if its hung gateway was retired before the upgrade ended
 - [retried-answers-fill-heap](retried-answers-fill-heap.md): Clients that timed out and retried ran an input controller out of memory
 - [retry-after-upgrade-is-key-reused](retry-after-upgrade-is-key-reused.md): A retry across the rise of the feature level got 409 `key-reused`
@@ -478,6 +503,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [returning-replica-hides-lag](returning-replica-hides-lag.md): Just after a cut zone returned, the status called a switch almost current that lacked 560 groups
 - [reused-floating-ip-reaches-former-tenant](reused-floating-ip-reaches-former-tenant.md): Connections to a floating IP reached the tenant that had it before
 - [reused-ipv6-address-inherits-flows](reused-ipv6-address-inherits-flows.md): A port that got a public IPv6 address inherited its flows with the outside
+- [reused-name-revives-removed-node](reused-name-revives-removed-node.md): A removed node is heard again once its name is given to another
 - [reused-port-waits-at-a-balancer](reused-port-waits-at-a-balancer.md): A client outside that called a member directly and then through its balancer, from one port, could wait a minute
 - [revocation-installed-beside-lost-rules](revocation-installed-beside-lost-rules.md): After a restore, a port's deletion was called installed while a switch still held its rules
 - [revocation-skips-left-switch](revocation-skips-left-switch.md): A revocation was `installed` while a switch that its tenant had left still held the rule
@@ -499,6 +525,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [sctp-ports-pass-as-one-flow](sctp-ports-pass-as-one-flow.md): On the user-space datapath, a peer reached all of a guest's SCTP, DCCP and UDP-Lite ports
 - [seat-release-hides-departure](seat-release-hides-departure.md): One tenant's release on a switch hid another's, and a deletion was called installed
 - [second-event-waits-for-unrelated-switch](second-event-waits-for-unrelated-switch.md): An installed change got no second event while an unrelated switch was dead
+- [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of tenants held up, a second event could wait for another tenant's switch
 - [second-interface-takes-label-after-restart](second-interface-takes-label-after-restart.md): After a restart of Open vSwitch, a second interface took a running guest's port
 - [second-migration-loses-lagging-sender](second-migration-loses-lagging-sender.md): A second migration lost all of a lagging sender's packets
 - [second-process-gets-in-by-a-restarted-peer](second-process-gets-in-by-a-restarted-peer.md): A second process took a working member's name by way of a peer that restarted
@@ -513,23 +540,29 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [shared-address-misses-migrated-holder](shared-address-misses-migrated-holder.md): A shared address did not follow its first announcements if the agent missed them
 - [shared-fragments-come-in-part](shared-fragments-come-in-part.md): Fragments for a shared address on the gateway can come only in part
 - [shared-name-misses-near-hosts](shared-name-misses-near-hosts.md): A name of over 256 ports gave another network's addresses in place of the asker's own
+- [shared-portless-flow-stays-shut](shared-portless-flow-stays-shut.md): One packet of GRE or ESP stopped another guest's tunnel through the same router, for as long as that retried
 - [shared-register-bits-are-unproved](shared-register-bits-are-unproved.md): Nothing showed that the writers of shared register bits are harmless
 - [sharers-own-packet-spoils-its-connection](sharers-own-packet-spoils-its-connection.md): A port that listed a shared address could lose its own connection to it
 - [short-audit-fails-its-own-check](short-audit-fails-its-own-check.md): A short audit failed when no wait had run out
 - [short-patience-backup-asks-one-member](short-patience-backup-asks-one-member.md): `tern backup --patience 15s` never left a hung member
 - [shrunk-cluster-is-told-to-drop-its-disk](shrunk-cluster-is-told-to-drop-its-disk.md): A cluster that was shrunk to one member was told to move its only disk away
+- [silent-name-server-delays-the-503](silent-name-server-delays-the-503.md): With a name in `--metadata` and silent name servers, a guest's 503 took 28 s
+- [silent-resolvers-stop-own-names](silent-resolvers-stop-own-names.md): Silent resolvers cost a guest its tenant's own names, and its metadata
 - [slow-agent-judges-too-early](slow-agent-judges-too-early.md): An agent that started slowly judged a shared address too early
 - [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change
 - [slow-follower-evicts-healthy-replicas](slow-follower-evicts-healthy-replicas.md): A slow follower and the leader fight over the map
 - [slow-link-backup-fails](slow-link-backup-fails.md): `tern backup` could not succeed over a slow line
 - [slow-link-never-catches-up](slow-link-never-catches-up.md): A member on a slow link never caught up
+- [slow-router-loses-first-packets](slow-router-loses-first-packets.md): A gateway dropped packets if the physical router took half a second to answer ARP
 - [slow-sender-is-taken-for-starved](slow-sender-is-taken-for-starved.md): A chassis controller on a very narrow line can be left out of admission
 - [slow-switches-keep-sound-one-empty](slow-switches-keep-sound-one-empty.md): Four slow switches kept a sound one empty for 14 s
 - [slow-switches-unseen-in-mid-upgrade](slow-switches-unseen-in-mid-upgrade.md): In the middle of an upgrade, admission did not see that the switches were slow
 - [slow-vote-fails-waiting-changes](slow-vote-fails-waiting-changes.md): A vote that is slow to be saved makes another member give up its changes
+- [slow-witness-disk-hides-the-loss](slow-witness-disk-hides-the-loss.md): A witness whose disk is slow at its start forgets what refutes old copies
 - [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes outran one switch, with no 429
 - [small-export-half-applied](small-export-half-applied.md): A refused export of seven resources was saved in part
 - [snapshot-hides-the-loss](snapshot-hides-the-loss.md): A snapshot past a lost entry hides its receipt
+- [snapshot-leaves-no-receipt](snapshot-leaves-no-receipt.md): A change that only a snapshot has gets no receipt
 - [sound-switch-counts-as-lost](sound-switch-counts-as-lost.md): Sound gateways and members were saved as down on one replica's or one tier's word
 - [spare-enabled-skips-unseen-guests](spare-enabled-skips-unseen-guests.md): `spare_enabled` guarded nothing on a switch that awaited adoption
 - [spare-running-misses-port-coming-up](spare-running-misses-port-coming-up.md): `spare_running` cut off a port that had read as up
@@ -607,6 +640,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unfiltered-fragments-contest-a-flow](unfiltered-fragments-contest-a-flow.md): An unfiltered server's first answer in fragments makes its client need an ingress rule
 - [unfiltered-member-loses-large-datagrams](unfiltered-member-loses-large-datagrams.md): An unfiltered port lost its largest pings once it joined a balancer
 - [unheard-switch-counts-as-idle](unheard-switch-counts-as-idle.md): An input controller that had not heard of an unadopted switch let its running guests be cut off
+- [unplugged-device-is-still-fed](unplugged-device-is-still-fed.md): A device that is taken off the bridge gets its port's packets while nobody can strike it out
 - [unread-table-confirms](unread-table-confirms.md): After a restart, a change was called installed on a table that nobody had read
 - [unread-tables-crowd-out-awaited-ones](unread-tables-crowd-out-awaited-ones.md): After a cold start, small changes stood behind tables that no change waited for
 - [untagged-rule-outlives-repair](untagged-rule-outlives-repair.md): A rule that was added by hand for untagged frames was never removed, and never reported
@@ -618,6 +652,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [uplink-in-a-namespace-counts-as-dead](uplink-in-a-namespace-counts-as-dead.md): A working uplink in another namespace counted as having no link
 - [variables-outrank-dir](variables-outrank-dir.md): A delete with `--dir` hit the cluster that the environment named
 - [virtual-ip-at-the-gateway-is-dark](virtual-ip-at-the-gateway-is-dark.md): Neutron took a virtual IP at the gateway's address, which got no packets
+- [virtual-ip-in-a-range-is-dark](virtual-ip-in-a-range-is-dark.md): Under Neutron, a virtual IP that lay only in a pair's range got no packets
 - [vlan-tags-reach-the-uplink](vlan-tags-reach-the-uplink.md): A guest's tagged frames reached other guests and any VLAN of the uplink
 - [wait-to-be-parsed-is-not-counted](wait-to-be-parsed-is-not-counted.md): A long change's wait to be parsed did not count toward its deadline
 - [waiting-prefix-reads-as-exhausted](waiting-prefix-reads-as-exhausted.md): `cidr6: auto` said `exhausted` while a prefix was only waiting
@@ -627,5 +662,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [widening-needs-force-at-030](widening-needs-force-at-030.md): At a member of 0.3.0, widening a subnet asks for `--force`
 - [woken-controller-says-overloaded](woken-controller-says-overloaded.md): An input controller that woke from a pause answered 429
 - [woken-member-saves-late-change](woken-member-saves-late-change.md): An input controller that woke from a pause could save a change that had lain there too long
+- [wrong-dead-table-holds-up-tenant-that-left](wrong-dead-table-holds-up-tenant-that-left.md): A dead switch with a wrong table held up every change of a tenant that had left it
 - [wrong-member-on-duty](wrong-member-on-duty.md): A member acted on what it had seen while cut off, and none stepped in for a leader with a hung disk
 - [zeroed-log-end-loses-saved-changes](zeroed-log-end-loses-saved-changes.md): A log whose end was zeroed read as a shorter log, and saved changes vanished unseen

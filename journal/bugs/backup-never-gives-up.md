@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** An arriving answer renews the client's deadline, and did so for tries that then broke off too.
 
-**Fix.** It renews the deadline only until more answers have broken off than there are input controllers.
+**Fix.** After a few tries have broken off, that time is taken back at each break. The first version stopped renewing instead, and the tester of this fix saw it drop a third download that was still arriving.
 
-**Test.** `TernClientTest.anAnswerThatBreaksOffEachTimeIsGivenUp`.
+**Test.** `TernClientTest.anAnswerThatBreaksOffEachTimeIsGivenUpButNotWhileItArrives`.

@@ -59,9 +59,10 @@ final class Failover {
   private int tries;
   private long nextTryNanos = System.nanoTime();
   private boolean mayHaveArrived;
-  private boolean arriving;
 
-  /** An answer that is arriving gets more time, until too many have broken off. */
+  /** The time added for an arriving answer. It is taken back once too many have broken off. */
+  private long lentNanos;
+
   private int brokenAnswers;
 
   /** A refusal of a write that is not kept for its key, and so says nothing of another try. */
@@ -158,9 +159,10 @@ final class Failover {
     if (!open.isEmpty() && nanos + silenceNanos - nextTryNanos > 0) {
       nextTryNanos = nanos + silenceNanos;
       lastReason = "the answer is arriving";
-      arriving = true;
-      if (patience.obedient() && brokenAnswers <= copies.size()) {
-        deadline = Math.max(deadline, nanos + patience.time().toNanos());
+      if (patience.obedient()) {
+        long more = Math.max(0, nanos + patience.time().toNanos() - deadline);
+        deadline += more;
+        lentNanos += more;
       }
     }
   }
@@ -184,8 +186,10 @@ final class Failover {
     long pauseNanos = tries % copies.size() == 0 ? BETWEEN_ROUNDS_NANOS : 0;
     if (attempt.response == null) {
       lastReason = noteFailure(attempt.failure);
-      brokenAnswers += arriving ? 1 : 0;
-      arriving = false;
+      if (lentNanos > 0 && ++brokenAnswers > copies.size() + 1) {
+        deadline -= lentNanos;
+        lentNanos = 0;
+      }
     } else {
       var answer = new Answer(attempt.response.statusCode(), attempt.response.body());
       Verdict verdict =

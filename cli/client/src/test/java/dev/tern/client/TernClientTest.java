@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -287,12 +288,13 @@ class TernClientTest {
   }
 
   @Test
-  void anAnswerThatBreaksOffEachTimeIsGivenUp() throws IOException {
+  void anAnswerThatBreaksOffEachTimeIsGivenUpButNotWhileItArrives() throws IOException {
+    var unsent = new AtomicInteger();
     HttpHandler breaking =
         exchange -> {
           // A client that never gives up gets a whole answer in the end.
-          exchange.sendResponseHeaders(200, keys.size() < 8 ? 100 : 15);
-          for (int i = 0; i < 15; i++) {
+          exchange.sendResponseHeaders(200, keys.size() < 8 ? 100 : 45);
+          for (unsent.set(45); unsent.get() > 0; unsent.decrementAndGet()) {
             exchange.getResponseBody().write(' ');
             exchange.getResponseBody().flush();
             Pause.sleep(Duration.ofMillis(100));
@@ -300,9 +302,10 @@ class TernClientTest {
           exchange.close();
         };
     var access = new ApiAccess(List.of(serve(breaking)), "token", null);
-    try (var client = new TernClient(access, new Patience(Duration.ofSeconds(2), true, _ -> {}))) {
+    try (var client = new TernClient(access, new Patience(Duration.ofSeconds(3), true, _ -> {}))) {
       assertThatThrownBy(() -> client.send("GET", "/v1/backup", null, ""))
           .isInstanceOf(UnavailableException.class);
+      assertThat(unsent).hasValue(0);
     }
   }
 

@@ -24,6 +24,8 @@ public final class OwnRevisions {
    */
   private final IdentityHashMap<ObjectNode, List<String>> edits = new IdentityHashMap<>();
 
+  private final Map<ResourceName, JsonNode> atStart;
+
   private final Set<Long> own = new HashSet<>();
 
   /** Call before the first part is sent. */
@@ -34,14 +36,14 @@ public final class OwnRevisions {
         later.stream()
             .filter(op -> op.has("revision") && !ResourceFinder.is("delete", op))
             .toList();
-    Map<ResourceName, JsonNode> saved = reader.apply(guarded);
+    atStart = reader.apply(guarded);
     for (ObjectNode op : guarded) {
-      JsonNode old = saved.get(ResourceFinder.nameOf(op));
+      JsonNode old = atStart.get(ResourceFinder.nameOf(op));
       if (old != null && revision(old) == revision(op)) {
         edits.put(
             op,
             Stream.concat(op.propertyNames().stream(), old.propertyNames().stream())
-                .filter(field -> !op.path(field).toString().equals(old.path(field).toString()))
+                .filter(field -> differ(op, old, field))
                 .toList());
       }
     }
@@ -61,15 +63,23 @@ public final class OwnRevisions {
             op -> {
               JsonNode now = saved.get(ResourceFinder.nameOf(op));
               List<String> edited = edits.get(op);
+              JsonNode old = atStart.get(ResourceFinder.nameOf(op));
               if (now == null
+                  || old == null
                   || edited == null
                   || revision(now) == revision(op)
-                  || !own.contains(revision(now))) {
+                  || !own.contains(revision(now))
+                  || edited.stream()
+                      .anyMatch(field -> differ(now, old, field) && differ(now, op, field))) {
                 return op;
               }
               return op.deepCopy().setAll(((ObjectNode) now).deepCopy().without(edited));
             })
         .toList();
+  }
+
+  private static boolean differ(JsonNode one, JsonNode other, String field) {
+    return !one.path(field).toString().equals(other.path(field).toString());
   }
 
   private static long revision(JsonNode resource) {

@@ -23,7 +23,14 @@ class OwnRevisionsTest {
   private final PartwiseCluster cluster = PartwiseCluster.empty();
 
   @ParameterizedTest
-  @ValueSource(strings = {"never", "before the command", "before the first part", "after it"})
+  @ValueSource(
+      strings = {
+        "never",
+        "before the command",
+        "before the first part",
+        "in the same field",
+        "after it"
+      })
   void aPortThatAnEarlierPartRevisedIsWrittenButNoStrangersEditIsUndone(String stranger) {
     save(
         ResourceFinder.op("put", ResourceName.ofTenant("t")),
@@ -37,13 +44,16 @@ class OwnRevisionsTest {
             second,
             ops -> ops.stream().map(ResourceFinder::nameOf).collect(toMap(it -> it, this::read)));
     disableIf(stranger.equals("before the first part"));
+    if (stranger.equals("in the same field")) {
+      save(ResourceFinder.op("patch", PORT).put("enabled", false).put("description", "theirs"));
+    }
     revisions.saved(save(ResourceFinder.op("patch", SUBNET).put("cidr6", "fd00::/64")));
     disableIf(stranger.equals("after it"));
 
     assertThat(cluster.submit(Caller.OPERATOR, second)).isInstanceOf(Result.Refused.class);
     var _ = cluster.submit(Caller.OPERATOR, revisions.followedIn(second));
     assertThat(read(PORT).path("enabled").asBoolean()).isEqualTo(stranger.equals("never"));
-    assertThat(read(PORT).has("description"))
+    assertThat(read(PORT).path("description").asString("").equals("edited"))
         .isEqualTo(List.of("never", "before the first part").contains(stranger));
   }
 
