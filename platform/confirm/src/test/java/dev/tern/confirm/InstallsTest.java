@@ -23,6 +23,8 @@ import dev.tern.confirm.tier.Settled;
 import dev.tern.confirm.uplink.InputLinks;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Framing;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
@@ -510,6 +512,32 @@ class InstallsTest {
         .at(12, Map.of());
     world.run(ofMillis(200));
     assertThat(pending(11, 7).installed()).as("after a replica has loaded again").isTrue();
+  }
+
+  @Test
+  @KnownBug("return-to-a-wrong-table-unconfirms-changes")
+  void aChangeStaysInstalledWhenItsTenantReturnsToAWrongTable() {
+    var accuser = new Replica(0, 1);
+    accuser.spoiled = List.of(7);
+    accuser.lists(4, LaggingSwitch.Condition.DOUBTFUL).at(9, Map.of());
+    accuser.host.kill();
+    var beforeLoading = new Lack(Lack.ANY_TENANT, 0, 9);
+    var firstStay = new Lack(7, 9, 10);
+    var secondStay = new Lack(7, 12, Lack.OPEN);
+
+    log = new AppliedLog(CLUSTER, 11, List.of());
+    var later = new Replica(0, 1);
+    later.lists(4, LaggingSwitch.Condition.DOUBTFUL, beforeLoading, firstStay).at(11, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(11, 7).installed()).isTrue();
+
+    log = new AppliedLog(CLUSTER, 12, List.of());
+    later
+        .lists(4, LaggingSwitch.Condition.DOUBTFUL, beforeLoading, firstStay, secondStay)
+        .at(12, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(12, 7).installed()).isFalse();
+    KnownBugs.demand(() -> assertThat(pending(11, 7).installed()).isTrue());
   }
 
   @Test

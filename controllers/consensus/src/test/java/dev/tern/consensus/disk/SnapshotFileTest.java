@@ -2,10 +2,13 @@ package dev.tern.consensus.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.consensus.StateMachine.Image;
 import dev.tern.consensus.StateMachine.Part;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -70,6 +73,21 @@ class SnapshotFileTest {
     SnapshotFile second = create("b", image(1, 2), first);
     assertThat(written).containsExactly(1, 2, 2);
     assertThat(SnapshotFile.check(second.path())).isEqualTo(second);
+  }
+
+  @Test
+  @KnownBug("damaged-part-is-linked-into-later-snapshots")
+  void aDamagedPartIsWrittenAgain() throws IOException {
+    SnapshotFile first = create("a", image(1, 2), null);
+    Path part = first.path().resolveSibling(first.parts().getLast().name());
+    byte[] bytes = Files.readAllBytes(part);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(part, bytes);
+    assertDamaged(first);
+
+    SnapshotFile second = create("b", image(1, 2), first);
+    KnownBugs.demand(
+        () -> assertThatCode(() -> SnapshotFile.check(second.path())).doesNotThrowAnyException());
   }
 
   @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Identity;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Tuning;
@@ -214,6 +216,33 @@ class WitnessLinksTest {
     asker.give(receipt("b", 1, 2));
     assertThat(asker.consultsWithin(SOON)).isTrue();
     assertThat(asker.shown).contains(receipt("b", 1, 2));
+  }
+
+  @Test
+  void aWitnessThatHeardOfAMembersReturnFollowsIt() {
+    present("a", true, Map.of("b", 1L));
+    removedMemberReturnsAndLeadsAlone();
+    assertThat(leaders).contains("b");
+  }
+
+  @Test
+  @KnownBug("missed-return-of-a-member-needs-a-restart")
+  void aWitnessThatMissedAMembersReturnFollowsIt() {
+    present("a", true, Map.of("b", 1L));
+    logical.pause();
+    removedMemberReturnsAndLeadsAlone();
+    logical.resume();
+    world.run(Duration.ofMinutes(1));
+    assertThat(asker.links.answering()).isEqualTo(2);
+    KnownBugs.demand(() -> assertThat(leaders).contains("b"));
+  }
+
+  private void removedMemberReturnsAndLeadsAlone() {
+    world.run(Duration.ofSeconds(5));
+    present("a", true, Map.of());
+    giver.host.kill();
+    asker.links.present(new CallingCard(layer("b").getFirst(), true, Map.of("a", 1L)));
+    world.run(Duration.ofSeconds(1));
   }
 
   private void present(String name, boolean leads, Map<String, Long> removed) {
