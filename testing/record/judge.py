@@ -133,11 +133,12 @@ class Judge:
         for revision, change in enumerate(self.changes[1:], 1):
             state, request = self.states[-1], change.get("request")
             ops = request["ops"] if request else change["ops"]
+            by_tenant = change["caller"].startswith("tenant")
             try:
                 if request:
                     self.precondition(state, request)
                 new, reached, fresh = apply(
-                    state, ops, revision, self.deleted, lambda key: seen.get((key, revision), {})
+                    state, ops, revision, self.deleted, by_tenant, lambda key: seen.get((key, revision), {})
                 )
                 self.check("an accepted change met its conditions", True)
             except Refused as refusal:
@@ -253,7 +254,8 @@ class Judge:
             state = self.states[revision]
             try:
                 self.precondition(state, request)
-                new, reached, _ = apply(state, request["ops"], revision + 1, self.deleted)
+                by_tenant = request["who"].startswith("tenant")
+                new, reached, _ = apply(state, request["ops"], revision + 1, self.deleted, by_tenant)
                 yield state, new, reached, list(violations(new, state, reached))
             except Refused as refusal:
                 yield state, None, None, [refusal.args]

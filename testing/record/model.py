@@ -164,7 +164,7 @@ def down_members(it, before, port_now, port_before):
     return [name for name in it["members"] if down(name)]
 
 
-def apply(state, ops, revision, deleted, shown=lambda key: {}):
+def apply(state, ops, revision, deleted, by_tenant, shown=lambda key: {}):
     """The state maps each tenant, and None, to its resources. Gives the next state, the keys that were reached, and those made anew.
 
     `deleted` has the revisions that deleted something, by kind and tenant."""
@@ -234,6 +234,9 @@ def apply(state, ops, revision, deleted, shown=lambda key: {}):
         if was is None:
             fresh.add(key)
         was = was or {}
+        if by_tenant and "revision" in op and op["revision"] != (old(key) or {}).get("revision"):
+            # A port that a tenant puts back gets no restraint that it lacks now.
+            op = {k: v for k, v in op.items() if k not in ("limits", "locked") or was.get(k)}
         it = dict(was) if verb == "patch" else {k: was[k] for k in KEPT.get(kind, ()) if k in was}
         for k, v in op.items():
             if k in ("labels", "quota", "limits") and v is not None:
