@@ -15,6 +15,7 @@ const resources = [
   ['security_group', 'security_groups', {rules: [{direction: 'ingress', protocol: 'tcp', port_min: 22}, {direction: 'egress', protocol: 112}]}],
   ['port', 'ports', {subnet: 'subnet', switch: 'hv-0', security_groups: ['security_group'], locked: true}],
   ['floating_ip', 'floating_ips', {external_network: 'external_network', port: 'port'}],
+  ['load_balancer', 'load_balancers', {port: 'front', members: ['port']}],
 ].map(([kind, plural, fields]) => {
   const inTenant = document.components.schemas.KindInTenant.enum.includes(kind);
   const name = kind === 'tenant' ? tenant : kind;
@@ -24,8 +25,10 @@ const resources = [
 const camel = words => words.replace(/(^|_)(.)/g, (_, __, letter) => letter.toUpperCase());
 const each = (op, fields) => resources.map(it => ({op, kind: it.kind, ...it.path, ...fields(it)}));
 const port = {tenant, name: 'port'};
+const front = {tenant, name: 'front'};
 const calls = [
   ...resources.flatMap(({kind, plural, fields, list, path}) => [
+    ...(kind === 'load_balancer' ? [{id: 'putPort', path: front, body: {subnet: 'subnet'}}] : []),
     {id: `put${camel(kind)}`, path, body: fields},
     {id: `patch${camel(kind)}`, path, body: {labels: {a: 'b'}, description: 'é'}},
     {id: `get${camel(kind)}`, path, has: kind === 'security_group' ? {} : fields},
@@ -34,7 +37,7 @@ const calls = [
   {id: 'change', body: {ops: [...each('put', it => it.fields), ...each('patch', () => ({description: 'x'}))]}, query: {wait: 'installed', timeout: '300ms'}},
   {id: 'getGroup', path: {n: '$group'}},
   {id: 'listGroups'},
-  {id: 'change', body: {ops: each('delete', () => ({}))}, query: {dry_run: true}},
+  {id: 'change', body: {ops: [{op: 'delete', kind: 'port', ...front}, ...each('delete', () => ({}))]}, query: {dry_run: true}},
   {id: 'patchSubnet', path: {tenant, name: 'subnet'}, body: {cidr: '10.1.0.0/24'}, query: {dry_run: true}},
   {id: 'deleteTenant', path: {name: tenant}, query: {cascade: true, dry_run: true}},
   {id: 'patchSecurityGroup', path: {tenant, name: 'security_group'}, body: {add_rules: [{direction: 'egress'}]}},
@@ -72,7 +75,7 @@ const calls = [
   {id: 'getWaiting', path: {name: 'switch'}},
   {id: 'getTiming'},
   {id: 'getPort', path: {tenant, name: 'nothing'}, status: 404},
-  ...resources.toReversed().map(({kind, path}) => ({id: `delete${camel(kind)}`, path})),
+  ...resources.toSpliced(-1, 0, {kind: 'port', path: front}).toReversed().map(({kind, path}) => ({id: `delete${camel(kind)}`, path})),
   {id: 'forgetSwitch', path: {name: 'switch'}},
 ];
 
