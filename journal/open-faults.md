@@ -20,6 +20,7 @@ This page adds what is no bug: limits that follow from the design, misses of spe
 | Until a switch has the new rules, packets to and from it have the faults of the release that wrote them | Finish the upgrade |
 | After a forced recovery with the chassis controllers stopped, a change that leaves an outside address out gets a 503 until they run | As after a restore, a gateway may still serve that address |
 | A 429 from a controller that is cut off from its client [arrives when the cut ends](bound.md#late-refusals) | No answer crosses a cut |
+| Two twins can share a zone, if the nodes of the other zones are full | A node takes second replicas up to three times its usual share |
 | Tunnels are neither encrypted nor authenticated | That would be a new feature |
 | Among 200 hypervisors a blocked tunnel can take 80 s to show, and `up` does not change for it. Nor does it when a guest sets its own end down, also if that is [an internal device](bugs/internal-device-reads-as-up.md) in the guest's namespace | `up` is about the device in the hypervisor's namespace |
 | A switch that restarts while no controller reaches it stays empty | A copy kept on the hypervisor could be older than a revocation |
@@ -53,6 +54,13 @@ All of these draw both families and balancers. The rules changed twice after `96
 | user space | `1206c64d` | 9102 | **failed** in round 8: [a lost error](bugs/contested-connection-loses-errors.md) |
 | user space | the same | 201 | **failed** in round 13: a permitted datagram came from another source port. A former gateway's entry had probably expired |
 | kernel | `27f240f5` | 9103 | **failed** twice on overloaded cores, each time with one lost packet: in round 7, and in round 12. The cause is not known |
+| user space | `85d5e061` | 201 | passed: 174 rounds. Its earlier failure did not recur |
+| kernel | `85d5e061` | 9103 | **failed** in round 14 on overloaded cores: a SYN-ACK was lost after both trackers, [perhaps waiting for ARP](bugs/slow-router-loses-first-packets.md) |
+| user space | the first form of the fix for pairs | 0 | passed |
+| user space | before `be5a5e91`, with a stricter check of nudges | 0 | **failed** in round 12: [a stray nudge](bugs/nudge-for-a-sharers-call.md) |
+| user space | the same | 9102 | **failed** in round 54: the model required an heir's unproven answer in a flow of a removed member. The verdict was changed by reading, with no replay |
+| user space | `be5a5e91` | 0 | passed: 102 rounds |
+| user space | `be5a5e91` | 201, 9102 | stopped unfinished |
 
 - Five conversations outlived a revoked rule. All were replayed: [all five were leaks](bugs/revocation-goes-by-a-guess.md).
 - Ten in rounds 147 to 150, of which two were read. A sender is told of the MTU, though no switch delivers to the port at that moment. The model's `Way.deliver` forgot that the packet was measured, and is mended.

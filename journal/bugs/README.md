@@ -11,6 +11,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [cold-cluster-passes-the-bound](cold-cluster-passes-the-bound.md): A fresh cluster that is offered 20,000 changes a second can refuse some for over 10 s
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [cut-zone-gets-many-refused](cut-zone-gets-many-refused.md): In a region, a zone that is cut off costs 7 s and many 429s
+- [damaged-part-is-linked-into-later-snapshots](damaged-part-is-linked-into-later-snapshots.md): A damaged part of a snapshot is linked into later snapshots
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [emptied-cache-loses-a-ping-in-a-flood](emptied-cache-loses-a-ping-in-a-flood.md): On the kernel datapath, a flood can cost another tenant a packet if the cache is emptied by hand
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
@@ -23,6 +24,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [later-router-strands-dhclient](later-router-strands-dhclient.md): A running dhclient guest never gets a router or a route that is added later
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [lost-pin-is-drawn-again](lost-pin-is-drawn-again.md): A balanced connection can lose its member with its pin
+- [missed-return-of-a-member-needs-a-restart](missed-return-of-a-member-needs-a-restart.md): A lower controller that missed a member's return needs a restart to follow it
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [networkd-stops-renewing](networkd-stops-renewing.md): A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
 - [next-hop-without-the-pair-gets-its-flows](next-hop-without-the-pair-gets-its-flows.md): A route's next hop gets an appliance's answers though it lacks the pair
@@ -38,6 +40,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
 - [removed-machines-stop-the-cluster](removed-machines-stop-the-cluster.md): Removed input controllers that start again can stop the cluster
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
+- [return-to-a-wrong-table-unconfirms-changes](return-to-a-wrong-table-unconfirms-changes.md): Installed changes read as not installed once their tenant returns to a dead switch with a wrong table
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
@@ -428,10 +431,12 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [rebooted-member-hides-doubt](rebooted-member-hides-doubt.md): A rebooted member said that it was catching up, while the log was in doubt
 - [rebooted-old-machine-ousts-replacement](rebooted-old-machine-ousts-replacement.md): A replaced machine that booted again stopped a cluster that had a majority
 - [rebuilt-rules-stall-other-tenants](rebuilt-rules-stall-other-tenants.md): Changes that altered few rules or none held up other tenants for 50 s
+- [record-keeps-a-tenants-limits](record-keeps-a-tenants-limits.md): The record's model kept the limits of a port that a tenant put back
 - [recovered-cluster-is-stopped-again](recovered-cluster-is-stopped-again.md): After `trust-disk`, the same lost group stopped the cluster again
 - [recovery-below-level-4-repeats-numbers](recovery-below-level-4-repeats-numbers.md): A recovery below feature level 4 gave out the lost numbers again
 - [recovery-drops-running-nodes](recovery-drops-running-nodes.md): After a recovery the map lacks the nodes that run
 - [recovery-in-mid-upgrade-revives-token](recovery-in-mid-upgrade-revives-token.md): A recovery in the middle of an upgrade revived a revoked token
+- [recovery-leaves-a-readded-node-out](recovery-leaves-a-readded-node-out.md): The manual's recovery leaves out a node that was removed and added again
 - [refusal-as-running-overtakes-earlier-try](refusal-as-running-overtakes-earlier-try.md): A command that was refused for a running guest could still be applied by its earlier try
 - [refusal-comes-just-after-its-time](refusal-comes-just-after-its-time.md): Under overload, a 429 can come just after the stated time
 - [refusal-ends-in-a-reset](refusal-ends-in-a-reset.md): A refusal that closed its connection could end in a reset

@@ -32,3 +32,12 @@ On real processes, `tc` held the log's traffic to 10 Mbit/s. One client sent 7,0
 **Cost.** Two more connections between each two input controllers. Each member inflates a long change before it applies it.
 
 **Test.** Three cases of `NarrowLeaderTest`, and `SubmitterTest.aRetryWaitsForAFirstTryThatIsStillOnItsWay`. `NarrowLeaderTest.soDoesOneThatIsRandom` is expected to fail.
+
+**Timed** with the other fixes from `85d5e061` to `311ec345`, in turn, three times each, on 32 cores. The host was busy in the first run. These are medians in ms, with the worst run. The checker always passed, and no cost shows beyond the runs' spread.
+
+| | Before | After |
+| --- | --- | --- |
+| `--scenario kill --duration 30s`: install p50 | 6.1 (17.5) | 5.8 (6.2) |
+| its p99 | 79 (205) | 83 (145) |
+| its slowest change | 230 (436) | 320 (328) |
+| `--scenario heavy --scale 0.2 --duration 30s`: the import's slowest change | 895 (965) | 719 (770) |
