@@ -5,7 +5,7 @@ failed. Figures are those of the time; [performance.md](../docs/performance.md) 
 Options that were built and lost are in [experiments/](../experiments).
 
 Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describes the mechanisms for a maintainer, and
-[figures-0.2.0](figures-0.2.0.md), [figures-0.3.0](figures-0.3.0.md), [figures-0.4.0](figures-0.4.0.md) and [figures-0.6.0](figures-0.6.0.md) keep those releases' runs, and [bound](bound.md) those of 0.5.0. [hypervisor-state](hypervisor-state.md) lists what a hypervisor remembers. [open-faults](open-faults.md) lists what is known to be wrong, [bugs/](bugs/README.md) has a file for each bug, and [known-in-0.4.0](known-in-0.4.0.md) says what became of the faults known then.
+[figures-0.2.0](figures-0.2.0.md), [figures-0.3.0](figures-0.3.0.md), [figures-0.4.0](figures-0.4.0.md) and [figures-0.6.0](figures-0.6.0.md) keep those releases' runs, and [bound](bound.md) those of 0.5.0. [hypervisor-state](hypervisor-state.md) lists what a hypervisor remembers. [open-faults](open-faults.md) lists what is known to be wrong, [bugs/](bugs/README.md) has a file for each bug, and [known-in-0.4.0](known-in-0.4.0.md) and [known-in-0.6.0](known-in-0.6.0.md) say what became of the faults known then.
 
 | entry | decision |
 | --- | --- |
@@ -20,6 +20,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [steady-leader](steady-leader.md) | Keeping a live leader through stalls; moving the lead off a slow path |
 | [manual-runs](manual-runs.md) | Following the operator's manual from the release archive: what passed, and what failed |
 | [final-checks](final-checks.md) | The checks of 0.5.0 after its last fix, with those that failed or were not run |
+| [final-checks-0.7.0](final-checks-0.7.0.md) | The same for 0.7.0, and the testers' leads that were tried |
 | [story-losses](story-losses.md) | Why the story of an upgrade missed a TCP message, and what it still loses on starved cores |
 | [merely-stuck](merely-stuck.md) | Logs that nobody reads, a leader that applies nothing, descriptors and name servers |
 | [receipts](receipts.md) | The lower layers as witnesses against a log that has gone back |

@@ -15,7 +15,7 @@ This page adds what is no bug: limits that follow from the design, misses of spe
 | The cluster file's token ends only with its hash in that file | It must work with no log |
 | A forgotten switch that returns with its old rules can reach another tenant's network. A port that 0.2.0 bound serves whichever interface has its number | Both are the operator's word |
 | Beside a switch that is not adopted yet, a restored cluster can repeat a tunnel key, if the old one made over 4 million networks after the backup | It cannot know what a lost cluster gave out |
-| After a restore or a recovery, an outside address can still lead to the tenant that [lost it](bugs/lost-gateway-keeps-an-address.md), if an operator names it for another, or if its gateway joined the network in the lost history and is [not listed again](bugs/unlisted-gateway-without-agent-keeps-serving.md). Until the cluster has feature level 7, only the gateways in the backup count. It ends when the old gateway hears the new one, for an IPv6 prefix only if its agent runs | The log cannot tell such a gateway from a dead hypervisor, and a member of 0.5.0 would not hold more back |
+| After a restore or a recovery, an outside address can still lead to the tenant that [lost it](bugs/lost-gateway-keeps-an-address.md), if an operator names it for another, or if its gateway joined the network in the lost history and is [not listed again](bugs/unlisted-gateway-without-agent-keeps-serving.md). Until the cluster has feature level 7, only the gateways in the backup count. It ends when the old gateway hears the new one | The log cannot tell such a gateway from a dead hypervisor, and a member of 0.5.0 would not hold more back |
 | A switch that stays away takes about 16,000 new ports, and the cluster 8 million new networks and routers meanwhile. Later ones can get a 503 `unsettled`, and so can earlier ones if it has been away since before level 7 | The switch may hold [another tenant's rules](absent-switches.md) |
 | Until a switch has the new rules, packets to and from it have the faults of the release that wrote them | Finish the upgrade |
 | After a forced recovery with the chassis controllers stopped, a change that leaves an outside address out gets a 503 until they run | As after a restore, a gateway may still serve that address |
@@ -38,7 +38,7 @@ These misses are of 0.4.0, and have not been measured since:
 
 ## The packet model's runs
 
-All of these draw both families and balancers. The rules changed twice after `96c44d15`, and the kernel's filter for floods came later too. **Only one fresh seed has passed with balancers, and none on the kernel.**
+All of these draw both families and balancers. With the last rules, seeds 201, 9401, 9402 and 9403 have passed in user space. **Seed 9102 has never passed, and no fresh seed has on the kernel.**
 
 | Datapath | Rules | Seed | Result |
 | --- | --- | --- | --- |
@@ -58,19 +58,50 @@ All of these draw both families and balancers. The rules changed twice after `96
 | kernel | `85d5e061` | 9103 | **failed** in round 14 on overloaded cores: a SYN-ACK was lost after both trackers, [perhaps waiting for ARP](bugs/slow-router-loses-first-packets.md) |
 | user space | the first form of the fix for pairs | 0 | passed |
 | user space | before `be5a5e91`, with a stricter check of nudges | 0 | **failed** in round 12: [a stray nudge](bugs/nudge-for-a-sharers-call.md) |
-| user space | the same | 9102 | **failed** in round 54: the model required an heir's unproven answer in a flow of a removed member. The verdict was changed by reading, with no replay |
+| user space | the same | 9102 | **failed** in round 54: the model required an heir's unproven answer in a flow of a removed member. The verdict was changed by reading, with no replay. That is undone: it was [a bug](bugs/stale-pin-refuses-the-next-member.md) |
 | user space | `be5a5e91` | 0 | passed: 102 rounds |
 | user space | `be5a5e91` | 201, 9102 | stopped unfinished |
 
 - Five conversations outlived a revoked rule. All were replayed: [all five were leaks](bugs/revocation-goes-by-a-guess.md).
 - Ten in rounds 147 to 150, of which two were read. A sender is told of the MTU, though no switch delivers to the port at that moment. The model's `Way.deliver` forgot that the packet was measured, and is mended.
 
+### With the stricter model
+
+It was tightened in `592a7e4b`, and these runs had its forms on the way there. Each conversation that is named was replayed alone, and failed again unless its row says otherwise.
+The last rules are those of `619c8f3c` with a later one for VRRP. A slow run ends conversations earlier, so two runs of one seed can differ.
+
+| Datapath | Rules | Seed | Result |
+| --- | --- | --- | --- |
+| user space | `c56abb2f` | `PastLeaks` | **failed** in round 2: [an error of a revoked flow](bugs/contested-flow-passes-revoked-errors.md). With that fixed, it passed once, and failed in round 6 of four runs with mutants, on the mirror image |
+| user space | `c56abb2f` | 9102 | **failed** in round 24, conversation 15198: [a wrong verdict](packet-model.md#wrong-guesses) |
+| user space | before `831a414f` | 0 | **failed** twice in round 99: [a stray nudge](bugs/nudge-for-a-sharers-call.md) |
+| user space | the same | 9102 | **failed** in round 54, conversation 50000: [a stale pin](bugs/stale-pin-refuses-the-next-member.md). Then in round 84, conversation 82039: [a contested call](bugs/call-through-a-migrating-appliance-is-contested.md) |
+| user space | the same | 201 | **failed** in round 143: a stray nudge |
+| user space | the same | 9401 | **failed** in round 10, conversation 5014: a wrong verdict |
+| user space | two forms of the fix for the mirror image | 0 | **failed** in round 21 with each: they lost an error about the MTU. `PastLeaks` passed |
+| user space | just before `619c8f3c` | 0, `PastLeaks` | passed: 102 rounds |
+| user space | the same | 201 | **failed** in round 143, conversation 132038: another stray nudge, which `ba3f1a7e` mends |
+| user space | the same, and the last | 9401 | **failed** twice in round 38, conversation 31045: [a stray nudge that remains](bugs/appliance-is-nudged-for-a-contested-call.md) |
+| user space | the last | 9102 | **failed** in round 182, conversation 182204: a wrong verdict. Then in round 128, conversation 121223: [a contested ping](bugs/unproven-echo-reply-contests-a-ping.md) |
+| user space | the last | 0, `PastLeaks` | passed four times: 102 rounds. So did a run in which conversations lived 26 s, as they would on a faster machine |
+| user space | the last | 201 | passed: 174 rounds |
+| user space | the last | 9402 | passed at its first run: 179 rounds |
+| user space | the last | 9401 | passed once `KnownFaults` had that nudge: 108 rounds |
+| user space | the last | 9102 | **failed** in round 113, which two runs had passed: a datagram in fragments, from outside through a balancer to a switch that lagged, was lost. The cause is not known. Its conversation, 111014, passed alone |
+| user space | the last | 9403 | passed at its first run: 109 rounds |
+| kernel | `619c8f3c` | 9103 | stopped unfinished after an hour, with no finding |
+
 ## The suite on the kernel datapath
 
-With the rules and agent of `b70d6b08`, `tools/kernel-test` ran every class but the packet model in one piece: in three guests on six busy cores, in 61 minutes.
-Of 414 tests, 363 passed, 51 were skipped or expected to fail, and none failed. The rules for address pairs and shared flows, and the agent's services, changed afterwards. At `c2ceb8e4`, only `GatewayTest`, `GuestsTest` and `OpenersTest` ran again, and passed.
+With the rules of `a34d1cae`, `tools/kernel-test` ran every class but the packet model in one piece: four guests on eight cores, which other tests shared for the first half hour, in 49 minutes.
+Of 431 tests, 375 passed, 54 were skipped or expected to fail, and **two failed**. Each passed once alone, which explains nothing. Of the agent, only `Nudger` changed afterwards.
 
-The run before, at `28de0b6c`, had three failures in 354 tests. None came again.
+| Failed | Why |
+| --- | --- |
+| `AgentMemoryTest.aPortGetsAnAddressThatItAnnouncedWhileItsSwitchHadNoRules` | The new holder got no packet within 3 s, on starved cores. Traces later showed [a gap of a second](bugs/holder-waits-for-the-next-claim.md), and [a stale finding](bugs/old-silence-darkens-a-new-holder.md) that cost 4.5 s. Both are mended |
+| `NoisyNeighbourTest.aFloodOfNewFlowsStopsNoOtherTenant` | The quiet tenant's ping to its gateway was lost, [as after an emptied cache](bugs/emptied-cache-loses-a-ping-in-a-flood.md) |
+
+At `b70d6b08`, none of 414 failed. At `28de0b6c`, three of 354 did:
 
 | Failed | Why |
 | --- | --- |
@@ -83,8 +114,8 @@ The run before, at `28de0b6c`, had three failures in 354 tests. None came again.
 - Guests were namespaces, taps, and Debian under emulated QEMU. Neither libvirt nor a real Nova was tried, nor vhost-user, nor Open vSwitch before 3.0.
 - `AbsentShardTest` exhausts no heap.
 - The controllers' units have never run under systemd.
-- `AssociationsTest` does not run on the kernel datapath, and the upgrade from 0.5.0 has run only in user space.
-- The packet model runs no health checks, and [missed three of 16 old bugs](packet-model.md#bugs-that-it-finds-again).
+- `AssociationsTest` does not run on the kernel datapath, and the upgrades from 0.5.0 and 0.6.0 have run only in user space.
+- The packet model runs no health checks, and [does not draw every past leak](packet-model.md#bugs-that-it-finds-again).
 - No procedure of `testing/manual` goes on from an absent member that has the changes [and is not elected](../docs/recovery.md#the-log-has-gone-back).
 - On separate machines the switches were always simulated, so no packet has crossed a physical network.
 - The audit does not try `up`. JRaft itself is never simulated, and neither the gate's simulation nor its model has unsynced names in a folder.

@@ -14,6 +14,7 @@ and compared only addresses and ports. Neither knew fragments, ICMP errors, rese
 | When is a packet refused? | When witnesses have passed through every tunnel and agent after it | A silence. On a slow machine that passes every test |
 | How are pairs covered? | Upheavals come from a deck, five in a row at one guest, and most conversations are at that guest. The run goes on until no pair is missing | To aim each draw at a missing pair. One conversation could then not be replayed alone |
 | What about an open bug? | The conversation ends before that packet, and the verdicts stay as they are | To permit the packet. The allowance would outlive the bug |
+| And one that makes a switch forget, or contest? | The verdicts follow it, for [a pair's holders](bugs/peers-forget-when-a-pairs-holders-change.md) and for [TCP that both ends forgot](bugs/connection-stalls-when-both-ends-forget.md) | To end the conversation, just where leaks are likeliest |
 | Time? | A conversation ends after 15 s of silence. So a slow machine draws less, and judges no differently | To let memories fade. Open vSwitch 3.1 gives an expired flow another outside port |
 
 ## What it found
@@ -23,6 +24,9 @@ and compared only addresses and ports. Neither knew fragments, ICMP errors, rese
 - [An unfiltered server's fragments contest a flow](bugs/unfiltered-fragments-contest-a-flow.md), in a fix that was minutes old.
 - [An opener's fragments teach a gateway nothing](bugs/openers-fragments-teach-no-gateway.md).
 - [Fragments for a shared address on the gateway come only in part](bugs/shared-fragments-come-in-part.md).
+- [A revoked flow's errors pass while it is contested](bugs/contested-flow-passes-revoked-errors.md), and [a guest is nudged for another's call](bugs/nudge-for-a-sharers-call.md).
+- [A stale pin refuses the next member](bugs/stale-pin-refuses-the-next-member.md). This was first blamed on the model, with no replay. That verdict is as it was again.
+- [A call through a migrating appliance is contested](bugs/call-through-a-migrating-appliance-is-contested.md), and [so is a ping with an unproven reply](bugs/unproven-echo-reply-contests-a-ping.md).
 
 On the kernel datapath:
 
@@ -60,6 +64,9 @@ Each of these was the model's fault, or the manual's silence.
 - **A SYN-ACK needs a switch that saw the SYN.** A migrating guest may hear that at its source.
 - **Metadata fails on the kernel datapath.** The model's hypervisors have no `--metadata`, so their services start at the first served port. Emulated, that took 100 s, and the model asked for 60. With the option, `tern-attach` waits for them.
 - **Every segment renews an entry.** One side's do not, where the user-space tracker has picked a connection up. On a busy machine such an entry expired, and the gateway gave the next another port.
+- **A member's switch checks an error's target port.** It checks only the connection and the groups. So a gateway that lags still gets an error to the member of a listener that is gone. Seed 9102, conversation 15198.
+- **An answer is measured once.** One that a member's switch sends both ways reaches the gateway twice, and gets two errors about the MTU. Seed 9401, conversation 5014.
+- **A gateway's error finds the member that answered.** It follows the draw, which the model cannot know while no request has arrived. It sends no oversize answer then. Seed 9102, conversation 182204.
 - **A balancer opens nothing.** Whoever gets a client's address may get its answers as first packets, if its own ingress rules allow them. So it is with any server.
 
 ## What it does not draw
@@ -70,7 +77,7 @@ DHCP and VRRP are not sent. A migration that a lagging switch has yet to hear of
 ## Bugs that it finds again
 
 `tools/packet-mutants 1` undid each fix, on the user-space datapath and with the rules as they were when the model was merged. It played one seed of 84 rounds, which passed with no fix undone.
-Each finding's story was read. It found 13 of the 16 that were tried.
+Each finding's story was read. It found these 13 of the 16 that were tried.
 
 | Bug | Round | The packet |
 | --- | --- | --- |
@@ -87,18 +94,24 @@ Each finding's story was read. It found 13 of the 16 that were tried.
 | [servers-not-told-of-mtu](bugs/servers-not-told-of-mtu.md) | 1 | lost: the error for a server's large answer |
 | [vlan-tags-reach-the-uplink](bugs/vlan-tags-reach-the-uplink.md) | 0 | leaked: a tagged frame, to another guest |
 | [way-out-reaches-tunnels](bugs/way-out-reaches-tunnels.md) | 11 | leaked: UDP to port 6081 |
-| [flow-outlives-its-floating-ip](bugs/flow-outlives-its-floating-ip.md) | **missed** | Why was not looked into |
-| [fragment-bursts-pass-closed-groups](bugs/fragment-bursts-pass-closed-groups.md) | **missed** | The same. So nothing shows yet that the model's bursts bite |
-| [unanswered-flow-outlives-its-rule](bugs/unanswered-flow-outlives-its-rule.md) | **missed** | The same |
 
-`PastLeaks` then played such upheavals in a fixed order, for 12 rounds, with each fix undone once:
+It missed three leaks. `PastLeaks` now plays such upheavals in a fixed order, for 14 rounds. With each fix undone once, it finds those three and seven newer ones. Each finding's story was read.
 
-| Result | Bugs |
-| --- | --- |
-| leaked | `flow-outlives-its-floating-ip`, `next-instance-inherits-flows`, `server-reaches-its-clients-heir` |
-| **missed** | `fragment-bursts-pass-closed-groups`, `unanswered-flow-outlives-its-rule`, `removed-members-flow-resumes`, `reused-ipv6-address-inherits-flows`, `idle-connection-turns-round` |
+| Bug | Round | Why it had been missed |
+| --- | --- | --- |
+| [flow-outlives-its-floating-ip](bugs/flow-outlives-its-floating-ip.md) | 10 | It needs one order of upheavals |
+| [fragment-bursts-pass-closed-groups](bugs/fragment-bursts-pass-closed-groups.md) | 13 | What escaped was held by the receiver's tracker. The sender now has no group, so an unfiltered receiver tracks nothing |
+| [unanswered-flow-outlives-its-rule](bugs/unanswered-flow-outlives-its-rule.md) | 2 | Both ends lost their ingress rule. The client must keep its own |
+| [idle-connection-turns-round](bugs/idle-connection-turns-round.md) | 6 | The same. What leaked first was an error about the connection |
+| [removed-members-flow-resumes](bugs/removed-members-flow-resumes.md) | 10 | The verdicts permitted an answer by another listener |
+| [reused-ipv6-address-inherits-flows](bugs/reused-ipv6-address-inherits-flows.md) | 12 | They permitted a server's heir to answer the outside with no egress rule |
+| [flows-of-a-pair-pass-to-its-heir](bugs/flows-of-a-pair-pass-to-its-heir.md) | 8 | |
+| [next-instance-inherits-flows](bugs/next-instance-inherits-flows.md) | 8 | |
+| [server-reaches-its-clients-heir](bugs/server-reaches-its-clients-heir.md) | 12 | |
+| [contested-flow-passes-revoked-errors](bugs/contested-flow-passes-revoked-errors.md) | 2 | |
 
-Whether the missed edits still bring their bugs back under today's rules was not checked.
+Two more need a seed. Seed 0 found [a stray nudge](bugs/nudge-for-a-sharers-call.md) before its second fix, and its mutant was not played. Seed 201 finds the gateway's part of [revocation-goes-by-a-guess](bugs/revocation-goes-by-a-guess.md) in conversation 3083, and `PastLeaks` misses that.
+It is not drawn that [a next hop lacks the pair](bugs/next-hop-without-the-pair-gets-its-flows.md), that two guests send one host GRE through a router's address, or that a tap is replaced under its label.
 
 The command has more, which were not played to the end. Most need several upheavals in one order, so they may take more seeds. `replies-through-appliance-dropped` cannot be found, since no appliance passes anything on.
 

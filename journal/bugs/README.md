@@ -6,12 +6,14 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 ## Open
 
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
+- [answers-need-a-rule-on-an-unforeseen-network](answers-need-a-rule-on-an-unforeseen-network.md): Answers for an address behind an appliance need a rule on a network that the request did not foresee
+- [appliance-is-nudged-for-a-contested-call](appliance-is-nudged-for-a-contested-call.md): After a failover, an appliance that has got its caller's address is nudged about a contested connection
 - [atomic-fragment-is-lost-at-a-balancer](atomic-fragment-is-lost-at-a-balancer.md): On the user-space datapath, a whole IPv6 datagram with a fragment header is lost at a balancer
+- [call-through-a-migrating-appliance-is-contested](call-through-a-migrating-appliance-is-contested.md): A TCP connection that is opened through a migrating appliance needs the rules of both directions
 - [changes-miss-the-bound-after-outages](changes-miss-the-bound-after-outages.md): After outages of whole layers, some changes miss the bound of 10 s
 - [cold-cluster-passes-the-bound](cold-cluster-passes-the-bound.md): A fresh cluster that is offered 20,000 changes a second can refuse some for over 10 s
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [cut-zone-gets-many-refused](cut-zone-gets-many-refused.md): In a region, a zone that is cut off costs 7 s and many 429s
-- [damaged-part-is-linked-into-later-snapshots](damaged-part-is-linked-into-later-snapshots.md): A damaged part of a snapshot is linked into later snapshots
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [emptied-cache-loses-a-ping-in-a-flood](emptied-cache-loses-a-ping-in-a-flood.md): On the kernel datapath, a flood can cost another tenant a packet if the cache is emptied by hand
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
@@ -21,38 +23,49 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [giant-tables-take-long-to-read](giant-tables-take-long-to-read.md): After all chassis controllers restart, a very large tenant's own changes can pass 10 s
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
 - [kernel-loses-udp-lite](kernel-loses-udp-lite.md): On the kernel datapath, UDP-Lite passes no gateway
+- [late-try-outlives-its-key](late-try-outlives-its-key.md): A try that arrives after its key has expired saves its change again
 - [later-router-strands-dhclient](later-router-strands-dhclient.md): A running dhclient guest never gets a router or a route that is added later
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
+- [lossy-replica-sets-up-back](lossy-replica-sets-up-back.md): A chassis controller on a lossy line can set a port's `up` back for a moment
 - [lost-pin-is-drawn-again](lost-pin-is-drawn-again.md): A balanced connection can lose its member with its pin
+- [member-without-dates-repeats-second-events](member-without-dates-repeats-second-events.md): Past a full cursor, an input controller that has restarted tells second events again
 - [missed-return-of-a-member-needs-a-restart](missed-return-of-a-member-needs-a-restart.md): A lower controller that missed a member's return needs a restart to follow it
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [networkd-stops-renewing](networkd-stops-renewing.md): A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
-- [next-hop-without-the-pair-gets-its-flows](next-hop-without-the-pair-gets-its-flows.md): A route's next hop gets an appliance's answers though it lacks the pair
+- [networkmanager-loses-ipv6-at-each-advertisement](networkmanager-loses-ipv6-at-each-advertisement.md): A guest with NetworkManager loses IPv6 for a second or two each minute
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member or witness is in reach
 - [openers-fragments-teach-no-gateway](openers-fragments-teach-no-gateway.md): A gateway learns no opener from the fragments of a switch that has forgotten too
 - [options-behind-fragment-header-are-lost](options-behind-fragment-header-are-lost.md): On the user-space datapath, a filtered port loses IPv6 datagrams that have destination options behind their fragment header
+- [peers-forget-when-a-pairs-holders-change](peers-forget-when-a-pairs-holders-change.md): When a pair's holders change, its idle flows do not survive a migration
 - [portless-answers-reach-another-guest](portless-answers-reach-another-guest.md): Through a router's address, a guest can get GRE or ESP that is meant for another
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
 - [protocol-58-in-ipv4-passes-no-group](protocol-58-in-ipv4-passes-no-group.md): IPv4 packets of protocol 58 pass no gateway, and their fragments no group
 - [purge-in-a-flood-ends-the-switch](purge-in-a-flood-ends-the-switch.md): Purging the kernel's cache by hand in a flood can end Open vSwitch 3.1
 - [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
+- [removed-machine-brings-an-old-one-in](removed-machine-brings-an-old-one-in.md): A removed member's machine brings a moved member's old one in
 - [removed-machines-stop-the-cluster](removed-machines-stop-the-cluster.md): Removed input controllers that start again can stop the cluster
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
-- [return-to-a-wrong-table-unconfirms-changes](return-to-a-wrong-table-unconfirms-changes.md): Installed changes read as not installed once their tenant returns to a dead switch with a wrong table
+- [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
+- [respelled-address-stops-the-call-back](respelled-address-stops-the-call-back.md): A node whose file spells the input controllers' addresses otherwise calls no new leader back
+- [restarted-replicas-forget-who-lost-rules](restarted-replicas-forget-who-lost-rules.md): A lost change reads as installed after its tenant has left the switch and both replicas have restarted
+- [resumed-export-fails-on-its-own-parts](resumed-export-fails-on-its-own-parts.md): An edited export that goes on after a failure is refused for what its own earlier part changed
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
+- [shared-portless-flow-stays-shut](shared-portless-flow-stays-shut.md): One packet of GRE or ESP stops another guest's tunnel through the same router, for as long as that retries
 - [slow-disks-delay-the-election](slow-disks-delay-the-election.md): With a very slow disk, the first change after a leader's crash can miss the 10 s
+- [stale-pin-refuses-the-next-member](stale-pin-refuses-the-next-member.md): A removed member's pin refuses the next member's answer, if that one's switch has forgotten the flow
 - [starved-cores-pass-the-bound](starved-cores-pass-the-bound.md): On cores that other work fills, a change can take over 10 s
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
 - [unfiltered-member-loses-largest-udp](unfiltered-member-loses-largest-udp.md): On the user-space datapath, an unfiltered member of a balancer loses its own datagrams of over 32 fragments
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
 - [unlisted-gateway-without-agent-keeps-serving](unlisted-gateway-without-agent-keeps-serving.md): After a restore, a lost gateway that nobody lists again serves its old tenant if it cannot hear the new one
+- [unproven-echo-reply-contests-a-ping](unproven-echo-reply-contests-a-ping.md): An echo reply that nobody vouches for makes a running ping need an ingress rule
 - [unwitnessed-restart-needs-a-controller](unwitnessed-restart-needs-a-controller.md): After an `ovs-ctl restart` that no agent saw, guests wait for a controller
 - [virtio-gets-no-tcp-in-user-space](virtio-gets-no-tcp-in-user-space.md): On the user-space datapath, a virtio NIC with its default offloads gets no TCP
 - [virtual-ip-in-a-crowded-range-is-dark](virtual-ip-in-a-crowded-range-is-dark.md): Under Neutron, a virtual IP in a pair's range can still get no packets
@@ -95,6 +108,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [bulk-lane-outruns-admission](bulk-lane-outruns-admission.md): One tenant's large parts made another's changes take 13 s, with no 429
 - [bursts-of-checks-down-sound-members](bursts-of-checks-down-sound-members.md): Near its limit of checks, a hypervisor saves sound members as down
 - [busy-replica-reports-old-status](busy-replica-reports-old-status.md): A busy chassis controller went on saying that it served switches that it had handed back
+- [busy-switch-settles-no-key](busy-switch-settles-no-key.md): While some switch was always a little behind, no internal key was freed
 - [busy-takeover-darkens-guests](busy-takeover-darkens-guests.md): Guests lost packets for a moment when a busy switch was taken over from 0.3.0
 - [capital-ids-lose-rules](capital-ids-lose-rules.md): A rule that named its group in capitals never reached Tern
 - [certs-overwrites-authority-key](certs-overwrites-authority-key.md): `tern certs` overwrote the authority's key if `ca.pem` was missing
@@ -113,6 +127,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [confirmed-release-waits-for-dead-switch](confirmed-release-waits-for-dead-switch.md): A release that a switch had confirmed waited for good if that switch then died
 - [contested-association-believes-a-new-gateway](contested-association-believes-a-new-gateway.md): A revoked SCTP association went on after a migration and a later failover
 - [contested-connection-loses-errors](contested-connection-loses-errors.md): A TCP connection that both switches had forgotten lost its ICMP errors
+- [contested-flow-passes-revoked-errors](contested-flow-passes-revoked-errors.md): A contested flow passed ICMP errors after its rule was revoked
 - [copy-that-grows-hides-the-loss](copy-that-grows-hides-the-loss.md): An old copy whose members are changed before a witness is in reach can hide its loss
 - [crash-loop-is-never-replaced](crash-loop-is-never-replaced.md): A node that crashes in a loop keeps its shards
 - [crashed-client-cannot-reconnect-from-its-port](crashed-client-cannot-reconnect-from-its-port.md): A crashed client could not connect again from the same port
@@ -121,20 +136,25 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [cut-fragments-count-twice](cut-fragments-count-twice.md): A fragment that was cut for an unfiltered port was counted whole and in pieces
 - [cut-off-gateway-serves-a-lost-prefix](cut-off-gateway-serves-a-lost-prefix.md): After a restore, a cut-off gateway went on serving an IPv6 prefix that another tenant had
 - [cut-off-gateway-serves-moved-addresses](cut-off-gateway-serves-moved-addresses.md): A gateway that was cut off from the controllers went on serving addresses that had moved
+- [cut-off-member-holds-a-wait-too-long](cut-off-member-holds-a-wait-too-long.md): A member that was cut off held a wait for 9 s, and not for 5
 - [cut-off-member-holds-its-waits](cut-off-member-holds-its-waits.md): An input controller that is cut off holds its waiting clients until their timeout
+- [cut-off-member-says-port-is-down](cut-off-member-says-port-is-down.md): A cut-off or paused member ended `wait=up` with `up: false`, also for a revoked token
 - [cut-off-replica-counts-as-spare](cut-off-replica-counts-as-spare.md): The status counted on controllers whose links were cut
 - [cut-off-shard-gets-all-refused](cut-off-shard-gets-all-refused.md): A chassis shard that had lost only the logical layer got every tenant refused
 - [damage-in-mid-offer-stops-the-leader](damage-in-mid-offer-stops-the-leader.md): Damage to a snapshot's list in the middle of an offer stops the leader
 - [damaged-audit-file-shows-no-gap](damaged-audit-file-shows-no-gap.md): A damaged audit file ends the trail, and no gap is listed
+- [damaged-part-is-linked-into-later-snapshots](damaged-part-is-linked-into-later-snapshots.md): A damaged part of a snapshot is linked into later snapshots
 - [damaged-sole-member-goes-back](damaged-sole-member-goes-back.md): A sole member serves a log that was cut at damage
 - [database-reset-stops-delivery](database-reset-stops-delivery.md): After a reset of the database's machine, no change reached Tern
 - [dead-gateway-never-replaced](dead-gateway-never-replaced.md): A dead gateway was never replaced if its tenants were large
 - [dead-hypervisor-stops-outside-addresses](dead-hypervisor-stops-outside-addresses.md): After an upgrade from 0.4.0, one dead hypervisor stopped every allocation of an outside address
+- [dead-new-logical-layer-reads-as-installing](dead-new-logical-layer-reads-as-installing.md): In mid-upgrade, the status missed a dead new logical layer until a change was late
 - [dead-new-tier-pages-nobody](dead-new-tier-pages-nobody.md): In the middle of an upgrade, a dead shard of the new tier paged nobody
 - [dead-switch-moves-shards](dead-switch-moves-shards.md): A dead switch makes a sound chassis node count as stalled
 - [deaf-input-admits-everything](deaf-input-admits-everything.md): An input controller that heard no chassis controller admitted changes without limit
 - [deaf-input-silences-alerts](deaf-input-silences-alerts.md): One input controller that heard no chassis controller silenced the alerts on switches
 - [deaf-leader-keeps-dead-gateway](deaf-leader-keeps-dead-gateway.md): A dead gateway was never replaced while the leader heard no chassis controller
+- [deaf-member-speaks-of-installs](deaf-member-speaks-of-installs.md): A member that heard no chassis controller called a lost change installed, and withheld second events
 - [death-in-a-replacement-stops-elections](death-in-a-replacement-stops-elections.md): The leader's death in the middle of a replacement stops all changes
 - [decomposed-name-is-not-found](decomposed-name-is-not-found.md): A name was written, and not found at the same URL
 - [delete-by-file-ignores-revision](delete-by-file-ignores-revision.md): `tern delete -f` deleted what had changed since its `revision`
@@ -161,6 +181,8 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [dry-run-shows-balancers-to-compute-token](dry-run-shows-balancers-to-compute-token.md): A compute token could read any tenant's balancers
 - [early-adopt-reports-success](early-adopt-reports-success.md): `adopt --all --wait` exited with 0, having adopted nothing
 - [early-end-of-migration-needs-no-force](early-end-of-migration-needs-no-force.md): Ending a migration too early cut off a running guest, with no `--force`
+- [edit-deletes-a-spared-port](edit-deletes-a-spared-port.md): After a restore of Neutron, an operator's edit deleted a port that the comparison had spared
+- [edit-in-a-handover-goes-unreported](edit-in-a-handover-goes-unreported.md): After a handover, a chassis replica could be deaf to edits by hand on one switch
 - [edit-in-takeover-goes-unreported](edit-in-takeover-goes-unreported.md): An edit by hand during a takeover went unreported for 8.7 s
 - [edit-under-load-raises-no-alert](edit-under-load-raises-no-alert.md): Edits by hand were repaired with no alert and no line in the log
 - [emptied-switch-counts-as-installed-once-silent](emptied-switch-counts-as-installed-once-silent.md): A switch that was known to be empty counted as installed again once it fell silent
@@ -171,9 +193,11 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [expired-lower-layers-count-as-installing](expired-lower-layers-count-as-installing.md): With expired certificates in the lower layers, the status said `installing: true`
 - [export-cannot-rebuild-tenant](export-cannot-rebuild-tenant.md): An export of a legal state could not make its tenant again
 - [export-fails-on-its-own-parts](export-fails-on-its-own-parts.md): An edited export was refused halfway, for what its own first part had changed
+- [export-puts-back-a-cleared-field](export-puts-back-a-cleared-field.md): A large export put back what somebody else had just removed
 - [export-rerun-is-refused](export-rerun-is-refused.md): The advised rerun of a large export got 412
 - [export-with-emoji-crashes-apply](export-with-emoji-crashes-apply.md): `apply` crashed on Tern's own export
 - [external-network-deleted-beside-lost-rules](external-network-deleted-beside-lost-rules.md): After a restore, an external network's deletion read as installed while its gateway held lost rules
+- [failed-wait-gives-anothers-key](failed-wait-gives-anothers-key.md): After exit 4, `apply --wait` could give a key that was not its change's
 - [failing-resolver-is-never-left](failing-resolver-is-never-left.md): A resolver that answers SERVFAIL is never left for a sound one
 - [failover-while-agent-is-down-stays-dark](failover-while-agent-is-down-stays-dark.md): A shared address that moved while the agent was away stayed dark
 - [feeder-takes-an-index-for-a-name](feeder-takes-an-index-for-a-name.md): A tap called `if9` gets the packets of the guest whose device has the index 9
@@ -196,7 +220,9 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [forged-claim-shuts-a-router](forged-claim-shuts-a-router.md): One forged frame on an external network shut a router
 - [forged-source-passes-closed-group](forged-source-passes-closed-group.md): A forged source from outside took datagrams through a closed group
 - [forgotten-claim-darkens-shared-address](forgotten-claim-darkens-shared-address.md): A port that held a shared address with no claim on record went dark
+- [former-cluster-takes-the-lower-layers-back](former-cluster-takes-the-lower-layers-back.md): After a restore onto other machines, the former cluster takes the lower layers back
 - [forwarding-test-loses-count](forwarding-test-loses-count.md): The forwarding test lost count of its frames, and failed with more seeds
+- [founder-killed-in-its-catch-up-does-not-start](founder-killed-in-its-catch-up-does-not-start.md): A wiped founder that is killed early in its catch-up does not start again
 - [fragment-bursts-pass-closed-groups](fragment-bursts-pass-closed-groups.md): Bursts of fragments passed any security group
 - [fragmented-replies-turn-floating-flow](fragmented-replies-turn-floating-flow.md): Replies in fragments turned a floating IP's flow round at a failover
 - [fragments-hide-a-tcp-servers-port](fragments-hide-a-tcp-servers-port.md): A TCP server that first spoke in fragments was taken for the opener
@@ -213,6 +239,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [full-zone-leaves-shards-single](full-zone-leaves-shards-single.md): Shards stay single when one zone has one node left
 - [gateway-asks-for-idle-neighbours](gateway-asks-for-idle-neighbours.md): A gateway asked for idle neighbours by ARP for an hour
 - [gateway-cuts-fragments-too-small](gateway-cuts-fragments-too-small.md): A gateway cut fragments too small to pass
+- [gateway-obeys-its-own-notice](gateway-obeys-its-own-notice.md): A gateway whose agent was down during a restore shut its own router
 - [gateway-takes-a-neighbours-reply-for-a-call](gateway-takes-a-neighbours-reply-for-a-call.md): A flow between two floating IPs that is first answered after a failover gets only that answer
 - [gateway-with-dead-uplink-is-not-replaced](gateway-with-dead-uplink-is-not-replaced.md): A gateway whose uplink had lost its link kept its tenants
 - [gateway-without-agent-takes-tenants-back](gateway-without-agent-takes-tenants-back.md): Tenants were moved back to a gateway that had no agent
@@ -235,6 +262,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [heirs-fragmented-replies-never-arrive](heirs-fragmented-replies-never-arrive.md): Fragmented replies never arrived after a server's address passed to a new port
 - [hint-names-external-network](hint-names-external-network.md): A refusal told a tenant the name of an external network
 - [holder-waits-for-owners-silence](holder-waits-for-owners-silence.md): A guest that alone answered for a shared address stayed dark for 4 s after its switch had been away
+- [holder-waits-for-the-next-claim](holder-waits-for-the-next-claim.md): A guest that had answered for a shared address stayed dark until the owner's next claim
 - [hopopt-allows-everything](hopopt-allows-everything.md): A rule for `hopopt` allowed every protocol
 - [hung-switches-stall-others](hung-switches-stall-others.md): When most switches hung, tenants on the healthy ones were refused for 6 s
 - [idle-cluster-without-logical-layer-pages-nobody](idle-cluster-without-logical-layer-pages-nobody.md): With every logical controller dead in an idle cluster, `TernNotInstalling` was silent
@@ -273,6 +301,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [leader-with-hung-disk-goes-on-leading](leader-with-hung-disk-goes-on-leading.md): A leader whose disk hangs goes on leading a quiet cluster
 - [leaver-blocks-elections](leaver-blocks-elections.md): One crash in the removal of a member can end elections for good
 - [level-waits-for-replacement](level-waits-for-replacement.md): After an input controller was replaced in mid-upgrade, the feature level never rose
+- [limit-of-rules-leaves-out-a-switchs-own](limit-of-rules-leaves-out-a-switchs-own.md): The limit of a tenant's rules on a switch left out that switch's own, and another limit stopped migrations
 - [limit-removed-by-tc-stays-off](limit-removed-by-tc-stays-off.md): A limit that is removed with tc stays off
 - [limited-port-stalls-its-hypervisor](limited-port-stalls-its-hypervisor.md): In user space, one port's limit drops other tenants' packets
 - [limited-port-stops-others-names](limited-port-stops-others-names.md): One port's limit stops other tenants' DNS
@@ -283,6 +312,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [logical-heir-dials-replaced-inputs](logical-heir-dials-replaced-inputs.md): After the input controllers were replaced, no logical shard can move or heal
 - [logical-histories-keep-more-than-they-count](logical-histories-keep-more-than-they-count.md): A tenant could run both logical replicas out of memory
 - [long-answers-end-an-input-controller](long-answers-end-an-input-controller.md): One dry run could run an input controller out of memory
+- [long-changes-kept-answer-precedes-its-receipt](long-changes-kept-answer-precedes-its-receipt.md): A long change's kept answer can precede its receipt
 - [long-lease-leaves-busybox-without-address](long-lease-leaves-busybox-without-address.md): A long lease leaves BusyBox's client with no address
 - [long-names-kill-inputs](long-names-kill-inputs.md): One change to a tenant with very long names ends the input controllers
 - [long-pause-applies-change-again](long-pause-applies-change-again.md): A member that was paused for 11 minutes applied a retried change again
@@ -327,6 +357,8 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [names-with-one-hash-stop-a-member](names-with-one-hash-stop-a-member.md): Two tenants or switches whose names had one hash stopped an input controller
 - [narrow-leader-holds-up-changes](narrow-leader-holds-up-changes.md): Behind a long change, a leader with a narrow link held up all changes
 - [network-status-is-stale](network-status-is-stale.md): A network's `ERROR` for a refused group did not follow its ports
+- [networkmanager-is-refused-its-offer](networkmanager-is-refused-its-offer.md): After a new gateway, Tern refused NetworkManager the lease that it had just offered
+- [neutron-takes-what-disables-a-guest](neutron-takes-what-disables-a-guest.md): Neutron took two requests that Tern refuses, and the driver then disabled the guest
 - [new-agent-forgets-next-hops](new-agent-forgets-next-hops.md): A new agent made its gateway ask for every next hop again
 - [new-datapath-id-calls-revocation-installed](new-datapath-id-calls-revocation-installed.md): A revocation was called installed when its switch got a new datapath id
 - [new-domain-disables-ports](new-domain-disables-ports.md): A new `dns_domain` in Neutron disabled running ports that had a full `dns_name`
@@ -334,10 +366,12 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [new-node-gets-removed-nodes-key](new-node-gets-removed-nodes-key.md): A new node is certified with a lost machine's key
 - [new-port-inherits-nat-connections](new-port-inherits-nat-connections.md): A new port got a deleted port's traffic through a closed group
 - [new-port-inherits-pairs-connections](new-port-inherits-pairs-connections.md): A new port got a deleted port's replies from outside, if the address was a pair
+- [new-prefix-gives-an-address-away](new-prefix-gives-an-address-away.md): A new `cidr6` could give a port's chosen address to another port
 - [new-switch-after-restore-is-foreign](new-switch-after-restore-is-foreign.md): After a restore or a recovery, a switch that was registered later got no changes
 - [new-tenant-reads-former-names](new-tenant-reads-former-names.md): A tenant that is made again in one change reads the former one's names
 - [newer-disks-are-doubted](newer-disks-are-doubted.md): Putting the newer disks back stopped the cluster again, which the manual did not say
 - [next-hop-frozen-after-ovs-restart](next-hop-frozen-after-ovs-restart.md): After `ovs-ctl restart`, a gateway never followed its next hop's MAC
+- [next-hop-without-the-pair-gets-its-flows](next-hop-without-the-pair-gets-its-flows.md): A route's next hop got an appliance's answers though it lacked the pair
 - [next-instance-gets-former-metadata](next-instance-gets-former-metadata.md): A port's next instance gets the former one's metadata
 - [next-instance-inherits-flows](next-instance-inherits-flows.md): A port that was given to another instance kept the former one's open flows
 - [no-failover-while-other-gateway-is-on-probation](no-failover-while-other-gateway-is-on-probation.md): A failover took ten seconds in a rolling restart of the gateways
@@ -360,7 +394,9 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-founder-stops-the-cluster](old-founder-stops-the-cluster.md): One old disk lost a saved change and stopped the majority, in a cluster that had grown from one member
 - [old-founder-takes-lower-layers-away](old-founder-takes-lower-layers-away.md): After an old image of the first member had led alone, nothing was installed any more
 - [old-installed-changes-lose-their-record](old-installed-changes-lose-their-record.md): Past 1,024 changes that were held up, a tenant's installed changes lost their record
+- [old-machine-brings-another-in](old-machine-brings-another-in.md): One replaced machine got another in, which put out a running member
 - [old-restore-makes-dead-switch-hold-all](old-restore-makes-dead-switch-hold-all.md): Long after a restore, one dead switch can hold up every tenant's revocations
+- [old-silence-darkens-a-new-holder](old-silence-darkens-a-new-holder.md): A guest's silence before its switch's restart kept it from a shared address that it took meanwhile
 - [old-sole-member-cannot-be-recovered](old-sole-member-cannot-be-recovered.md): A sole member's disk from before the others were removed elects nobody
 - [old-switch-loses-balanced-fragments](old-switch-loses-balanced-fragments.md): In an upgrade, a client whose switch still had the old rules lost a balancer's answers that came in fragments
 - [old-table-hides-tenant-that-left](old-table-hides-tenant-that-left.md): A tenant's leaving counted as installed while its switch was known to have an old table back
@@ -384,6 +420,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [outside-overhears-its-own-bridge](outside-overhears-its-own-bridge.md): A test took its own bridge's IGMP report for a leak
 - [overload-bench-stops-while-populating](overload-bench-stops-while-populating.md): The overload benchmark could stop before its load, at a 429
 - [overload-refusals-come-late](overload-refusals-come-late.md): In an overload, over one refusal in a hundred took 4.5 s
+- [overload-test-gets-no-overload](overload-test-gets-no-overload.md): On a quick machine, the test of overload caused none
 - [overload-with-three-kills](overload-with-three-kills.md): Under overload, with a controller of each layer killed, accepted changes took over 10 s
 - [own-cuts-count-against-other-nodes](own-cuts-count-against-other-nodes.md): A member's own cuts count as the nodes' absences
 - [own-floating-ip-unreachable-on-gateway](own-floating-ip-unreachable-on-gateway.md): A guest on its gateway could not reach its own floating IP
@@ -392,6 +429,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [packet-too-big-outlives-a-revocation](packet-too-big-outlives-a-revocation.md): A revoked IPv6 client can still send its server Packet Too Big
 - [padded-protocol-gets-500](padded-protocol-gets-500.md): Neutron answered 500 to a rule for protocol `006`
 - [pair-reads-back-unwritable](pair-reads-back-unwritable.md): An address pair read back as a value that was refused
+- [pairs-fix-lost-answers](pairs-fix-lost-answers.md): The fix for heirs of a pair lost answers that 0.6.0 had carried
 - [parallel-edits-lose-a-node](parallel-edits-lose-a-node.md): Two `tern node` commands at once could lose an edit of the cluster file
 - [parts-clash-past-one-change](parts-clash-past-one-change.md): `apply --in-parts` could still give away an outside address or `ofport` that a later part names
 - [parts-give-away-named-prefix](parts-give-away-named-prefix.md): In parts, `cidr6: auto` took prefixes that a later part named
@@ -399,6 +437,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [parts-put-network-before-its-tenants](parts-put-network-before-its-tenants.md): A large export could not be applied if an external network listed `tenants`
 - [passing-refusal-fails-boot](passing-refusal-fails-boot.md): A quota that was full for 3 s told Nova that a plug had failed
 - [patience-not-kept-by-long-commands](patience-not-kept-by-long-commands.md): `backup` and `members set` outlasted `--patience`
+- [patient-change-is-saved-twice](patient-change-is-saved-twice.md): A client that tried for over ten minutes saved its change twice
 - [pause-returns-before-it-holds](pause-returns-before-it-holds.md): `tern chaos pause` returned before the node stood still
 - [paused-leaders-old-map-wins](paused-leaders-old-map-wins.md): A node goes back to a paused leader's map
 - [paused-node-misses-new-sole-input](paused-node-misses-new-sole-input.md): A lower controller that misses the replacement of a sole input controller needs a restart
@@ -413,6 +452,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [power-loss-empties-new-keys](power-loss-empties-new-keys.md): A loss of power empties the keys that `tern init` and `tern certs` have just written
 - [power-loss-in-a-replacement-stops-the-cluster](power-loss-in-a-replacement-stops-the-cluster.md): A loss of power in the middle of a replacement stopped the cluster, though all four machines returned
 - [prefix-is-dark-after-a-restore](prefix-is-dark-after-a-restore.md): After a restore, a prefix that passes to another gateway can be dark for half a minute
+- [prefix-waits-for-its-like](prefix-waits-for-its-like.md): A prefix that nobody had waited for the gateway of another external network
 - [proxys-answer-called-not-applied](proxys-answer-called-not-applied.md): A command said that nothing was applied, or that all was, on a proxy's word
 - [prune-cannot-repeat-its-key](prune-cannot-repeat-its-key.md): The advised repeat of `--prune` exited with 1, though its change was saved
 - [prune-key-reports-unsent-deletes](prune-key-reports-unsent-deletes.md): `apply --prune` under a used key printed deletes that it never sent
@@ -423,6 +463,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [quiet-cluster-keeps-its-answers](quiet-cluster-keeps-its-answers.md): In a quiet cluster a full room for kept answers stayed full for hours
 - [racing-ports-overfill-a-virtual-ip](racing-ports-overfill-a-virtual-ip.md): Two Neutron requests at once could put a 17th port on a virtual IP
 - [racing-requests-pass-the-refusal](racing-requests-pass-the-refusal.md): Two requests together made what Tern cannot hold
+- [range-listers-mark-each-other](range-listers-mark-each-other.md): Under Neutron, many ports with a range as a pair kept the driver busy for ever
 - [reachable-drain-waits-for-dead-switch](reachable-drain-waits-for-dead-switch.md): `drain --wait-reachable` waited for dead switches
 - [reached-on-a-cut-off-replicas-word](reached-on-a-cut-off-replicas-word.md): An input controller that hears only a cut-off chassis replica says reached too early
 - [reached-skips-busy-switch](reached-skips-busy-switch.md): `reached` left out a switch that was only busy
@@ -435,8 +476,10 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [recovered-cluster-is-stopped-again](recovered-cluster-is-stopped-again.md): After `trust-disk`, the same lost group stopped the cluster again
 - [recovery-below-level-4-repeats-numbers](recovery-below-level-4-repeats-numbers.md): A recovery below feature level 4 gave out the lost numbers again
 - [recovery-drops-running-nodes](recovery-drops-running-nodes.md): After a recovery the map lacks the nodes that run
+- [recovery-from-replaced-members-disk-elects-nobody](recovery-from-replaced-members-disk-elects-nobody.md): A recovery from a removed member's disk elects nobody if its peers were replaced too
 - [recovery-in-mid-upgrade-revives-token](recovery-in-mid-upgrade-revives-token.md): A recovery in the middle of an upgrade revived a revoked token
 - [recovery-leaves-a-readded-node-out](recovery-leaves-a-readded-node-out.md): The manual's recovery leaves out a node that was removed and added again
+- [recovery-misses-a-moved-node](recovery-misses-a-moved-node.md): After a recovery, the chassis layer dialled a moved node at its former address
 - [refusal-as-running-overtakes-earlier-try](refusal-as-running-overtakes-earlier-try.md): A command that was refused for a running guest could still be applied by its earlier try
 - [refusal-comes-just-after-its-time](refusal-comes-just-after-its-time.md): Under overload, a 429 can come just after the stated time
 - [refusal-ends-in-a-reset](refusal-ends-in-a-reset.md): A refusal that closed its connection could end in a reset
@@ -462,6 +505,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [repeat-beside-an-edit-says-installed](repeat-beside-an-edit-says-installed.md): A repeated `apply --wait` succeeded too early if it also undid someone else's edit
 - [repeat-says-not-applied](repeat-says-not-applied.md): The repeat after exit 4 said that a saved change was not applied
 - [repeat-skips-former-datapath-with-no-port](repeat-skips-former-datapath-with-no-port.md): A repeated change of `datapath_id` said installed before a former machine with no port had been emptied
+- [repeat-trusts-a-stale-status](repeat-trusts-a-stale-status.md): A repeated command could report success by a stale status
 - [repeated-drain-forgets-its-ports](repeated-drain-forgets-its-ports.md): A repeated `drain --wait-up` succeeds while its ports are down
 - [repeated-merge-key-drops-rule](repeated-merge-key-drops-rule.md): A forgotten `-` between two `<<` lines saved one mixed rule
 - [repeated-node-add-starts-nothing](repeated-node-add-starts-nothing.md): A local `tern node add` that was killed succeeded when repeated, and started nothing
@@ -503,9 +547,11 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [retry-refused-as-running](retry-refused-as-running.md): A retry of a saved change got 409 `running`
 - [retry-revives-revoked-token](retry-revives-revoked-token.md): A retry of a token's issue made a second, working token once the first was revoked
 - [retry-takes-installed-back](retry-takes-installed-back.md): A retry said `installed: false` after `true`
+- [return-to-a-wrong-table-unconfirms-changes](return-to-a-wrong-table-unconfirms-changes.md): Installed changes read as not installed once their tenant returned to a dead switch with a wrong table
 - [returning-controller-says-not-installed](returning-controller-says-not-installed.md): An input controller that had been out of touch ended waits with `installed: false`
 - [returning-device-is-up-but-dark](returning-device-is-up-but-dark.md): A device that returned from another namespace read as up, and carried nothing
 - [returning-replica-hides-lag](returning-replica-hides-lag.md): Just after a cut zone returned, the status called a switch almost current that lacked 560 groups
+- [returning-tenant-reads-installed](returning-tenant-reads-installed.md): A lost change read as installed when its tenant came back to the empty switch
 - [reused-floating-ip-reaches-former-tenant](reused-floating-ip-reaches-former-tenant.md): Connections to a floating IP reached the tenant that had it before
 - [reused-ipv6-address-inherits-flows](reused-ipv6-address-inherits-flows.md): A port that got a public IPv6 address inherited its flows with the outside
 - [reused-name-revives-removed-node](reused-name-revives-removed-node.md): A removed node is heard again once its name is given to another
@@ -536,6 +582,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [second-process-gets-in-by-a-restarted-peer](second-process-gets-in-by-a-restarted-peer.md): A second process took a working member's name by way of a peer that restarted
 - [second-process-votes-away-change](second-process-votes-away-change.md): A member that was replaced while it hung woke, and voted saved changes away
 - [second-upgrade-excuses-the-first](second-upgrade-excuses-the-first.md): A second `tern upgrade` exited with 0, and left undone what the first had
+- [self-removal-test-cuts-too-early](self-removal-test-cuts-too-early.md): The test of a leader that removes itself could cut the lines too early
 - [sender-two-migrations-behind-loses-packets](sender-two-migrations-behind-loses-packets.md): A sender that lags past the end of a second migration loses packets
 - [server-reaches-its-clients-heir](server-reaches-its-clients-heir.md): A server with no egress rule reached whoever got its client's address
 - [servers-not-told-of-mtu](servers-not-told-of-mtu.md): Servers were not told that their answers were too large
@@ -545,7 +592,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [shared-address-misses-migrated-holder](shared-address-misses-migrated-holder.md): A shared address did not follow its first announcements if the agent missed them
 - [shared-fragments-come-in-part](shared-fragments-come-in-part.md): Fragments for a shared address on the gateway can come only in part
 - [shared-name-misses-near-hosts](shared-name-misses-near-hosts.md): A name of over 256 ports gave another network's addresses in place of the asker's own
-- [shared-portless-flow-stays-shut](shared-portless-flow-stays-shut.md): One packet of GRE or ESP stopped another guest's tunnel through the same router, for as long as that retried
 - [shared-register-bits-are-unproved](shared-register-bits-are-unproved.md): Nothing showed that the writers of shared register bits are harmless
 - [sharers-own-packet-spoils-its-connection](sharers-own-packet-spoils-its-connection.md): A port that listed a shared address could lose its own connection to it
 - [short-audit-fails-its-own-check](short-audit-fails-its-own-check.md): A short audit failed when no wait had run out
@@ -553,6 +599,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [shrunk-cluster-is-told-to-drop-its-disk](shrunk-cluster-is-told-to-drop-its-disk.md): A cluster that was shrunk to one member was told to move its only disk away
 - [silent-name-server-delays-the-503](silent-name-server-delays-the-503.md): With a name in `--metadata` and silent name servers, a guest's 503 took 28 s
 - [silent-resolvers-stop-own-names](silent-resolvers-stop-own-names.md): Silent resolvers cost a guest its tenant's own names, and its metadata
+- [silent-server-stops-every-status](silent-server-stops-every-status.md): One silent Neutron server stopped the statuses of all projects
 - [slow-agent-judges-too-early](slow-agent-judges-too-early.md): An agent that started slowly judged a shared address too early
 - [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change
 - [slow-follower-evicts-healthy-replicas](slow-follower-evicts-healthy-replicas.md): A slow follower and the leader fight over the map
@@ -603,6 +650,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [subnet-move-outlasts-40-seconds](subnet-move-outlasts-40-seconds.md): Guests were back 53 s after a subnet's move, not 40
 - [survives-counts-superseded-tier](survives-counts-superseded-tier.md): In mid-upgrade the status counts the old tier as spare
 - [survives-ignores-cut-logical](survives-ignores-cut-logical.md): The status counts a logical replica that no chassis controller hears
+- [sweep-repeats-second-events](sweep-repeats-second-events.md): Past a full cursor, second events came twice
 - [sweep-silences-another-tenants-router](sweep-silences-another-tenants-router.md): A guest's sweep silences another tenant's IPv6
 - [switch-feed-leaves-up-wrong](switch-feed-leaves-up-wrong.md): A copy that followed one switch ended with the wrong `up`
 - [switch-follows-forked-history](switch-follows-forked-history.md): Once a log that had gone back had grown again, switches followed it, and the loss went unnoticed
@@ -612,6 +660,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [switch-status-forgets-waiting-change](switch-status-forgets-waiting-change.md): After the chassis controllers had restarted, a switch's status named the wrong changes and tenants
 - [syn-against-a-turned-entry-is-lost](syn-against-a-turned-entry-is-lost.md): On the kernel datapath, a crashed client cannot reconnect from its port through a floating IP whose gateway heard the server first
 - [syn-against-an-entry-is-misjudged](syn-against-an-entry-is-misjudged.md): A SYN against a half-open entry was judged as if it went the other way
+- [system-tests-race-in-their-set-up](system-tests-race-in-their-set-up.md): Three system tests could fail by a race in their own set-up
 - [tenant-learns-external-network](tenant-learns-external-network.md): A refusal told a tenant the pool of an external network
 - [tenant-prune-repeat-never-installed](tenant-prune-repeat-never-installed.md): With a tenant's token, the advised repeat of `apply --prune --wait` always exited with 5
 - [tenant-request-stops-every-member](tenant-request-stops-every-member.md): One change from any tenant stopped all input controllers, and again at every restart
@@ -653,14 +702,20 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [up-returns-before-switch-is-filled](up-returns-before-switch-is-filled.md): `tern up` said "Ready" while a switch was empty
 - [upgrade-is-taken-for-a-second-process](upgrade-is-taken-for-a-second-process.md): A member whose folder an older release had refilled was taken for a replaced process
 - [upgrade-story-loses-datagrams](upgrade-story-loses-datagrams.md): The upgrade story lost datagrams in its own wires
+- [upgrade-test-kills-a-stranger](upgrade-test-kills-a-stranger.md): `tools/upgrade-test` could end a process that was not its own
 - [uplink-announced-before-its-link](uplink-announced-before-its-link.md): Outside addresses are announced on a new uplink before it has a link
 - [uplink-in-a-namespace-counts-as-dead](uplink-in-a-namespace-counts-as-dead.md): A working uplink in another namespace counted as having no link
 - [variables-outrank-dir](variables-outrank-dir.md): A delete with `--dir` hit the cluster that the environment named
 - [virtual-ip-at-the-gateway-is-dark](virtual-ip-at-the-gateway-is-dark.md): Neutron took a virtual IP at the gateway's address, which got no packets
 - [virtual-ip-in-a-range-is-dark](virtual-ip-in-a-range-is-dark.md): Under Neutron, a virtual IP that lay only in a pair's range got no packets
+- [visit-to-a-wrong-table-unconfirms-changes](visit-to-a-wrong-table-unconfirms-changes.md): A tenant's older changes read as not installed while it had a port on a table that was wrong before it came
 - [vlan-tags-reach-the-uplink](vlan-tags-reach-the-uplink.md): A guest's tagged frames reached other guests and any VLAN of the uplink
+- [vrrp-with-a-virtual-mac-has-two-masters](vrrp-with-a-virtual-mac-has-two-masters.md): keepalived with `use_vmac` had two masters
+- [wait-for-up-ends-on-a-namesake](wait-for-up-ends-on-a-namesake.md): A change's `wait=up` ended on a port that had replaced the one written
 - [wait-to-be-parsed-is-not-counted](wait-to-be-parsed-is-not-counted.md): A long change's wait to be parsed did not count toward its deadline
 - [waiting-prefix-reads-as-exhausted](waiting-prefix-reads-as-exhausted.md): `cidr6: auto` said `exhausted` while a prefix was only waiting
+- [waiting-read-outlives-its-token](waiting-read-outlives-its-token.md): A read that waited at a lagging member could answer a token that was revoked meanwhile
+- [waiting-read-shows-unbound-port-up](waiting-read-shows-unbound-port-up.md): A read with `wait=up` could show a disabled, unbound port as up
 - [watched-tap-stays-dark](watched-tap-stays-dark.md): A rebooted guest stayed dark if tcpdump watched its tap
 - [way-out-reaches-tunnels](way-out-reaches-tunnels.md): A tenant could reach a tunnel's end through its way out
 - [wide-change-starves-on-unsettled](wide-change-starves-on-unsettled.md): A change that moved many ports got 503 for as long as other tenants moved theirs

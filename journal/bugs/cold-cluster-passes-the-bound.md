@@ -13,7 +13,7 @@ A backlog that was left after that also fell on the heaviest payers alone, since
 **Partial fix.** Changes that have been refused for 2 to 10 s get up to half of the room, the oldest first. At full size, on a busy host, 79 changes were then late in one run, against 6,045 and 10,040 with 0.6.0.
 For the first cause, requests that were up to a second late were parsed while the layers below had room. The first 20 s then saved half as many changes, in one run, and 188 were still late. That was dropped.
 
-Now only those are parsed whose key was first refused over 2 s ago, and no more than are refused (`LateReading`). These are runs of `--scale 0.05 --rate 1500 --duration 20s`, on four cores of a busy host. It has not run at full size.
+Now only those are parsed whose key was first refused over 2 s ago, and no more than are refused (`LateReading`). These are runs of `--scale 0.05 --rate 1500 --duration 20s`, on four cores of a busy host.
 
 | | Changes over 10 s from their first sending | The slowest from its schedule, s |
 | --- | --- | --- |
@@ -24,6 +24,9 @@ Now only those are parsed whose key was first refused over 2 s ago, and no more 
 The last column includes waits at the client, which sends a change only after those that it builds on. The first run passes the checker with `--overloaded`.
 
 **Why it stays open.** That run saved 14,600 changes in its first 20 s, and 15,000 were due in the first 10. No order serves them all in time.
+
+**At full size,** at `715859fd`, the checker found no change over 10 s from its first sending in [three runs](../../docs/performance.md#a-backlog-and-the-highest-rate). The benchmark failed all three: the slowest took 63, 15 and 59 s from its schedule,
+and 594, 0 and 512 changes were not saved. No build without `LateReading` ran beside them.
 
 **Cost.** In the first 10 s of an operator's flood whose clients retry with keys, lighter payers are sure of only half of the room.
 In one pair of runs, a nearly cold cluster saved 429 changes a second of a flood with `LateReading`, and 586 without.

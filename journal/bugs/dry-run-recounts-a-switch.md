@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The count went by switches' keys, and the new switch has another.
 
-**Fix.** Base rules are counted by datapath. Rules of ports that the same change unbinds and binds again still count for each registration.
+**Fix.** Rules are counted by datapath. At first only the base rules were, and those of a port that the change unbound and bound again still counted twice.
 
-**Test.** `RuleImpactTest.aDatapathThatIsRegisteredAgainKeepsItsRules`, which fails without the fix.
+**Test.** `RuleImpactTest.aDatapathThatIsRegisteredAgainKeepsItsRules` and `alsoThoseOfPortsThatAreBoundAgain`, which fail without the fix.

@@ -26,4 +26,5 @@ These were weighed, and none was built:
 | The guests' agents replay their flows to the new gateway | They cannot read TCP's sequence numbers, so the new entry's window would refuse the true segments |
 | Gateways tell each other of every connection | It would work. It costs the agent a packet for each connection, and needs a private channel between gateways, which Tern lacks |
 
-**Test.** `GatewayMemoryTest.aServerReachesItsIdleTcpClientThroughARoutersAddressAfterAFailover` failed without the fix. For UDP there is `GatewayMemoryTest.aServerReachesItsClientThroughARoutersAddressAfterAFailover`, which is expected to fail.
+**Test.** `GatewayMemoryTest.aServerReachesItsIdleTcpClientThroughARoutersAddressAfterAFailover` failed without the fix. It also failed now and then while it shared its source port with an earlier test, whose connection the server still had:
+the old gateway then gave it another outside port. That was seen in both of two such runs, and in neither of two others. For UDP there is `GatewayMemoryTest.aServerReachesItsClientThroughARoutersAddressAfterAFailover`, which is expected to fail.

@@ -18,11 +18,10 @@ While that holder stays the same, none is newer than the flow. So answers still 
 | Hash all of an address's slots | It takes 16 look-ups for each group that is tried, and does nothing for ranges |
 | The heir refuses every answer that it does not know | It cannot tell those from the answers that follow a migration or a move |
 
-**Cost.** One more rule on the span for each pair that is no shared address, and five stored bytes for such a port. When a holder comes, or the newest goes, peers forget the address's connections until they next hear from it. The holder that has them still knows them.
-If both ends use such addresses, both forget. All IPv6 ranges of a network count as one address. A server does not vouch for answers that return through an appliance on another network than the request came from.
+**Cost.** One more rule on the span for each pair that is no shared address, and five stored bytes for such a port. It also lost answers that 0.6.0 had carried. [Most pass again](pairs-fix-lost-answers.md).
 
 A first form gave shared addresses a third rule, which passed the frozen estimate of a tenant's rules.
 
-**Limits.** [A next hop that lacks the pair](next-hop-without-the-pair-gets-its-flows.md) can still get answers. The fix takes effect at feature level 8. A priority has 16 bits, so the order starts afresh after about 65,500 tenures of one tenant: a holder from before that hides later ones, until it leaves. One heir in 65,535 has its forerunner's identity.
+**Limits.** [A next hop that lacks the pair](next-hop-without-the-pair-gets-its-flows.md) was a bug of its own. The fix takes effect at feature level 8. A priority has 16 bits, so the order starts afresh after about 65,500 tenures of one tenant: a holder from before that hides later ones, until it leaves. One heir in 65,535 has its forerunner's identity.
 
 **Test.** `PairHeirsTest`. Its three cases of heirs fail without the fix, and the fourth guards the move. The packet model now forbids answers to a later holder, and no longer counts on a peer's memory once a holder has come.

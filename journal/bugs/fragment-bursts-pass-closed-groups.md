@@ -13,6 +13,7 @@ register said that the second visit's packets had been judged. Left-over fragmen
 packet's visit is dropped. Judging it again was rejected: its datagram's other fragments would have come another way, and the tracker would not join
 them. A migration's destination also let later TCP fragments skip the second visit, and no longer does.
 
-**Test.** `SwitchCachesTest.fragmentsThatAreLeftOverFromAVisitToTheTrackerPassNoClosedGroup`. It fails without the fix.
+**Test.** `SwitchCachesTest.fragmentsThatAreLeftOverDoNotFollowAnAllowedPacket`. With the stamp and the drop both undone, 38 of its 70 fragments pass the sender's groups.
+The older `fragmentsThatAreLeftOverFromAVisitToTheTrackerPassNoClosedGroup` passes without the fix, since no allowed packet follows its fragments. No test shows the leak past the receiver's groups.
 
 **Cost.** Left-over fragments of allowed datagrams are dropped too.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The leader follows each change of members with an empty batch, which gets one. It answers the request only once a witness has that. At first it answered up to a tick earlier; that was seen by reading, and 16 runs that killed the members at the 200 did not hit it.
 
-**Test.** `WitnessedTest.aGrowthWithNoLaterChangeRefutesTheFoundersCopy`. It also passes without the wait.
+**Test.** `WitnessedTest.aGrowthWithNoLaterChangeRefutesTheFoundersCopy`, and `aChangeOfMembersIsAnsweredOnlyOnceAWitnessHasItsReceipt` for the wait.

@@ -28,7 +28,19 @@ In one it is the same guest, and in the other a forger. The switch, its database
 | macvlan, on the kernel | Linux refuses the device | | |
 | VLAN, on the kernel | 20 | 0 | 20 |
 
-So it would close this case for taps, but not for devices that live on. It is not in the agent: every guest's sending would hang on a new kind of device, and there was no time to test that on both datapaths.
+So it would close this case for taps, but not for devices that live on. `companion.patch` there puts it into the agent, with these results:
+
+| | User space | Kernel, under emulation |
+| --- | --- | --- |
+| The second test below | passes | passes |
+| The rest of `PluggingTest` | passes | not run |
+| Frames of a namesake that comes before the switch has missed the tap | 0 in two tries | 1, and 0 |
+| Frames that the rightful guest loses as its link returns, with no agent, of 200 in five tries | 1; without the patch 0 | 2 |
+| Of 20 frames that the guest tags for the stacked device, that takes | not measured | 20 |
+
+It was not taken. On the kernel a frame still crossed, and each guest gets a second way into the switch, whose effect on the guards against floods was not measured.
+Every guest would need a third port, and could send only while that is live. The patch also leaves out held devices, and the other forwarding tests have not run with it.
+So this case can be narrowed, and that is unfinished.
 
 A filter on the tap could lead its frames in by the feeder. On the kernel, Open vSwitch deletes the tap's ingress qdisc whenever it sets its policing (`netdev_linux_set_policing`), so each restart would cut the guest off until an agent came.
 

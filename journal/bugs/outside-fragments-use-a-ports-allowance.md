@@ -12,3 +12,4 @@ about shared addresses, and for DHCP if the interface's number is the port's sea
 **Fix.** They ask in the name of the outside address, as the manual said.
 
 **Test.** `GatewayTest.fragmentsFromOutsideCountAgainstTheOutsideAddress`. It fails without the fix.
+At first it flooded until somebody was shut out, which never came on cores too starved for 1,000 packets a second. It now counts in whose name each fragment asks.

@@ -16,7 +16,14 @@ No packet passes that today's rules forbid: the server may open that very flow. 
 **Cause.** The switches hold exactly what they would if the server had opened a new flow, which its groups allow. Only the guests know better, and Open vSwitch
 [cannot import a tracked connection](connection-stalls-when-both-ends-forget.md).
 
-**Fix.** None exists for the first case without handing connections from switch to switch: whatever stops this flow stops that new one. For the second, [a receipt](unanswered-flow-outlives-its-rule.md) was weighed and not built.
+**Fix.** None is known for the first case that costs no allowed packet, short of handing connections from switch to switch: whatever stops this flow stops that new one. [It is not proven that none exists](#a-second-reading).
+
+For the second, one was built and run: an end that has only sent refused the other's claim to open the flow. It cut a guest that opens a flow to one whose packet it has refused, as two peers behind filters do,
+and a flow from outside that was first answered after a migration. Nor did it end the revoked flow.
+
+No rule can do better from what the switches hold. Let the server's rule go before the client's datagram comes, and not after. The datagram is then refused, and the server's flow is its own and must pass.
+In both runs the client's switch has one entry that has only sent, the server's has none, and the groups are the same. So each later packet fares alike in both.
+[A receipt](unanswered-flow-outlives-its-rule.md) for each new flow would tell them apart, if the datagram were held back until the receipt had arrived. That was not built.
 
 Two more cases are fixed, since an end still knew. Their tests in `OpenersTest` fail without the fixes.
 
@@ -39,4 +46,23 @@ To contest every datagram that nobody knows would make each new flow need the ru
 
 **Remedy.** Revoke the reverse too, or disable the port.
 
-**Test.** `OpenersTest.aFlowThatBothEndsHaveForgottenEndsWithItsRule`, which is expected to fail.
+**Test.** `OpenersTest.aFlowThatBothEndsHaveForgottenEndsWithItsRule` and `anUnansweredFlowThatItsServerHasForgottenEndsWithItsRule`, which are expected to fail.
+`aGuestOpensAFlowToAnotherWhosePacketItHasRefused` is the second one's twin.
+
+## A second reading
+
+A developer who had not written these arguments tried to break them. Each pair of runs does leave the switches in the same state, so no rule that reads only the trackers and today's groups can be right in both.
+But that does not prove that no fix exists:
+
+| What the arguments leave out | What it could close | Why it was not built |
+| --- | --- | --- |
+| Linux can create tracked connections by netlink, though Open vSwitch cannot | Migrations on the kernel datapath, whose old switch still knows | Agents would have to hand entries to each other. There was no time |
+| A hypervisor can know that it has just restarted, or got a port or a tenant. It could contest unknown datagrams only then, for the tracker's timeout | The first case, if the rule goes after the server has spoken | It needs the rule that failed below, and a timer for each port. New flows of those minutes would need the rules of their reverse |
+| The receiver's switch could report a refusal, in place of a receipt. If the report were lost, a flow would be cut and not let through | The second case, with no datagram held back | Each refused datagram would cost a packet through the tunnel. There was no time |
+| A first fragment says that it could be a reply, and an end that has only sent contests nothing for that | The server that speaks only in fragments, which neither argument covers | The server's own entry does not say that both parts were allowed, so by reading the client's packets would still pass |
+
+To contest every unknown datagram was then built and run, for whole UDP that both ends allow in both parts. It is one more rule in `Roles.inbound`, like that for TCP.
+`aFlowThatBothEndsHaveForgottenEndsWithItsRule` then passed, and the unanswered flow still leaked. Of the other cases of `OpenersTest`, three failed, so it was undone:
+
+- `aFlowThatEitherEndCouldHaveOpenedNeedsOnlyItsOpenersRules`, for UDP: a flow that met no fault was cut by revoking a rule that it never needed.
+- `fragmentsFromAServerThatHasMigratedEndWithItsRule`, in both forms: a whole datagram of a revoked flow passed, which today it does not.

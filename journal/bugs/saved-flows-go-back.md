@@ -15,9 +15,11 @@ The table itself still goes back.
 **What a fix would take.** Two other promises matter: (1) a change is installed while the agent is down or hung, and (2) after `ovs-ctl restart` a switch whose agent ran throughout needs no controller.
 
 1. Take two runs that are the same up to the dump. In run A nothing more happens. In run B the agent then stops, and a change is installed, as (1) demands.
-2. The dump is the same in both. So is the database, since controllers speak only OpenFlow, which writes nothing that outlasts `ovs-vswitchd`.
+2. The dump is the same in both. So is the database, since controllers speak only OpenFlow. They could [leave a mark in the kernel](unwitnessed-restart-needs-a-controller.md), but only an agent would read it.
 3. The new switch takes no controller until the dump is back. In B no agent runs either, so B's table follows from the dump and the database alone.
 4. By (2), A's table is the dump. So B's is too, unless the dump goes back only with the agent's help.
+
+A second reading checked these steps. It found the mark, which step 2 had denied, and which does not change the conclusion.
 
 That last way exists: a `flow_limit` in the database could refuse the dump until the agent lifts it. But nobody may be there to set it when the switch stops, so it would have to stand all the time, and it would refuse the controllers' rules as well.
 A rule that spoils every dump, with the agent putting back its own copy, would keep both promises. It would have the agent save every table after every change, and `ovs-ctl restart` report an error each time. That was not built, since the older rules pass no packet.

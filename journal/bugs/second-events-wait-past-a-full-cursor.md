@@ -15,9 +15,9 @@ remember which, in n bits, or tell them all again.
 **Fix** The log already records what is installed, in one order for all members. So one log index stands for those n bits. When a stretch is stuck, `Sweeps` go through it, and each tells what had been recorded when it began.
 The cursor keeps the last two sweeps' indexes, and `InstallDates` gives each change's. It takes feature level 8.
 
-On real processes, 14,000 changes of up to three tenants each waited for two paused switches. When one returned, a follower that took the members in turn had its 7,000 events in 2.5 s. In the end, 910 changes had been told twice.
+On real processes, 14,000 changes of up to three tenants each waited for two paused switches. When one returned, a follower that took the members in turn had its 7,000 events in 2.5 s. In the end, 910 changes [had been told twice](sweep-repeats-second-events.md).
 
-**Cost** A member keeps dates from its first sweep on, and forgets them after 262,144 more. Each time that a member begins to keep them, a sweep there tells the stretch again.
+**Cost** A member keeps dates from a long hold-up or its first sweep on, and forgets them after 262,144 more. A member that lacks them [tells the stretch again](member-without-dates-repeats-second-events.md).
 
 **Limit** A sweep waits at a change that was recorded as installed, if a table of its tenant is found wrong before it is told.
 

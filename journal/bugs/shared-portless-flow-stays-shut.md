@@ -1,16 +1,17 @@
-# One packet of GRE or ESP stopped another guest's tunnel through the same router, for as long as that retried
+# One packet of GRE or ESP stops another guest's tunnel through the same router, for as long as that retries
 
-Status: fixed
+Status: open
 
 **Found by** the tester of the fixes for guests.
 
 **How it showed.** A second guest sent one GRE packet to the first one's peer. The first got no answer for the 100 s that were watched. Release 0.6.0 went on.
 
-**Cause.** The flow was [marked as shared](portless-answers-reach-another-guest.md) for the rest of its life, and the first guest's packets kept it alive.
+**Cause.** The flow is [marked as shared](portless-answers-reach-another-guest.md) for the rest of its life, and the first guest's packets keep it alive.
 
-**Fix.** Rules have no clock, since each look-up renews an entry. So they tell the gateway's agent of the second guest's packets, and of the host's that they refuse. It clears the mark after 20 s with none of the former.
-It does not end the flow, since the second guest could then take it over and get the first one's packets.
+**Fix.** One was built, and undone. The gateway's agent cleared the mark once the second guest had been silent for 20 s (`9cb37d82`). The tunnel then went on, on both datapaths.
+But what the host still sent for the second guest reached the first again, and a leak is worse than a lost packet. No time of silence is safe, nor is the second port's deletion: neither tells the host to stop.
+To end the flow instead lets the second guest take it over, and get the first one's packets.
 
-**Cost.** What the host sends for a guest that has been silent so long reaches the first again. None of that guest's packets ever left, so this is the case of one that has sent none. With no agent the flow stays shut.
+Give the guest a floating IP, or silence both ends of the tunnel until the flow expires.
 
-**Test.** `GatewayTest.aTunnelGoesOnOnceTheGuestThatSharedItIsGone`, which failed without the fix, and passes on both datapaths. `DisputesTest` has the clock.
+**Test.** `GatewayTest.aTunnelGoesOnOnceTheGuestThatSharedItIsGone`, which is expected to fail.

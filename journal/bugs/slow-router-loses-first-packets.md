@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A packet for the router of IPv4 waits for 5 s.
 
-**Test.** `NextHopsTest.aPacketWaitsForARouterThatAnswersOnlyTheSecondRequest`.
+**Test.** `NextHopsTest.aPacketWaitsForARouterThatAnswersOnlyTheSecondRequest`, which fails without the fix.

@@ -13,11 +13,22 @@ Before agents yielded to a restored cluster, the former tenant got 16 of 20 conn
 Each agent with an uplink leaves a `learn` rule behind, by which the switch itself shuts the router of an address that another cluster gives notice of. At first only a gateway's agent did, so a switch that became one while its agent was down kept serving. Having every idle agent do so changed their tables at unforeseeable times, which `DoubtTest` noticed. An agent that has run for 10 s lifts that, and goes by the claims.
 A notice for an IPv6 prefix has its 64 bits in ARP's two addresses, and no sender's MAC. One base rule joins the halves and looks the prefix up, and the same `learn` rule does the rest.
 
+While a gateway's agent is down, the chassis controller that drives it sends its claims and notices, signed with its own key. It begins when the agent's pulse has lapsed, 5 s after its death.
+That also serves a plain failover to such a gateway. A network may drop ARP's operations 24 and 25, so a restored cluster says everything in probes for duplicate addresses too: by ARP, or for a prefix by a neighbour solicitation.
+No switch of this release answers such a probe, since that would draw the address's MAC to it.
+
+| Not chosen | Why |
+| --- | --- |
+| The new gateway keeps the address shut | The old one would still get its packets |
+| The new gateway's rules give notice when they are asked for the address | A router that knows the MAC asks only the old gateway, and rules cannot sign |
+| The old gateway asks for its addresses, and yields to an answer | Rules' answers have no order and no signature |
+
 From level 8, no address or prefix is allocated until every switch has confirmed the new history, or is deleted and forgotten. That covers the switches of the backup, those that are registered before all of them have confirmed, and those that are registered with `adopt_from`. None need be listed as a gateway (`HeldRangesTest`).
 
 **Cost** After a restore or a recovery, one dead hypervisor stops allocations until it is forgotten. An operator can still name addresses.
+A restored cluster's gateways broadcast twice as many frames.
 
-**What is left** A gateway whose switch was registered after the backup, is not registered again, and gets neither claims nor notices. They stay away while the new gateway's agent is down, or if the physical network drops them.
+**What is left** A gateway whose switch was registered after the backup, is not registered again, and hears none of the new gateway's broadcasts.
 So [the manual](../../docs/recovery.md#restore) has the operator register such switches again.
 
 **Why no fix can be whole** Let no frame pass between that gateway and any part of the restored cluster, and compare three runs.
@@ -29,8 +40,6 @@ So [the manual](../../docs/recovery.md#restore) has the operator register such s
 Only the operator can tell 2 from 3. A step to confirm the gateways would ask what adopting the switches asks already.
 A lease on a gateway's rules would break 1.
 
-That covers only a gateway that is wholly cut off. Two cases are open, and could be fixed: the new gateway's agent is down, or the network drops only ARP operations 24 and 25.
-The old gateway then still answers plain ARP, so the cluster could ask for an address before it gives that out. That needs a way from agents into the log, and was not built.
-
 **Test** In `CutOffGatewayTest`, a real switch with no agent obeys a notice for an address, for a prefix, and after it became a gateway without its agent. `RivalsTest` has a gateway send one.
+`LostGatewayTest` restores a cluster and gives the address away, with both agents dead and only plain ARP passing. It fails without the controller's part, and without the plain forms. `SignedClaimsTest` has a controller's signature.
 `itYieldsAnAddressThoughItMissesTheNotice` is expected to fail. In one whole restore on real switches, with the lost gateway's agent dead, the former tenant got none of 20 flooded datagrams, and the new one all.

@@ -9,8 +9,6 @@ Status: fixed
 **Cause.** An input controller remembers a wrong table with the tenants that it carried. Only the replicas that had found it wrong kept that list up to date.
 
 **Fix.** Once they are gone, a later replica's lacks say when each tenant left. Changes after that pass, unless they take access away or may be repeats.
-At first only the latest replica's word was kept, and a tester saw such a change read as not installed again after the next restart. Each tenant's last group is now remembered.
-
-**Limit.** If the tenant is put back on the dead switch, its changes from between the two stays read as not installed again, also after it has left once more.
+At first only the latest replica's word was kept, and a tester saw such a change read as not installed again after the next restart. So it did [after a return](return-to-a-wrong-table-unconfirms-changes.md), which has the present fix.
 
 **Test.** `InstallsTest.aWrongTableWhoseAccuserIsGoneHoldsUpNoLaterChangeOfATenantThatHasLeft`.

@@ -151,6 +151,9 @@ class Judge:
                 reached.append(key)
             for key in reached:
                 was, it = state.get(home(key), {}).get(key), new[home(key)].get(key)
+                if by_tenant and was and it and key[0] == "port" and key not in fresh:
+                    same = all((was.get(k) or None) == (it.get(k) or None) for k in ("limits", "locked"))
+                    self.check("a tenant alters no port's limits or lock", same, revision, was, it)
                 if was and not it:
                     self.deleted[key[0], home(key)].append(revision)
                 if was and it and key not in fresh:

@@ -159,6 +159,8 @@ class Traffic(Client):
                 op["description"] = "back"
         elif verb != "delete":
             op.update(self.fields(rng, kind, tenant, name, verb == "put", role))
+        if role == "tenant" and verb != "delete" and was and was.get("limits") and rng.random() < 0.2:
+            op["limits"] = None
         if rng.random() < 0.12:
             op["if_revision"] = was["revision"] if was else 0
         return op

@@ -1,6 +1,7 @@
 /* Flow monitors: a connection may ask to hear of every change to the table. It is known here by
  * its buffer of unsent bytes. Only a monitor of all rules and events is offered, one on each
- * connection, and one that pauses does not sum up what it missed. */
+ * connection, and one that pauses does not sum up what it missed. Unlike in Open vSwitch, one that
+ * is deleted in a pause is never said to resume. */
 #ifndef MONITOR_H
 #define MONITOR_H
 

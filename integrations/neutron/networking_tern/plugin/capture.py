@@ -123,10 +123,11 @@ class _Changes:
                     services.check_name(db, key.name)
             except Unsupported as problem:
                 raise NotSupported(what=f'{key}: {problem}') from None
-        try:
-            admission.check_pairs(db, self.readdressed)
-        except Unsupported as problem:
-            raise NotSupported(what=f'a virtual IP: {problem}') from None
+        for what, check in ('a virtual IP', admission.check_pairs), ('an IPv6 address', admission.check_ipv6):
+            try:
+                check(db, self.readdressed)
+            except Unsupported as problem:
+                raise NotSupported(what=f'{what}: {problem}') from None
 
     def mark(self, db: Snapshot) -> None:
         changed_ports = [key.name for key in self.former_holders if key.kind == model.PORT]

@@ -1,5 +1,6 @@
 """Keeps the statuses in Neutron true. A mark or an event only says which to work out again."""
 import contextlib
+import functools
 import queue
 from typing import Any, NamedTuple
 
@@ -12,6 +13,7 @@ from networking_tern.db import marks, snapshot
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Key
+from networking_tern.plugin.slow_writes import SlowWrites
 from networking_tern.translate import ports, routers, scope
 
 _TABLES = {model.PORT: 'ports', model.FLOATING_IP: 'floatingips', model.ROUTER: 'routers', model.NETWORK: 'networks'}
@@ -43,16 +45,21 @@ class Reporter:
     def __init__(self, tern: Tern) -> None:
         self._tern = tern
         self._events: 'queue.Queue[_PortEvent]' = queue.Queue()
+        self._writes = SlowWrites()
+        # Those to look at again when their write has ended, and whether Nova is then to be told.
+        self._put_off: dict[Key, bool] = {}
 
     def port_changed(self, name: str, up: bool) -> None:
         self._events.put(_PortEvent(name, up))
 
     def step(self) -> None:
         with snapshot.transaction() as db:
-            due = marks.oldest(db, Stage.REPORT, limit=_BATCH)
+            due = marks.oldest(db, Stage.REPORT, limit=_BATCH + len(self._put_off))
+        for key in {mark.key for mark in due if mark.key.kind in _TABLES} | self._put_off.keys():
+            self._settle(key)
+        kept = {mark.key: mark for mark in due if mark.key in self._put_off}.values()
+        due = [mark for mark in due if mark not in kept]
         if due:
-            for key in {mark.key for mark in due if mark.key.kind in _TABLES}:
-                self._settle(key)
             with snapshot.transaction() as db:
                 marks.remove(db, due)
         for turn in range(_BATCH):
@@ -78,18 +85,20 @@ class Reporter:
 
     def _settle(self, key: Key, plugged: bool = False) -> None:
         """Looks again after each write, which may have overwritten another server's newer one."""
-        while True:
+        plugged |= self._put_off.get(key, False)
+        while not self._writes.has(key):
             with snapshot.transaction() as db:
                 row = db.row(_TABLES[key.kind], id=key.name)
-                if not row:
-                    return
-                status = self._status(db, key, row)
-            if status == row.status:
-                break
-            _write(key, row, status)
+                status = row and self._status(db, key, row)
+            if not row or status == row.status:
+                if row and plugged and key.kind == model.PORT and status == constants.ACTIVE:
+                    _tell_nova(row)
+                self._put_off.pop(key, None)
+                return
             plugged = row.status == constants.ERROR
-        if plugged and key.kind == model.PORT and status == constants.ACTIVE:
-            _tell_nova(row)
+            if not self._writes.in_time(key, functools.partial(_write, key, row, status)):
+                break
+        self._put_off[key] = plugged
 
     def _status(self, db: Snapshot, key: Key, row: Row) -> Any:
         if key.kind == model.PORT and not ports.is_guests(row):

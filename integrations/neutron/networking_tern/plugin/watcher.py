@@ -51,7 +51,10 @@ class Watcher:
         for port in page['ports']:
             if uuidutils.is_uuid_like(port['name']):
                 self._reporter.port_changed(port['name'], port['up'])
-        _mark_edits(page['events'])
+        edits = [op for event in page['events'] if _is_foreign(event) for op in event['ops']
+                 if op['kind'] in model.KINDS and uuidutils.is_uuid_like(op['name'])]
+        if edits and _mark_edits(edits):
+            self._sweep_due.set()
         self._blind, self._cursor = stale, page['cursor']
 
     def review(self) -> None:
@@ -100,15 +103,14 @@ def _finish_bindings() -> None:
         directory.get_plugin().get_bound_port_context(context.get_admin_context(), port)
 
 
-def _mark_edits(events: list[Fields]) -> None:
-    """Has a pass look at whatever someone else has written in Neutron's tenants."""
-    edited = {(op.get('tenant', marks.ANY_PROJECT), Key(op['kind'], op['name']))
-              for event in events if _is_foreign(event) for op in event['ops']
-              if op['kind'] in model.KINDS and uuidutils.is_uuid_like(op['name'])}
-    if edited:
-        with snapshot.transaction() as db:
-            ours = set(filter(db.has_networks, {project for project, _ in edited})) | {marks.ANY_PROJECT}
-            marks.add(db, (Mark(Stage.SEND, project, key) for project, key in edited if project in ours))
+def _mark_edits(ops: list[Fields]) -> bool:
+    """Has a pass undo what someone else has written in Neutron's tenants. Says if that may have made a stray.
+    Only a sweep deletes one, since it alone can tell whether Neutron has lost its data."""
+    edited = {(op.get('tenant', marks.ANY_PROJECT), Key(op['kind'], op['name']), op['op']) for op in ops}
+    with snapshot.transaction() as db:
+        ours = set(filter(db.has_networks, {project for project, _, _ in edited})) | {marks.ANY_PROJECT}
+        marks.add(db, (Mark(Stage.SEND, project, key, marks.SPARING) for project, key, _ in edited if project in ours))
+    return any(project in ours and verb == 'put' for project, _, verb in edited)
 
 
 def _is_foreign(event: Fields) -> bool:

@@ -46,10 +46,13 @@ class Pass:
             self._refused = marks.oldest(db, Stage.REFUSED, project)
             self._reached = scope.reached_by(db, (mark.key for mark in self._taken))
             self._changed = scope.reached_by(db, (mark.key for mark in self._taken if mark.reason != marks.SPARING))
+            listers = scope.range_listers(db, self._reached | {mark.key for mark in self._taken})
         retried = [mark.key for mark in self._refused[:_MAX_RETRIED] if mark.id <= retry_through]
         # The marked come first, so that each pass gets further.
         marked = [mark.key for mark in self._taken if mark.key in self._reached]
         self.keys = list(dict.fromkeys([*marked, *self._reached, *retried]))[:MAX_KEYS]
+        # These are never postponed, since a mark for one would lead to all the others again.
+        self.keys += listers.difference(self.keys)
         self._whole = Change(tern, project, self.keys)
         # For each resource that was compared, why Tern does not hold it, if it does not.
         self._outcomes: dict[Key, str | None] = {}

@@ -25,9 +25,16 @@ def check_pairs(db: Snapshot, names: set[str]) -> None:
         subnet = db.row('subnets', id=subnet_id)
         require(ip != subnet.gateway_ip,
                 f'only a router can have the gateway address {ip}, and port {port} lists it as a pair')
-        if '/' not in ip and addresses.prefix(ip).overlaps(addresses.prefix(subnet.cidr)):
+        if '/' not in ip and addresses.is_ipv4(ip):
             sharers = virtual_ips.sharers(db.connection, subnet_id, ip)
             require_at_most(virtual_ips.MOST_PORTS, sharers, f'ports that share {ip}')
+
+
+def check_ipv6(db: Snapshot, names: set[str]) -> None:
+    """For the same ports, also while their network's IPv6 is left out."""
+    for row in filter(ports.is_guests, db.rows_of('ports', 'id', names)):
+        for ip in (address.ip_address for address in ports.fixed(db, row.id, 6)):
+            require(int(addresses.prefix(ip)[0]) % 2 ** 64 > 1, f'only a router can have {ip}')
 
 
 def _check_resource(db: Snapshot, key: Key) -> None:

@@ -69,8 +69,7 @@ def meant_by(db: Snapshot, key: Key) -> set[Key]:
 
 def reached_by(db: Snapshot, marked: Iterable[Key]) -> set[Key]:
     """The marked resources, and those whose translation reads them."""
-    marked = set(marked)
-    keys = {key for mark in marked for key in meant_by(db, mark)}
+    keys = {key for mark in set(marked) for key in meant_by(db, mark)}
 
     def names(kind: str) -> list[str]:
         return [key.name for key in keys if key.kind == kind]
@@ -81,12 +80,17 @@ def reached_by(db: Snapshot, marked: Iterable[Key]) -> set[Key]:
     dual = [row.network_id for row in db.rows_of('subnets', 'id', subnets) if ipv6.subnets(db, row.network_id)]
     subnets += [row.id for row in db.rows_of('subnets', 'network_id', dual)]
     keys |= {Key(model.PORT, port.id) for port in db.rows_of('ports', 'network_id', dual)}
-    around = [port.network_id for port in db.rows_of('ports', 'id', names(model.PORT))]
-    around += [mark.name for mark in marked if mark.kind == model.PAIR_RANGES]
-    keys |= {Key(model.PORT, name) for name in pair_ranges.affected(db, around, names(model.PORT))}
     floating = db.rows_of('floatingips', 'fixed_port_id', names(model.PORT))
     floating += db.rows_of('floatingips', 'router_id', names(model.ROUTER))
     return keys | {Key(model.SUBNET, name) for name in subnets} | {Key(model.FLOATING_IP, row.id) for row in floating}
+
+
+def range_listers(db: Snapshot, keys: set[Key]) -> set[Key]:
+    """The ports that may get or lose a virtual IP of their ranges when these have changed."""
+    changed = [key.name for key in keys if key.kind == model.PORT]
+    around = [port.network_id for port in db.rows_of('ports', 'id', changed)]
+    around += [key.name for key in keys if key.kind == model.PAIR_RANGES]
+    return {Key(model.PORT, name) for name in pair_ranges.affected(db, around, changed)}
 
 
 def roots(db: Snapshot, project: str) -> set[Key]:

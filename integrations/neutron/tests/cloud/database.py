@@ -50,6 +50,14 @@ def named_lock(name):
         yield
 
 
+@contextlib.contextmanager
+def open_transaction(statement, *arguments):
+    with _connect('neutron') as connection:
+        connection.begin()
+        connection.cursor().execute(statement, arguments)
+        yield
+
+
 def waits_for_name(user):
     return bool(sql("SELECT 1 FROM information_schema.processlist WHERE state = 'User lock' AND user = %s", user))
 

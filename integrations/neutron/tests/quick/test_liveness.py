@@ -7,6 +7,9 @@ import sqlalchemy as sa
 
 from networking_tern.db import liveness
 from tests.cloud import database
+from tests.cloud.api import Project
+from tests.cloud.machines import Guest
+from tests.cloud.processes import until
 from tests.cloud.stack import CloudTest
 
 TCP_REPAIR = 19
@@ -44,3 +47,12 @@ class LivenessTest(CloudTest):
         connection.begin()
         connection.execute("UPDATE tern_cloud SET id = 'never committed'")
         self.assertEqual(1, len(database.sql('SELECT id FROM tern_cloud FOR UPDATE')))
+
+    def test_a_row_that_a_silent_server_has_locked_holds_up_no_other_status(self):
+        guest, stranger = Guest(self.project, self.project.subnet(), 'hv-0'), Project()
+        with database.open_transaction('SELECT id FROM ports WHERE id = %s FOR UPDATE', guest.port['id']):
+            guest.unplug(guest.port['id'])
+            until(lambda: database.waits_for_row('root'), 'its status is being written')
+            Guest(stranger, stranger.subnet(), 'hv-1')
+            self.assertEqual('ACTIVE', self.project.show('port', guest.port)['status'])
+        self.project.await_status('port', guest.port, 'DOWN')

@@ -1,4 +1,5 @@
 """What an operator sets in Tern holds, and what Neutron has revoked goes all the same."""
+import uuid
 from unittest import mock
 
 from networking_tern.db import marks, snapshot
@@ -7,6 +8,7 @@ from networking_tern.model import Key
 from networking_tern.sync import delivery
 from networking_tern.sync.change import Change, Overtaken
 from tests.cloud import database
+from tests.cloud.processes import until
 from tests.cloud.stack import CloudTest, await_delivery, with_room
 
 QUARANTINE = {'locked': True, 'enabled': False}
@@ -121,6 +123,20 @@ class OperatorTest(CloudTest):
             await_delivery()
             self.assertEqual(port['security_groups'], self.tern.call('GET', path)['security_groups'])
             self.assertEqual(left, [stray for stray in strays if self.tern.call('GET', stray)])
+
+    def test_an_edit_deletes_no_stray_that_a_sweep_would_spare(self):
+        port, path = self.delivered_port()
+        lost = [{'kind': 'network', 'tenant': self.project.id, 'name': str(uuid.uuid4())} for _ in range(21)]
+        self.tern.call('POST', 'changes', {'ops': [
+            {'op': 'patch', 'kind': 'port', 'tenant': self.project.id, 'name': port['id'], 'enabled': False},
+            *({'op': 'put', **each, **self.labels()} for each in lost)]})
+        until(lambda: self.tern.call('GET', path)['enabled'], 'the edit is undone')
+        await_delivery()
+        paths = [f"{self.tenant}/networks/{each['name']}" for each in lost]
+        self.assertEqual(paths, [each for each in paths if self.tern.call('GET', each)])
+        self.tern.call('POST', 'changes', {'ops': [{'op': 'put', **lost[0], **self.labels(), 'mtu': 1400},
+                                                   *({'op': 'delete', **each} for each in lost[1:])]})
+        until(lambda: not self.tern.call('GET', paths[0]), 'the only stray is deleted')
 
     def test_a_repair_that_meets_a_newer_change_deletes_what_that_has_dropped(self):
         router, client = self.project.create('router'), self.stack.driver_client()

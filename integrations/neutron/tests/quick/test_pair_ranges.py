@@ -1,8 +1,12 @@
 """Which ports get a virtual IP that they list only by a range."""
 import unittest
+from unittest import mock
 
+from networking_tern.db import marks
+from networking_tern.db.marks import Stage
+from networking_tern.sync import delivery
 from tests.cloud.api import Project
-from tests.cloud.stack import CloudTest, await_delivery
+from tests.cloud.stack import CloudTest, await_delivery, with_room
 
 VIRTUAL = '10.0.0.200'
 
@@ -45,6 +49,19 @@ class PairRangeTest(CloudTest):
             stranger.port(self.subnet, allowed_address_pairs=[{'ip_address': pair}])
         self.assert_shared_by()
         self.assert_shared_by(self.listing('0.0.0.0/0'))
+
+    def test_ports_that_only_list_a_range_get_no_marks_however_many_they_are(self):
+        listers = [self.listing('10.0.0.192/28') for _ in range(3)]
+        await_delivery()
+        with self.stack.driver_locked_out(), mock.patch.object(delivery, 'MAX_KEYS', 2):
+            listers.append(self.listing('10.0.0.192/28'))
+            with mock.patch.object(marks, 'add') as add, mock.patch.object(marks, 'remove'):
+                attempt = delivery.Pass(self.stack.driver_client(), self.project.id)
+                with_room(attempt.send)
+                attempt.finish()
+        self.assertEqual({(Stage.REPORT, listers[-1]['id'])},
+                         {(mark.stage, mark.key.name) for mark in add.call_args.args[1] if mark.key.kind == 'port'})
+        self.assert_shared_by(*listers)
 
     @unittest.expectedFailure  # journal/bugs/virtual-ip-in-a-crowded-range-is-dark.md
     def test_a_port_with_ten_pairs_gets_it_too(self):

@@ -58,6 +58,23 @@ class RefusalTest(CloudTest):
         self.assert_in_step()
         self.assertEqual(ip_of(port, 6), self.tern.get(project, 'ports', port)['ip6'])
 
+    def test_no_guest_gets_the_first_ipv6_address_of_a_subnet_with_no_gateway(self):
+        # While a router has only the IPv4 subnet, IPv6 is left out.
+        for subnet in self.project.subnet(), self.project.subnet(router=self.project.create('router')):
+            six = self.project.subnet6(subnet, 'dhcpv6-stateful', cidr='fd00::/64', gateway_ip=None,
+                                       allocation_pools=[{'start': 'fd00::2', 'end': 'fd00::99'}])
+            with self.refused('only a router can have fd00::1'):
+                self.project.create('port', network_id=subnet['network_id'], fixed_ips=[
+                    {'subnet_id': subnet['id']}, {'subnet_id': six['id'], 'ip_address': 'fd00::1'}])
+
+    def test_a_seventeenth_port_with_a_pair_from_outside_its_subnet(self):
+        subnet = self.project.subnet()
+        port = {'network_id': subnet['network_id'], 'allowed_address_pairs': [{'ip_address': '198.51.100.7'}]}
+        for _ in range(16):
+            self.project.create('port', **port)
+        with self.refused('ports that share 198.51.100.7'):
+            self.project.create('port', **port)
+
     def test_ports_and_groups(self):
         project = self.project
         subnet, group = project.subnet(dns_nameservers=['0.0.0.0']), project.group()

@@ -13,6 +13,8 @@ import java.net.http.HttpResponse;
 import java.security.cert.CertPathBuilderException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,9 @@ final class Failover {
   private static final long BETWEEN_ROUNDS_NANOS = MILLISECONDS.toNanos(100);
   private static final long LONGEST_OUTAGE_NANOS = SECONDS.toNanos(60);
 
+  /** For how long a cluster surely remembers a change's key. */
+  private static final Duration KEY_LIFE = Duration.ofMinutes(10);
+
   private record Ended(
       int controller, @Nullable HttpResponse<byte[]> response, @Nullable Throwable failure) {}
 
@@ -59,6 +64,13 @@ final class Failover {
   private int tries;
   private long nextTryNanos = System.nanoTime();
   private boolean mayHaveArrived;
+  private boolean repeats;
+
+  /** The wall clock, since it also runs while the machine sleeps. */
+  private final InstantSource clock;
+
+  /** No try from before this time can have been applied. */
+  private Instant doubtBegan;
 
   /** The time added for an arriving answer. It is taken back once too many have broken off. */
   private long lentNanos;
@@ -79,7 +91,10 @@ final class Failover {
       CallEffect effect,
       String key,
       Patience patience,
-      Duration silence) {
+      Duration silence,
+      InstantSource clock) {
+    this.clock = clock;
+    this.doubtBegan = clock.instant();
     this.silenceNanos = silence.toNanos();
     this.http = http;
     this.copies = copies;
@@ -101,6 +116,7 @@ final class Failover {
   Answer run(
       Predicate<Answer> alsoUnkept, AtomicInteger savedEarlier, @Nullable String repeatedKey) {
     int first = lastAnswered.get();
+    repeats = repeatedKey != null;
     try {
       for (long now = System.nanoTime(); now - deadline < 0; now = System.nanoTime()) {
         if (unkept != null && open.isEmpty()) {
@@ -115,7 +131,13 @@ final class Failover {
           if (onlyAddsDoubt(now)) {
             break;
           }
-          ask((first + tries++) % copies.size());
+          if (!keyMayBeForgotten()) {
+            ask((first + tries++) % copies.size());
+          } else if (open.isEmpty()) {
+            break;
+          } else {
+            nextTryNanos = now + BETWEEN_ROUNDS_NANOS;
+          }
         }
         long nanos = Math.min(nextTryNanos - now, deadline - now);
         Ended next = ended.poll(Math.min(nanos, ASK_ANOTHER_NANOS), NANOSECONDS);
@@ -137,8 +159,20 @@ final class Failover {
   }
 
   /** An earlier request under the same key may still be applied. Call it before {@link #run}. */
-  void followsOneInDoubt() {
+  void followsOneInDoubt(Instant since) {
     mayHaveArrived = true;
+    doubtBegan = since;
+  }
+
+  Instant doubtBegan() {
+    return doubtBegan;
+  }
+
+  /** Another try could then be applied a second time. */
+  private boolean keyMayBeForgotten() {
+    return effect == CallEffect.ONCE
+        && (repeats || leftOneInDoubt())
+        && clock.instant().isAfter(doubtBegan.plus(KEY_LIFE));
   }
 
   /** Whether a try other than the one that was answered may still be applied. */
@@ -171,6 +205,9 @@ final class Failover {
     if (open.containsKey(controller)) {
       nextTryNanos = System.nanoTime() + BETWEEN_ROUNDS_NANOS;
       return;
+    }
+    if (!repeats && !leftOneInDoubt()) {
+      doubtBegan = clock.instant();
     }
     var attempt = http.sendAsync(copies.get(controller), arrivals);
     open.put(controller, attempt);
@@ -261,6 +298,8 @@ final class Failover {
     var message = new StringBuilder("no input controller could serve the request");
     if (unknown && effect == CallEffect.STEPWISE) {
       message.append("; some or all of it may have been done, and it is safe to ask again");
+    } else if (keyMayBeForgotten()) {
+      message.append("; it may have been applied, too long ago for its key to prevent a repeat");
     } else if (unknown) {
       message
           .append("; it may have been applied, under idempotency key ")

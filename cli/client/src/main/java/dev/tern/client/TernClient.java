@@ -10,10 +10,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,8 +42,10 @@ public final class TernClient implements AutoCloseable {
   private final AtomicInteger saved = new AtomicInteger();
   private volatile @Nullable String repeatedKey;
 
-  /** The keys of refused writes of which another try may still be applied. */
-  private final Set<String> keysInDoubt = ConcurrentHashMap.newKeySet();
+  /** The keys of refused writes of which another try may still be applied, and since when. */
+  private final Map<String, Instant> keysInDoubt = new ConcurrentHashMap<>();
+
+  private final InstantSource clock;
 
   public TernClient(ApiAccess access) {
     this(access, DEFAULT_PATIENCE);
@@ -54,6 +57,11 @@ public final class TernClient implements AutoCloseable {
   }
 
   public TernClient(ApiAccess access, Patience patience) {
+    this(access, patience, InstantSource.system());
+  }
+
+  TernClient(ApiAccess access, Patience patience, InstantSource clock) {
+    this.clock = clock;
     this.access = access;
     this.patience = patience;
     this.http =
@@ -166,13 +174,15 @@ public final class TernClient implements AutoCloseable {
     }
     List<HttpRequest> copies =
         access.api().stream().map((URI base) -> request.uri(base.resolve(path)).build()).toList();
-    var tries = new Failover(http, copies, lastAnswered, effect, idempotencyKey, patience, silence);
-    if (writes && keysInDoubt.contains(idempotencyKey)) {
-      tries.followsOneInDoubt();
+    var tries =
+        new Failover(http, copies, lastAnswered, effect, idempotencyKey, patience, silence, clock);
+    Instant inDoubt = writes ? keysInDoubt.get(idempotencyKey) : null;
+    if (inDoubt != null) {
+      tries.followsOneInDoubt(inDoubt);
     }
     Answer answer = tries.run(unkept, saved, repeatedKey);
     if (writes && !answer.ok() && tries.leftOneInDoubt()) {
-      keysInDoubt.add(idempotencyKey);
+      keysInDoubt.put(idempotencyKey, tries.doubtBegan());
     }
     if (writes && answer.ok()) {
       saved.incrementAndGet();

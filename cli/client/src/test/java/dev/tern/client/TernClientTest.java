@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
 import dev.tern.node.http.Response;
 import java.io.IOException;
@@ -15,11 +17,13 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +68,66 @@ class TernClientTest {
     client.change(List.of());
     client.change(List.of());
     assertThat(keys).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "504, 9, false, true",
+    "504, 11, false, false",
+    "503, 11, false, true",
+    "503, 11, true, false"
+  })
+  void aChangeInDoubtIsNotSentOnceItsKeyMayBeForgotten(
+      int status, int minutes, boolean repeat, boolean again) throws IOException {
+    var now = new AtomicReference<>(Instant.EPOCH);
+    URI once =
+        serve(
+            exchange -> {
+              Instant later = Instant.EPOCH.plus(Duration.ofMinutes(minutes));
+              if (now.getAndSet(later).equals(later)) {
+                answer(exchange, 200, "{}");
+              } else {
+                answer(exchange, status, problem(status, "not now"));
+              }
+            });
+    try (var client =
+        new TernClient(
+            new ApiAccess(List.of(once), "token", null), Patience.atMost(AMPLE), now::get)) {
+      if (repeat) {
+        client.repeats("earlier");
+      }
+      if (again) {
+        client.change(List.of());
+      } else {
+        assertThatThrownBy(() -> client.change(List.of()))
+            .isInstanceOfSatisfying(
+                UnavailableException.class, e -> assertThat(e.outcomeUnknown()).isTrue())
+            .hasMessageContaining("too long ago");
+      }
+    }
+    assertThat(keys).hasSize(again ? 2 : 1);
+  }
+
+  @Test
+  @KnownBug("late-try-outlives-its-key")
+  void norIsARepeatThatBeganLateInItsKeysLife() throws IOException {
+    var now = new AtomicReference<>(Instant.EPOCH);
+    URI lost =
+        serve(exchange -> answer(exchange, now.get().equals(Instant.EPOCH) ? 504 : 200, "{}"));
+    var access = new ApiAccess(List.of(lost), "token", null);
+    try (var first = new TernClient(access, Patience.atMost(BRIEF), now::get)) {
+      assertThatThrownBy(() -> first.send("POST", "/v1/changes", "{}", "earlier"))
+          .isInstanceOf(UnavailableException.class);
+    }
+
+    now.set(Instant.EPOCH.plus(Duration.ofMinutes(11)));
+    try (var second = new TernClient(access, Patience.atMost(AMPLE), now::get)) {
+      second.repeats("earlier");
+      KnownBugs.demand(
+          () ->
+              assertThatThrownBy(() -> second.send("POST", "/v1/changes", "{}", "earlier"))
+                  .isInstanceOf(UnavailableException.class));
+    }
   }
 
   @Test

@@ -59,6 +59,25 @@ class DoubtfulAnswersTest {
   }
 
   @Test
+  void aWaitThatFailsAfterTheSavingGivesNoKeyOfItsOwn() throws IOException {
+    var saved = new AtomicBoolean();
+    HttpHandler api =
+        exchange -> {
+          if (exchange.getRequestMethod().equals("GET")) {
+            answer(exchange, 200, "{\"items\":[]}");
+          } else if (saved.getAndSet(true)) {
+            answer(exchange, 503, "reset");
+          } else {
+            answer(exchange, 200, "{\"group\":7,\"installed\":true,\"resources\":[]}");
+          }
+        };
+    assertThat(run(api, "apply", "-f", file(), "--wait", "--prune=by=me", "--patience=2s"))
+        .isEqualTo(ExitCode.NOT_INSTALLED);
+    assertThat(out.toString()).contains("Saved in group 7");
+    assertThat(err.toString()).doesNotContain("key");
+  }
+
+  @Test
   void aProxys503MayFollowTheSaving() throws IOException {
     assertThat(
             run(exchange -> answer(exchange, 503, "reset"), "apply", "-f", file(), "--patience=1s"))

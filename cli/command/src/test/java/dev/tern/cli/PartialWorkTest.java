@@ -29,6 +29,7 @@ class PartialWorkTest {
   private final StringWriter out = new StringWriter();
   private final StringWriter err = new StringWriter();
   private String retryAfter = "1";
+  private int groupOfStatus;
 
   @ParameterizedTest
   @CsvSource({"409, 1", "429, 1", "503, 1", "504, 4"})
@@ -68,6 +69,15 @@ class PartialWorkTest {
     assertThat(err.toString()).contains("group 7 has no resources");
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, " + ExitCode.NOT_INSTALLED, "9, 0"})
+  void aRepeatWaitsForWhatIsSavedThoughTheStatusIsStale(int known, int exitCode)
+      throws IOException {
+    moved.addAll(List.of("hv-0", "hv-1", "hv-2"));
+    groupOfStatus = known;
+    assertThat(drain(() -> 200, "--wait", "--timeout=200ms")).isEqualTo(exitCode);
+  }
+
   private int drain(IntSupplier balk, String... options) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", exchange -> serve(exchange, balk));
@@ -93,6 +103,10 @@ class PartialWorkTest {
       body =
           "{\"items\":[{\"kind\":\"port\",\"tenant\":\"t\",\"name\":\"%s\"}]}"
               .formatted(path.split("/", -1)[3]);
+    } else if (path.equals("/v1/switches")) {
+      body = "{\"items\":[],\"cursor\":\"1.0000000000000007.10-0~0\"}";
+    } else if (path.equals("/v1/status")) {
+      body = "{\"committed\":%d,\"installed\":%<d}".formatted(groupOfStatus);
     } else if (path.equals("/v1/changes")) {
       String port = Json.MAPPER.readTree(exchange.getRequestBody()).at("/ops/0/name").asString();
       status = port.equals("hv-1") ? balk.getAsInt() : 200;

@@ -14,6 +14,7 @@ import dev.tern.confirm.uplink.InputLinks;
 import dev.tern.node.Digests;
 import dev.tern.node.Loop;
 import dev.tern.node.Shard;
+import dev.tern.node.Tls;
 import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -39,6 +40,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
       Pace pace,
       InputLinks inputs,
       String name,
+      @Nullable Tls keys,
       int rulesVersion,
       Runnable afterNews) {}
 
@@ -79,7 +81,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
             Digests.of(context.name.getBytes(UTF_8)),
             chains);
     for (Sessions.Loops loops : context.driverLoops) {
-      drivers.add(new Driver(loops, context.loop, writer, context.pace, this));
+      drivers.add(new Driver(loops, context.loop, writer, context.keys, context.pace, this));
     }
   }
 

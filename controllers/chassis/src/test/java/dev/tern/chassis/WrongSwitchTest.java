@@ -96,6 +96,20 @@ class WrongSwitchTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void aMonitorThatWasStoppedInAPauseDoesNotDeafenTheNext(Edit edit) {
+    bed.hosts.get("chassis-0").pause();
+    bed.world.run(ofSeconds(1));
+    machine.pauseMonitors();
+    bed.start("chassis-0");
+    bed.world.run(ofSeconds(3));
+    assertThat(bed.served("chassis-1", false)).isZero();
+    bed.hosts.get("chassis-0").kill();
+    bed.world.run(ofSeconds(2));
+    expectRepair(edit, ofMillis(30));
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"RESTORE_ON_TOP", "ADD_BESIDE_THE_VERSION"})
   void anEditAsTheSwitchChangesHandsHoldsUpNoChange(Edit edit) {
     bed.hosts.get("chassis-0").pause();
@@ -310,6 +324,62 @@ class WrongSwitchTest {
     machine.reject(_ -> false);
     bed.install(group, 1);
     assertThat(right()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNothingOfATenantThatCameLater(boolean dies) {
+    long ofItsOwn = bed.group();
+    long earlier = bed.plug(2, 4, 2);
+    bed.install(earlier, 2);
+    machine.reject(rule -> rule.table() != Version.TABLE);
+    Edit.DELETE.make.accept(this);
+    bed.world.run(ofMillis(100));
+    if (dies) {
+      machine.kill();
+    }
+    for (int visit = 0; visit < 2; visit++) {
+      long coming = bed.plug(2, 2, 3);
+      expectInstalledThroughout(earlier, 2);
+      assertThat(bed.waitFor(coming, 2, Duration.ZERO).installed()).isFalse();
+      assertThat(bed.waitFor(ofItsOwn, 1, Duration.ZERO).installed()).isFalse();
+      bed.unplug(2, 3);
+      expectInstalledThroughout(earlier, 2);
+    }
+    bed.plug(2, 2, 3);
+    bed.world.run(ofSeconds(1));
+    bed.hosts.get("chassis-0").kill();
+    expectInstalledThroughout(earlier, 2);
+    assertThat(bed.waitFor(ofItsOwn, 1, Duration.ZERO).installed()).isFalse();
+  }
+
+  private void expectInstalledThroughout(long group, int tenant) {
+    for (int millis = 0; millis < 2000; millis += 5) {
+      assertThat(bed.waitFor(group, tenant, Duration.ZERO).installed())
+          .as("after %d ms", millis)
+          .isTrue();
+      bed.world.run(ofMillis(5));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTenantThatAnOldTableHadIsNoNewcomer(boolean confirmsItsReturn) {
+    long earlier = bed.plug(2, 2, 3);
+    bed.converge();
+    saved = machine.saveByHand();
+    bed.unplug(2, 3);
+    bed.converge();
+    if (confirmsItsReturn) {
+      bed.install(bed.plug(2, 2, 4), 2);
+    }
+    machine.reject(rule -> rule.table() != Version.TABLE);
+    (confirmsItsReturn ? Edit.FLUSH : Edit.RESTORE).make.accept(this);
+    Edit.DELETE.make.accept(this); // So that no repair is without an addition.
+    bed.world.run(ofMillis(100));
+    bed.plug(2, 2, 5);
+    bed.world.run(ofSeconds(1));
+    assertThat(bed.waitFor(earlier, 2, Duration.ZERO).installed()).isFalse();
   }
 
   @Test

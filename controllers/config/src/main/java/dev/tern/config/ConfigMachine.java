@@ -250,6 +250,15 @@ public final class ConfigMachine {
     return found == null ? null : found.get();
   }
 
+  /** Among those of the resources that exist, or 0. Later writes copy no table for this. */
+  public synchronized long newestRevision(List<ResourceName> names) {
+    return names.stream()
+        .map(state.store::find)
+        .mapToLong(found -> found == null ? 0 : found.revision())
+        .max()
+        .orElse(0);
+  }
+
   /** The switches as of the last whole entry, by name. Later writes copy no table for this. */
   public synchronized Stream<Resource> switches() {
     return state.store.switches.inOrder().values().stream();

@@ -3,6 +3,7 @@ package dev.tern.config;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.command.Caller;
+import dev.tern.config.command.Command;
 import dev.tern.model.Outlet;
 import dev.tern.model.Subnet;
 import dev.tern.node.FeatureLevel;
@@ -46,6 +47,60 @@ class DualStackTest {
     assertThat(driver.get("subnet acme/web").has("public6")).isFalse();
     driver.accept("patch subnet acme/web {cidr6: null}");
     assertThat(driver.get(VM).has("ip6")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.REGION, FeatureLevel.SOUND})
+  void aNewPrefixGivesNoResidentsAddressToANewcomer(int level) {
+    Driver driver = Driver.atLevel(level).addTenants();
+    driver.accept(
+        "patch subnet acme/web {cidr6: 'fd00:1::/64'}",
+        "put network acme/far {}",
+        "put subnet acme/far {network: 'far', cidr: '10.9.0.0/24', cidr6: 'fd00:9::/64'}",
+        "put port acme/db {subnet: 'web', ip6: 'fd00:1::10'}",
+        "put port acme/guest {subnet: 'far', ip6: 'fd00:9::10'}");
+    String renumber = "patch subnet acme/web {cidr6: 'fd00:2::/64'}";
+    boolean sound = level >= FeatureLevel.SOUND;
+    if (sound) {
+      assertThat(driver.refuse(renumber, "put port acme/new {subnet: 'web', ip6: 'fd00:2::10'}"))
+          .startsWith("409");
+    }
+
+    driver.accept(renumber, "patch port acme/guest {subnet: 'web'}");
+    // Old logs replay as they did.
+    assertThat(driver.field(sound ? "port acme/db" : "port acme/guest", "ip6"))
+        .isEqualTo("fd00:2::10");
+    assertThat(driver.field(sound ? "port acme/guest" : "port acme/db", "ip6"))
+        .startsWith("fd00:2:")
+        .isNotEqualTo("fd00:2::10");
+  }
+
+  @Test
+  void aPrefixDoesNotWaitForItsLikeInAnotherPool() {
+    driver.accept(
+        "put external_network other {cidr: '198.51.100.0/24', switches: ['hv-2'], cidr6: '2001:db8:2000::/64', pool6: '2001:db8:2001::/63'}",
+        "patch router bolt/edge {external_network: 'other'}");
+    driver.settle();
+    driver.accept(
+        "patch subnet acme/web {cidr6: null}",
+        "patch subnet bolt/web {cidr6: '2001:db8:2001:1::/64'}");
+    driver.accept("patch subnet bolt/web {cidr6: null}");
+    driver.accept(TAKE.formatted("acme"));
+  }
+
+  @Test
+  void aPrefixThatWasReleasedBeforeAnUpgradeStillWaits() {
+    Driver old = Driver.atLevel(FeatureLevel.REGION).addTenants().addWayOut();
+    old.accept("patch external_network public {cidr6: '2001:db8::/64', pool6: '2001:db8:1::/63'}");
+    old.accept(TAKE.formatted("acme"));
+    old.accept("patch subnet acme/web {cidr6: null}");
+    old.apply(new Command.RaiseLevel(FeatureLevel.SOUND));
+
+    assertThat(old.refuse(TAKE.formatted("bolt"))).contains("another tenant had");
+    old.accept("patch subnet bolt/web {cidr6: 'auto'}");
+    assertThat(old.field("subnet bolt/web", "cidr6")).isEqualTo("2001:db8:1::/64");
+    old.settle();
+    old.accept(TAKE.formatted("bolt"));
   }
 
   @Test

@@ -229,15 +229,28 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
         });
   }
 
-  /** Lets it stand. If it wins, its first entry makes it a member for the others too. */
+  /** Lets it stand. If it wins, its first entry gives the others the same members. */
   private void rejoin() {
+    if (gate.state() != Gate.State.OPEN || node.isLeader()) {
+      return;
+    }
     Voters voters = voters();
-    if (gate.state() == Gate.State.OPEN && !voters.contains(self) && !node.isLeader()) {
+    if (!voters.contains(self)) {
       LOG.warn("{} is no member, but has the best disk that is left, and joins again", self);
       node.resetPeers(
           PeerNames.configuration(
               Stream.concat(voters.current().stream(), Stream.of(self)).toList()));
+    } else if (node.getLeaderId() == null && wereReplaced(voters.current())) {
+      LOG.warn("{} has the best disk that is left, and takes {} for its members", self, listed);
+      node.resetPeers(PeerNames.configuration(listed));
     }
+  }
+
+  /** Whether too few of them run or are in the cluster file, which has running others instead. */
+  private boolean wereReplaced(List<String> members) {
+    return !Voters.majority(members, name -> listed.contains(name) || peers.link(name) != null)
+        && !members.containsAll(listed)
+        && listed.stream().allMatch(peers::hears);
   }
 
   private Voters voters() {
@@ -296,6 +309,11 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
   @Override
   public long nowSeconds() {
     return Instant.now().getEpochSecond();
+  }
+
+  @Override
+  public @Nullable List<String> giversBeyond(long cluster, LogEnd log) {
+    return scrutiny.giversBeyond(cluster, log);
   }
 
   @Override

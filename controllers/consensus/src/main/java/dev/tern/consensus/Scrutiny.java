@@ -74,6 +74,8 @@ final class Scrutiny {
 
   private volatile @Nullable String stranger;
   private volatile boolean heard;
+  private boolean askedForRecovery;
+  private boolean heardForRecovery;
   private long answeredNanos = System.nanoTime();
   private volatile boolean witnessed = true;
   private @Nullable Receipt refutation;
@@ -182,6 +184,15 @@ final class Scrutiny {
                 }));
   }
 
+  /** For the gate. A member with an empty disk did not wait for callers at its start. */
+  @Nullable List<String> giversBeyond(long cluster, LogEnd log) {
+    if (!askedForRecovery) {
+      askedForRecovery = true;
+      awaitingCallers.add(() -> heardForRecovery = true);
+    }
+    return heardForRecovery ? alibi.giversBeyond(cluster, log) : null;
+  }
+
   void linked(PeerLink link) {
     afterHearing(
         () -> {
@@ -237,10 +248,11 @@ final class Scrutiny {
     answeredNanos = answering > 0 ? System.nanoTime() : answeredNanos;
     witnessed = System.nanoTime() - answeredNanos < UNWITNESSED_NANOS;
     judge();
+    long cluster = folder.promises().cluster();
     witnesses.present(
-        node.getLeaderId() == null
+        node.getLeaderId() == null || cluster == 0
             ? null
-            : new CallingCard(file.member(self), node.isLeader(), removed()));
+            : new CallingCard(cluster, file.member(self), node.isLeader(), removed()));
     barriers.review();
   }
 

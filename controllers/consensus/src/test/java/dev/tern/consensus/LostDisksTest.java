@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -145,9 +146,57 @@ class LostDisksTest {
     assertThat(members.read(removed)).startsWith("kept", BREAK).endsWith("after");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOnlyDiskLeftNamesMembersThatAreGone(boolean knowsItsRemoval) throws IOException {
+    found("a", "b", "c");
+    saveOnAll("kept");
+    String old = members.leader();
+    List<String> gone = members.others(old);
+    if (knowsItsRemoval) {
+      members.await(
+          "the removal",
+          () ->
+              members
+                  .log(gone.getFirst())
+                  .changeMembers(Set.copyOf(gone))
+                  .handle((_, failure) -> failure == null)
+                  .join());
+    }
+    members.losePower();
+    // Those two have been replaced by d and e, which have lost their disks.
+    members.describe(old, "d", "e");
+    members.start(old, "d", "e");
+    for (String name : List.of(old, "d", "e")) {
+      members.awaitWaiting(name, "until it hears from " + String.join(" and ", gone));
+    }
+    List.of(old, "d", "e").forEach(name -> members.log(name).trustDisk().join());
+    members.save("d", "after");
+    assertThat(members.read("e")).containsExactly("kept", BREAK, "after");
+    assertThat(members.log("e").status().members()).containsExactly(old, "d", "e");
+  }
+
   /** Its log is cut off where it was the only member, and its leader is gone. */
   @Test
   void aFounderThatIsCatchingUpDoesNotElectItself() throws Exception {
+    long term = giveAWipedFounderItsFirstEntry();
+    Pause.sleep(Duration.ofMillis(500));
+    assertThat(members.log("a").status().term()).isEqualTo(term);
+    members.start("b", "c");
+    assertThat(members.read("a")).containsExactly("kept", "kept too");
+  }
+
+  @Test
+  void aFounderThatIsStoppedWhileItCatchesUpStartsAgain() throws Exception {
+    giveAWipedFounderItsFirstEntry();
+    members.stop("a");
+    members.start("b", "c");
+    members.start("a");
+    assertThat(members.read("a")).containsExactly("kept", "kept too");
+  }
+
+  /** Gives the term of the leader that sent it. */
+  private long giveAWipedFounderItsFirstEntry() throws Exception {
     found("a");
     members.describe("a", "b", "c");
     members.start("b", "c");
@@ -168,12 +217,11 @@ class LostDisksTest {
                     .addPeers(PeerNames.id("a").toString()))
             .build();
     NodeImpl node = members.part("a", "node", NodeImpl.class);
-    node.handleAppendEntriesRequest(first, Replies.closure(_ -> {}));
+    var saved = new CompletableFuture<Object>();
+    node.handleAppendEntriesRequest(first, Replies.closure(saved::complete));
+    var _ = saved.get(30, TimeUnit.SECONDS);
     members.await("one member", () -> members.log("a").status().members().equals(List.of("a")));
-    Pause.sleep(Duration.ofMillis(500));
-    assertThat(members.log("a").status().term()).isEqualTo(term);
-    members.start("b", "c");
-    assertThat(members.read("a")).containsExactly("kept", "kept too");
+    return term;
   }
 
   /**

@@ -47,7 +47,7 @@ final class Members implements AutoCloseable {
           .reduce("127", String::concat);
 
   private final Path root;
-  private final Tuning tuning;
+  private Tuning tuning;
   private final Map<String, Member> addresses = new TreeMap<>();
   final Map<String, Running> running = new ConcurrentSkipListMap<>();
   private final Map<String, Path> folders = new TreeMap<>();
@@ -76,6 +76,11 @@ final class Members implements AutoCloseable {
               name, _ -> new Member(name, host, 1100 + 10 * addresses.size())));
     }
     cluster = clusterOf(inputs);
+  }
+
+  /** For members that are started from now on. */
+  void tune(Map<String, Long> settings) {
+    tuning = new Tuning(settings);
   }
 
   private ClusterFile clusterOf(List<Member> inputs) {

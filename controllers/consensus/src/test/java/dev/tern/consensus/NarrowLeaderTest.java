@@ -51,12 +51,15 @@ class NarrowLeaderTest {
     }
   }
 
-  /** So it is with a leader that was deposed, and must pass on its client's long change. */
+  /**
+   * So it is with a leader that was deposed, and must pass on its client's long change. The line is
+   * slowed as much as the timeout, so 25 kB ahead of a ping lose the leader, as at 2 Mbit/s.
+   */
   @Test
   void aFollowerKeepsItsLeaderWhileItSendsALongChange() throws Exception {
     try (var members = new Members(root, PATIENT, "a", "b", "c")) {
       var narrow = new AtomicReference<>("");
-      members.slowDown(name -> name.equals(narrow.get()) ? 2_000_000 : SlowLine.QUICK);
+      members.slowDown(name -> name.equals(narrow.get()) ? 200_000 : SlowLine.QUICK);
       members.dialOneWay();
       members.found();
       var kept = new AtomicBoolean();

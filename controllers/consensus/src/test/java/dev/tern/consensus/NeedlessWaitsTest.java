@@ -38,8 +38,9 @@ class NeedlessWaitsTest {
     }
   }
 
+  /** The wait ends when the others elect a leader, which can come before it is seen. */
   @Test
-  @KnownBug("rebooted-member-waits-needlessly")
+  @KnownBug(value = "rebooted-member-waits-needlessly", sometimes = true)
   void anEntryThatOnlyOneDiskEverHadIsNotMissed() throws IOException {
     try (var members =
         new Members(root, Map.of("election_timeout_ms", 1000L), "a", "b", "c").found()) {

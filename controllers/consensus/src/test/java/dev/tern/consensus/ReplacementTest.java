@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -166,6 +167,51 @@ class ReplacementTest {
       woken.complete(null);
       serving.log().close();
       serving.host().close();
+    }
+  }
+
+  /** It has rebooted, and has met b's old machine while it heard nobody else. */
+  @Test
+  void aSecondProcessDoesNotGetInByAPeerThatLacksProof() throws IOException {
+    members.stop("a", "b", "c");
+    members.loseNote("c");
+    letCMeetARivalOfB();
+    // So that no stall of a busy machine passes for a silence.
+    members.tune(Map.of("election_timeout_ms", 1000L));
+    members.start("a", "b");
+    members.awaitReady();
+    members.start("c");
+    Pause.sleep(Duration.ofSeconds(1)); // It dials at once, and again and again.
+    assertThat(droppedOut(members.log("b"))).isFalse();
+    members.save("b", "after");
+  }
+
+  /** Its process had only crashed, so it has proof. The cluster file still lists it. */
+  @Test
+  @KnownBug(value = "removed-machine-brings-an-old-one-in", sometimes = true)
+  void aSecondProcessDoesNotGetInByARemovedMember() throws IOException {
+    members.stop("c");
+    members.await(
+        "c to be removed",
+        () ->
+            members
+                .log(members.leader())
+                .changeMembers(Set.of("a", "b"))
+                .handle((_, failure) -> failure == null)
+                .join());
+    letCMeetARivalOfB();
+    members.stop("a");
+    members.start("a", "c");
+    Pause.sleep(Duration.ofSeconds(2)); // It dials at once, and again and again.
+    KnownBugs.demand(() -> assertThat(droppedOut(members.log("b"))).isFalse());
+  }
+
+  private void letCMeetARivalOfB() throws IOException {
+    try (var folder =
+        new DataFolder(members.data("c"), members.cluster.member("c"), false, 1 << 20)) {
+      Map<String, Long> lives = new HashMap<>(folder.livesAtStart());
+      lives.put("b", Long.MAX_VALUE / 2);
+      folder.saveLives(lives);
     }
   }
 

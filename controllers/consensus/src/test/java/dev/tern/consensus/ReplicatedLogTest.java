@@ -3,7 +3,9 @@ package dev.tern.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.disk.Backups;
+import dev.tern.consensus.jraft.Internals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -325,16 +327,20 @@ class ReplicatedLogTest {
             });
     taken.join();
     members.save(reader, "old");
-    // The leader's own disk may trail an entry that the followers committed.
-    long first =
-        rest.stream().mapToLong(name -> members.log(name).status().lastIndex()).max().orElseThrow()
-            + 1;
     var _ = members.log(leader).changeMembers(Set.copyOf(rest));
-    awaitEntry(rest, first);
-    LockSupport.parkNanos(50_000_000);
+    members.await(
+        "the first entry",
+        () ->
+            members.running.keySet().stream()
+                .noneMatch(name -> Internals.formerMembers(node(name)).isEmpty()));
+    long first = Internals.membersIndex(node(leader));
+    members.await("its commit", () -> Internals.committedIndex(node(leader)) >= first);
     members.hold(others, List.of(leader, reader));
     turn.complete(null);
-    awaitEntry(rest, first + 1);
+    // An empty batch may come between the two.
+    members.await(
+        "the second entry",
+        () -> rest.stream().allMatch(name -> Internals.formerMembers(node(name)).isEmpty()));
     members.hold(List.of(leader, reader), others);
 
     members.save(others.getFirst(), "new");
@@ -349,10 +355,8 @@ class ReplicatedLogTest {
     assertThat(seen.exceptionally(_ -> members.read(reader)).join()).containsExactly("old", "new");
   }
 
-  private void awaitEntry(List<String> names, long index) {
-    members.await(
-        "entry " + index,
-        () -> names.stream().allMatch(name -> members.log(name).status().lastIndex() >= index));
+  private NodeImpl node(String name) {
+    return members.part(name, "node", NodeImpl.class);
   }
 
   @Test

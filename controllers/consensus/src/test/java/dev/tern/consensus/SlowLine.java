@@ -55,11 +55,17 @@ final class SlowLine implements AutoCloseable {
     try (to) {
       to.setTcpNoDelay(true);
       for (int count; (count = from.getInputStream().read(buffer, 0, piece(buffer))) > 0; ) {
-        while (held.getAsBoolean() && !listener.isClosed()) {
-          LockSupport.parkNanos(1_000_000);
+        // The line may have narrowed during the read, and must not pay for a burst with silence.
+        int sent = 0;
+        while (sent < count) {
+          while (held.getAsBoolean() && !listener.isClosed()) {
+            LockSupport.parkNanos(1_000_000);
+          }
+          int bytes = Math.min(count - sent, piece(buffer));
+          to.getOutputStream().write(buffer, sent, bytes);
+          LockSupport.parkNanos(bytes * 8_000_000_000L / bitsPerSecond.getAsLong());
+          sent += bytes;
         }
-        to.getOutputStream().write(buffer, 0, count);
-        LockSupport.parkNanos(count * 8_000_000_000L / bitsPerSecond.getAsLong());
       }
     } catch (IOException _) {
       // One end has closed.

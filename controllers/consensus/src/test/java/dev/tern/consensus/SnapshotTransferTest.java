@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -219,7 +220,7 @@ class SnapshotTransferTest {
     String behind = members.followers().getFirst();
     members.stop(behind);
     saveUntil(leader, () -> logStart(leader) > 100);
-    LockSupport.parkNanos(500_000_000);
+    settleSnapshots(leader);
     Path list = requireNonNull(firstPart(leader)).resolveSibling("__raft_snapshot_meta");
     byte[] bytes = Files.readAllBytes(list);
     bytes[position] ^= 1;
@@ -253,9 +254,16 @@ class SnapshotTransferTest {
         });
   }
 
-  /** Waits first, so that no snapshot is on its way. */
+  /** Afterwards none is being written, and the log so far makes none due, even for an offer. */
+  private void settleSnapshots(String name) {
+    SnapshotSchedule schedule = members.part(name, "schedule", SnapshotSchedule.class);
+    long longAgo = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
+    schedule.loaded(0, longAgo);
+    members.await("the snapshot's end", () -> !schedule.nearlyWritten(longAgo));
+  }
+
   private void damageFirstPart(String name, boolean missing) throws IOException {
-    LockSupport.parkNanos(500_000_000);
+    settleSnapshots(name);
     Path part = requireNonNull(firstPart(name));
     if (missing) {
       Files.delete(part);

@@ -272,6 +272,38 @@ class WitnessedTest {
     members.save(leader, "meanwhile");
     long index = members.log(leader).status().lastIndex();
 
+    var freed = holdWitnessLinks();
+    try {
+      members.start(follower);
+      members.await("the link", () -> members.log(follower).voters().size() == 3);
+      Pause.sleep(Duration.ofMillis(500));
+      assertThat(members.log(follower).status().lastIndex()).isLessThan(index);
+    } finally {
+      freed.complete(null);
+    }
+    assertThat(members.read(follower)).containsExactly("before", "meanwhile");
+  }
+
+  @Test
+  void aChangeOfMembersIsAnsweredOnlyOnceAWitnessHasItsReceipt() throws Exception {
+    members = new Members(root, Map.of("election_timeout_ms", 1000L), "a", "b");
+    members.startWitness("logical");
+    String leader = members.found().leader();
+    var freed = holdWitnessLinks();
+    CompletableFuture<Void> changed;
+    try {
+      changed = members.log(leader).changeMembers(Set.of(leader));
+      members.await("one member", () -> members.log(leader).status().members().size() == 1);
+      Pause.sleep(Duration.ofMillis(500));
+      assertThat(changed).isNotDone();
+    } finally {
+      freed.complete(null);
+    }
+    changed.join();
+  }
+
+  /** No running member talks to a witness until the result is completed. */
+  private CompletableFuture<Void> holdWitnessLinks() throws ReflectiveOperationException {
     var freed = new CompletableFuture<Void>();
     for (String name : members.running.keySet()) {
       Field links = Scrutiny.class.getDeclaredField("witnesses");
@@ -285,15 +317,7 @@ class WitnessedTest {
           });
       held.join();
     }
-    try {
-      members.start(follower);
-      members.await("the link", () -> members.log(follower).voters().size() == 3);
-      Pause.sleep(Duration.ofMillis(500));
-      assertThat(members.log(follower).status().lastIndex()).isLessThan(index);
-    } finally {
-      freed.complete(null);
-    }
-    assertThat(members.read(follower)).containsExactly("before", "meanwhile");
+    return freed;
   }
 
   /** One refuses each dial, and the other takes it and says nothing. */
@@ -475,6 +499,46 @@ class WitnessedTest {
     members.showWitness();
     members.start(names.split(" "));
     assertStopped("b", "c");
+  }
+
+  /** Only a, which was down, has kept its folder. No machine runs afterwards. */
+  private void replaceAllByD() throws IOException {
+    found("a", "b", "c");
+    members.stop("a");
+    members.describe("a", "b", "c", "d");
+    members.start("d");
+    for (Set<String> next : List.of(Set.of("b", "c", "d"), Set.of("d"))) {
+      String asked = next.contains("b") ? "b" : "d";
+      members.await(
+          "the members " + next,
+          () -> members.log(asked).changeMembers(next).handle((_, e) -> e == null).join());
+    }
+    members.save("d", "saved");
+    members.awaitReceipt("d");
+    members.losePower();
+    members.wipe("b");
+    members.wipe("c");
+    members.describe("a", "b", "c");
+  }
+
+  @Test
+  void removedMachinesBeginNoHistoryWithoutTheOperatorsWord() throws IOException {
+    replaceAllByD();
+    members.start("a", "b", "c");
+    for (String name : List.of("a", "b", "c")) {
+      members.awaitWaiting(name, "hold receipts from d for changes that no disk here has");
+    }
+    members.log("b").trustDisk().join();
+    assertThat(members.read("c")).containsExactly("before", BREAK);
+  }
+
+  @Test
+  void aRecoveryThatThePresentMemberJoinsNeedsNoOperator() throws IOException {
+    replaceAllByD();
+    members.wipe("d");
+    members.describe("a", "b", "c", "d");
+    members.start("a", "b", "c", "d");
+    assertThat(members.read("c")).containsExactly("before", BREAK);
   }
 
   @Test

@@ -219,7 +219,7 @@ public final class InputController implements AutoCloseable {
       var settler = new Settler(installs, configuration, health::outOfTouch);
       var waits = new InstallWaits(installs, configuration, health, loop, workers.bulk());
       installs.absences.inquireBy(new ChassisInquiry(health, loop, () -> log.status().members()));
-      var ports = new PortStates(configuration, unheard, workers.housekeeping());
+      var ports = new PortStates(configuration, health, unheard, workers.housekeeping());
       monitor =
           new Monitor(log, configuration, state, admission, settler, health, unheard::hearsAll);
       var mark = new InstalledMark(data.resolve("installed"), installs);
@@ -287,7 +287,8 @@ public final class InputController implements AutoCloseable {
               monitor::ready,
               () ->
                   Attendances.tell(desk, roll.answer(monitor.own()))
-                      .putPOJO(ChassisInquiry.FIELD, installs.absences.heardHere()),
+                      .putPOJO(ChassisInquiry.FIELD, installs.absences.heardHere())
+                      .put(ClusterHealth.WRONG_TABLES, installs.anySpoiled()),
               host::stuckLoop);
       Tls tls = host.tls();
       HttpServer server =

@@ -44,7 +44,7 @@ public final class Groups {
     history.add(machine.apply(timeMillis, commands).group(), timeMillis);
   }
 
-  private static byte[] command(String tenant, String fields) {
+  public static byte[] command(String tenant, String fields) {
     String body = CheckedApi.body(CheckedApi.put("tenant", tenant, fields)).replace('\'', '"');
     var change = new Change(OperationParser.change(body.getBytes(UTF_8)), null);
     return new Command.Submit(Caller.OPERATOR, change).encode();

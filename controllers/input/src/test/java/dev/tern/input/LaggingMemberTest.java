@@ -2,6 +2,7 @@ package dev.tern.input;
 
 import static dev.tern.input.api.CheckedApi.put;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tern.input.api.CheckedApi;
 import dev.tern.input.api.CheckedApi.Reply;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** One member's apply thread is held, while the others go on. */
 @Timeout(120)
@@ -38,6 +40,7 @@ class LaggingMemberTest {
     inputs = new Inputs(dir, 3, Map.of("election_timeout_ms", 1000L));
     ahead = inputs.api(2);
     ahead.addTenant("acme");
+    ahead.change("", put("port", "acme/idle", "'subnet': 'web'")).ok();
     String leader = ahead.get("/v1/status").ok().get("leader").asString();
     laggard = inputs.cluster().inputs().getFirst().name().equals(leader) ? 1 : 0;
   }
@@ -109,6 +112,24 @@ class LaggingMemberTest {
                 Duration.ofSeconds(20), () -> inputs.api(laggard).get(path).status() == 200))
         .isTrue();
     return answer;
+  }
+
+  @Test
+  void aWaitThatRunsOutAnswersNoTokenThatTheOthersHaveRevoked() {
+    JsonNode issued = ahead.send("POST", "/v1/tenants/acme/tokens", "").ok();
+    CheckedApi tenant = inputs.api(laggard).as(issued.get("token").asString());
+    assertThat(
+            Waiting.until(Duration.ofSeconds(20), () -> tenant.get("/v1/events").status() == 200))
+        .isTrue();
+    long began = System.nanoTime();
+    var read = tenant.start("GET", "/v1/tenants/acme/ports/idle?wait=up&timeout=1s", "");
+    var _ = tenant.get("/v1/events?wait=300ms");
+    hold();
+    ahead.send("DELETE", "/v1/tenants/acme/tokens/" + issued.get("id").asString(), "").ok();
+    assumeThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(1));
+    var _ = Waiting.until(Duration.ofSeconds(1), read::isDone);
+    letGo();
+    assertThat(read.join().status()).isIn(401, 503, 504);
   }
 
   /** A read that is answered while the member is held cannot have seen the change. */

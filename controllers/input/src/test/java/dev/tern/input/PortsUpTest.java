@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.store.Catalog;
 import dev.tern.confirm.report.Adoption;
+import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.Progress;
 import dev.tern.confirm.report.SeatReport;
@@ -16,16 +17,18 @@ import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
+import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.NettyHost;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,8 +37,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +62,7 @@ class PortsUpTest {
   private Inputs inputs;
   private Chassis chassis;
   private CheckedApi api;
+  private volatile @Nullable Endpoint cutOff;
 
   @BeforeEach
   void start(@TempDir Path dir) {
@@ -450,6 +458,110 @@ class PortsUpTest {
   }
 
   @Test
+  void aWaitIsNotMetByAPortThatHasTakenTheName() {
+    addSwitches(1);
+    api.addTenant("acme");
+    String ports = "/v1/tenants/acme/ports/";
+    Function<String, JsonNode> write =
+        name ->
+            api.send(
+                    "PUT",
+                    ports + name + "?wait=up&timeout=60s",
+                    "{" + ON_0 + "}",
+                    "Idempotency-Key",
+                    name)
+                .ok();
+    for (String name : List.of("a", "b", "c")) {
+      api.send("PUT", ports + name, "{" + ON_0 + "}", "Idempotency-Key", name).ok();
+    }
+    String delete = "{'op': 'delete', 'kind': 'port', 'tenant': 'acme', 'name': 'a'}";
+    api.change("", delete, put("port", "acme/a", ON_0)).ok();
+    api.send("DELETE", ports + "b", "").ok();
+    api.send("PUT", ports + "b", "{" + ON_0 + "}").ok();
+    api.addTenant("bolt");
+    String cascade = "{'op': 'delete', 'kind': 'tenant', 'name': 'bolt', 'cascade': true}";
+    api.change("", cascade, put("port", "acme/c", ON_0 + ", 'description': 'the same port'")).ok();
+    chassis.plugAll();
+    assertThat(Stream.of("a", "b", "c").map(name -> write.apply(name).get("up").asBoolean()))
+        .containsExactly(false, false, true);
+  }
+
+  @Test
+  void aMemberThatHasLostTheOthersDoesNotSayThatAPortStayedDown() throws IOException {
+    api.addTenant("acme");
+    String port = "/v1/tenants/acme/ports/a";
+    CheckedApi acme = api.as(api.issueToken("acme"));
+    var writing =
+        api.start(
+            "PUT", port + "?wait=up&timeout=10m", "{'subnet': 'web'}", "Idempotency-Key", "k");
+    assertThat(Waiting.until(Duration.ofSeconds(60), () -> api.get(port).status() == 200)).isTrue();
+    var reading = acme.start("GET", port + "?wait=up&timeout=10m", "");
+    api.get(port + "?wait=up&timeout=300ms").ok();
+    inputs.controller(1).close();
+    inputs.controller(2).close();
+    reading.orTimeout(60, TimeUnit.SECONDS).join().expect(503);
+    assertThat(writing.orTimeout(60, TimeUnit.SECONDS).join().status()).isIn(503, 504);
+  }
+
+  @Test
+  void aMemberThatAloneHearsNoChassisControllerSendsItsClientsElsewhere() {
+    addSwitches(1);
+    api.addTenant("acme");
+    JsonNode group =
+        api.change("?wait=installed&timeout=60s", put("port", "acme/a", ON_0)).ok().get("group");
+    Catalog catalog = chassis.catalog();
+    int acme = Objects.requireNonNull(catalog.find(ResourceName.ofTenant("acme"))).key();
+    int key = Objects.requireNonNull(catalog.find(ResourceName.ofSwitch("hv-0"))).key();
+    chassis.host.close();
+    cutOff =
+        inputs
+            .cluster()
+            .endpoint(inputs.cluster().inputs().getFirst(), Member.Service.CONFIRMATIONS);
+    chassis = new Chassis(1, 2);
+    chassis.lists(
+        new LaggingSwitch(
+            key,
+            "hv-0",
+            "is empty",
+            List.of(),
+            0,
+            false,
+            true,
+            List.of(acme),
+            LaggingSwitch.Condition.DOUBTFUL));
+    for (String path :
+        List.of(
+            "/v1/groups/%s?wait=installed&timeout=1s",
+            "/v1/groups/%s", "/v1/events?from=%s&wait=5s")) {
+      assertThat(
+              Waiting.until(
+                  Duration.ofSeconds(60), () -> api.get(path.formatted(group)).status() == 503))
+          .as(path)
+          .isTrue();
+    }
+
+    // With no table wrong, a change that the log does not record still ends the feed.
+    chassis.lists(
+        new LaggingSwitch(
+            key,
+            "hv-0",
+            "is late",
+            List.of(new Lack(acme, group.asLong() + 1, Lack.OPEN)),
+            0,
+            false,
+            true,
+            List.of(),
+            LaggingSwitch.Condition.SOUND));
+    assertThat(
+            Waiting.until(
+                Duration.ofSeconds(60), () -> api.get("/v1/groups/" + group).status() == 200))
+        .isTrue();
+    String feed =
+        "/v1/events?wait=5s&from=" + api.change("", put("port", "acme/b", ON_0)).ok().get("group");
+    assertThat(Waiting.until(Duration.ofSeconds(60), () -> api.get(feed).status() == 503)).isTrue();
+  }
+
+  @Test
   void manyPortsComeUpAtOnceAndEachHasOneEvent() {
     addSwitches(MANY / 15);
     for (int first = 0; first < MANY; first += 300) {
@@ -559,7 +671,7 @@ class PortsUpTest {
     final String name = inputs.cluster().chassis().getFirst().name();
     final NettyHost host = new NettyHost(inputs.cluster(), name);
     final Loop loop = host.newLoop("chassis");
-    final InputLinks links = new InputLinks(loop, name, 1, 1);
+    final InputLinks links = new InputLinks(withoutTheCut(), name, 1, 1);
 
     Chassis(int... heardBy) {
       links.add(0, this);
@@ -574,7 +686,29 @@ class PortsUpTest {
           });
     }
 
+    /** It would else dial every member that the others name. */
+    private Loop withoutTheCut() {
+      return (Loop)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {Loop.class},
+              (_, method, arguments) ->
+                  method.getName().equals("connect") && arguments[0].equals(cutOff)
+                      ? null
+                      : method.invoke(loop, arguments));
+    }
+
     volatile Int2LongMap inFlight = Int2LongMaps.EMPTY_MAP;
+
+    private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectOpenHashMap<>();
+
+    void lists(LaggingSwitch entry) {
+      loop.execute(
+          () -> {
+            lagging.put(entry.key(), entry);
+            links.changed(entry.key());
+          });
+    }
 
     Catalog catalog() {
       return inputs.controller(0).configuration().current();
@@ -621,7 +755,7 @@ class PortsUpTest {
 
     @Override
     public Int2ObjectMap<LaggingSwitch> lagging() {
-      return Int2ObjectMaps.emptyMap();
+      return lagging;
     }
 
     @Override

@@ -30,14 +30,14 @@ class RulesVersionTest {
 
   /** A part of the output, and its digest. Blank lines let changes to neighbours merge. */
   enum Feature {
-    ADMISSION("9eea5c269856b96c", Table.ENTER, Table.ADMIT),
+    ADMISSION("f7af64840f5c2645", Table.ENTER, Table.ADMIT),
 
     DHCP("6a330f345746151f", Table.LEASE, Table.DHCP, Table.MTU),
 
     METADATA_AND_NAMES("60161c2929b1446e", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "efeb3f9914903bd9",
+        "ca8681ed4cd479e3",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -47,21 +47,21 @@ class RulesVersionTest {
         Table.CLAIM,
         Table.ADDRESSES),
 
-    ROUTING("8ecab40f5e6c37b0", EnumSet.range(Table.ROUTER, Table.ECHO)),
+    ROUTING("c8ceb1b8ea47dd78", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
     DELIVERY_AND_MIGRATION("e27ee6b620793648", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
-    SHARED_ADDRESSES("dd22fcb8f6a73a2a", EnumSet.range(Table.SHARER, Table.HOLDER)),
+    SHARED_ADDRESSES("3f800a6aabfc4a3c", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
         "895cbf57d9b66bcd", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
-    SIZES("46349ac27c335d3c", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
+    SIZES("23bff543ca4025f4", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
     QUESTIONS("1d2d4e057a6677f6", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "22437e75d4594733",
+        "a59c51d5a9f664b9",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("621c89b2399bad68", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("dbb6e4039df6f7d6"),
+    CONNECTIONS("aa9ce3c42401dfa3"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

@@ -30,7 +30,7 @@ public final class LearningRule {
   }
 
   /**
-   * Has a flag set from then on, for all packets of this one's kind.
+   * Sets a flag for this packet, and from then on for all of its kind.
    *
    * @param rule has no actions
    */
@@ -38,7 +38,7 @@ public final class LearningRule {
     ByteBuf learn = begin(rule, priority);
     kind.forEach(slice -> write(write(learn.writeShort(slice.bits()), slice), slice));
     write(learn.writeShort(FROM_CONSTANT | TO_ACTION | flag.bits()).writeShort(1), flag);
-    return end(rule, learn);
+    return end(rule, learn, Action.set(flag, 1));
   }
 
   private static ByteBuf begin(Rule rule, int priority) {
@@ -52,8 +52,9 @@ public final class LearningRule {
         .writeZero(5); // No cookie or flags.
   }
 
-  private static EncodedRule end(Rule rule, ByteBuf learn) {
+  private static EncodedRule end(Rule rule, ByteBuf learn, Action... then) {
     learn.writeZero(-learn.writerIndex() & 7).setShort(2, learn.writerIndex());
+    ActionCodec.write(learn, List.of(then));
 
     ByteBuf out = Unpooled.buffer().writeBytes(rule.encode().bytes());
     out.writeShort(RuleCodec.APPLY_ACTIONS).writeShort(8 + learn.writerIndex()).writeInt(0);

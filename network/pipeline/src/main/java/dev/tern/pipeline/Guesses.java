@@ -50,6 +50,16 @@ final class Guesses {
     Match unvouched = in.and(VouchedRole.EITHER.made()).and(Register.ONLY_REPLY.is(0));
     Match contested = in.and(IS_CONTESTED);
     Match opener = contested.and(VouchedRole.OPENER.made());
+    Match error = Register.UNKNOWN.is(0).withCtState(CtState.RELATED, 0).and(IS_CONTESTED);
+    Match openersError = error.and(INBOUND.is(1)).and(VouchedRole.OPENER.made());
+    Match unvouchedError =
+        Register.UNKNOWN
+            .is(0)
+            .and(INGRESS.is(0))
+            .and(INBOUND.is(1))
+            .and(VouchedRole.EITHER.made())
+            .withCtState(CtState.RELATED, 0)
+            .with(LABEL, TWO_WAY);
     Match whole = Register.FRAGMENTED.is(0);
     Match outside = IDENTITY.is(Packets.EXIT_MAC);
     Action[] contest = inBothParts(IDENTITY.set(CONTESTED), STORE.set(1), Table.BOTH.call());
@@ -97,10 +107,16 @@ final class Guesses {
                     PRIORITY,
                     guess.and(INBOUND.is(0)).and(IS_CONTESTED),
                     inBothParts(both, orSwapped, Register.SURE.set(1))),
+                Table.ROLE.rule(PRIORITY, error, inBothParts(both)),
+                Table.ROLE.rule(PRIORITY + 1, openersError),
+                Table.ROLE.rule(PRIORITY + 2, openersError.and(outside), inBothParts(both)),
+                Table.ROLE.rule(PRIORITY, unvouchedError, inBothParts(both)),
+                // A gateway contests nothing, and vouches for none of its own errors.
                 Table.ROLE.rule(
-                    PRIORITY,
-                    Register.UNKNOWN.is(0).withCtState(CtState.RELATED, 0).and(IS_CONTESTED),
-                    inBothParts(both)),
+                    PRIORITY + 1,
+                    unvouchedError.and(outside),
+                    Table.JUDGE.call(),
+                    Table.VERDICT.call()),
                 // What an appliance passes on meets its entry from the other side.
                 Table.ROLE.rule(
                     PRIORITY,

@@ -29,6 +29,7 @@ import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.VouchedRole;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -42,20 +43,21 @@ import java.util.stream.Stream;
  * tenant. All IPv6 ranges of a network count as one address, their alias.
  */
 final class PairHolders {
-  /** Stands in the label for an address that no port has. */
+  /** Stands in the label for an address that no port has. {@link WaysBack} has its low bits. */
   private static final long NOBODY = Packets.GATEWAY_MAC | 0x04_0000;
 
   private static final int RANKS = 0xffff;
-  private static final Slice HOLDER = IDENTITY.bits(MatchField.ETH_SRC.bits(), Short.SIZE);
+  static final Slice HOLDER = IDENTITY.bits(MatchField.ETH_SRC.bits(), Short.SIZE);
   private static final Action ADD_HOLDER = Table.TENURE.call();
-  private static final List<Action> AS_NOBODY = List.of(IDENTITY.set(NOBODY), ADD_HOLDER);
+  static final List<Action> AS_NOBODY = List.of(IDENTITY.set(NOBODY), ADD_HOLDER);
 
-  static final Match WITH_NOBODY = Match.ANY.with(LABELLED_MAC, NOBODY);
+  static final Match WITH_NOBODY =
+      Match.ANY.with(MatchField.CT_LABEL.slice(Short.SIZE, Integer.SIZE), NOBODY >>> Short.SIZE);
 
   private PairHolders() {}
 
   static List<Rule> base() {
-    return Stream.concat(atAPort().stream(), atAGateway().stream()).toList();
+    return Stream.of(atAPort(), atAGateway(), throughARouter()).flatMap(List::stream).toList();
   }
 
   /**
@@ -67,17 +69,28 @@ final class PairHolders {
     Match again = nameless.and(WITH_NOBODY);
     List<Action> compare =
         Steps.of(
-            AS_NOBODY, LEFT.copyFrom(IDENTITY), IDENTITY.set(0), SURE.set(1), Table.COMPARE.call());
+            AS_NOBODY,
+            LEFT.copyFrom(IDENTITY),
+            IDENTITY.set(0),
+            SURE.set(1),
+            Action.set(Register.RIGHT.lowBits(Short.SIZE), 0),
+            Table.COMPARE.call(),
+            Table.OTHER_WAY.call());
     Match ours = WITH_NOBODY.and(UNKNOWN.is(0)).and(INGRESS.is(0)).and(SURE.is(1));
     return List.of(
         Table.VERDICT.rule(
             4,
             nameless.and(INBOUND.is(1)).and(Register.ALLOWED.is(1)).and(Register.STORE.is(1)),
-            AS_NOBODY,
+            Steps.of(List.of(Table.WAY_BACK.call()), ADD_HOLDER),
             Table.VERDICT.call()),
         // What came through an appliance may be answered through the gateway.
         Table.REMOTE.rule(3, again.with(MatchField.ETH_DST, Packets.EXIT_MAC), SURE.set(1)),
-        Table.REMOTE.rule(2, again.and(INBOUND.is(1)), compare, UNKNOWN.copyFrom(DIFFERENT)),
+        Table.REMOTE.rule(
+            2,
+            again.and(INBOUND.is(1)),
+            compare,
+            UNKNOWN.copyFrom(DIFFERENT),
+            Table.SAME_WAY.call()),
         Table.REMOTE.rule(2, again.and(INBOUND.is(0)), compare),
         Table.REMOTE.rule(1, WITH_NOBODY),
         // The opener calls the new holder, whose fragments could not teach the entry.
@@ -112,6 +125,25 @@ final class PairHolders {
         Table.TRANSLATED.rule(
             5, unproven.and(SURE.is(0)), List.of(compare), SURE.set(1), Table.TRANSLATED.call()),
         Table.TRANSLATED.rule(5, unproven.and(SURE.is(1)).and(DIFFERENT.is(1))));
+  }
+
+  /** The guest that opened a flow may still be there, though the holders have changed since. */
+  private static List<Rule> throughARouter() {
+    List<Rule> rules = new ArrayList<>();
+    for (Match pair :
+        List.of(
+            SharedAddresses.isShared(LABELLED_MAC),
+            Match.ANY.with(LABELLED_MAC, Packets.GATEWAY_MAC))) {
+      for (int protocol : List.of(Packets.ICMP, Packets.TCP, Packets.UDP)) {
+        rules.add(
+            Table.SENDER.rule(
+                1,
+                IP.and(pair).and(DIFFERENT.is(1)).with(MatchField.IP_PROTO, protocol),
+                VouchedRole.UNPROVEN_REPLY.make(),
+                Table.ROUTE.call()));
+      }
+    }
+    return rules;
   }
 
   /** The holders are on the network to which the router would send a packet for the address. */

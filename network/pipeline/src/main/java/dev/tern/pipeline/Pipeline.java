@@ -46,6 +46,7 @@ public final class Pipeline {
                   GuestServices.base(),
                   SharedAddresses.base(),
                   PairHolders.base(),
+                  WaysBack.base(),
                   Sizes.fragmentsKeptTogether(),
                   List.of(Connections.countingWhatLeaves()),
                   Associations.calledInvalid(),
@@ -75,6 +76,7 @@ public final class Pipeline {
     return Stream.of(
             Switching.base(),
             Routing.base(),
+            Addressees.base(),
             Connections.base(),
             Roles.base(),
             FirstFragments.base(),

@@ -16,19 +16,17 @@ import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
-import dev.tern.pipeline.core.Asking;
 import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
 import dev.tern.universal.Association;
-import dev.tern.universal.Question;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * GRE, ESP and other protocols with no ports, at a router's address. Once two guests send one of
  * them to one host, nothing tells whom its packets are for. So the flow is marked as {@link
- * Question#SHUT}, and lets nothing in until the agent finds that the second has fallen silent.
+ * Translations#SHARED}, and lets nothing in for the rest of its life.
  *
  * <p>The kernel drops the second guest's packet unseen, so a copy looks the flow up. That renews
  * the flow, which would then never make way. So the copy first visits an entry that holds the last
@@ -45,6 +43,9 @@ final class PortlessFlows {
           Association.SCTP,
           Association.UDP_LITE);
 
+  /** The source of the entries that hold a last sender: 127.0.0.1, for which nothing comes in. */
+  private static final long ANY_GUEST = 0x7f00_0001L;
+
   private PortlessFlows() {}
 
   /** For what is about to get this outside address. */
@@ -57,8 +58,6 @@ final class PortlessFlows {
     Match copy = Tracking.VALID.with(Fragment.NO);
     Match reply = copy.withCtState(CtState.REPLY, 0);
     Match anothers = NOTED.is(1).and(DIFFERENT.is(1));
-    Match shut = DIFFERENT.is(0).with(Question.SHUT, 1);
-    Action[] tell = Asking.ask(Question.ORPHAN);
     var rules =
         new ArrayList<>(
             List.of(
@@ -67,7 +66,7 @@ final class PortlessFlows {
                     new Action.Clone(
                         List.of(
                             Action.CT_CLEAR,
-                            Action.set(IP_SRC, Question.ANY_GUEST),
+                            Action.set(IP_SRC, ANY_GUEST),
                             NOTED.set(0),
                             Action.track(ZONE.slice(), Table.LAST_SENDER.id())))),
                 comparing(Table.LAST_SENDER, copy, MatchField.CT_MARK),
@@ -80,14 +79,7 @@ final class PortlessFlows {
                     NOTED.set(0),
                     Action.track(ZONE.slice(), Table.RIVALS.id())),
                 comparing(Table.RIVALS, reply, MatchField.CT_NW_SRC),
-                Table.RIVALS.rule(
-                    0, reply.and(anothers), List.of(Tracking.note(Question.SHUT)), tell),
-                Table.SENDER.rule(2, shut),
-                Table.SENDER.rule(
-                    3,
-                    shut.and(copy).withCtState(0, CtState.RELATED),
-                    List.of(NOTED.set(1)),
-                    tell)));
+                Table.RIVALS.rule(reply.and(anothers), Tracking.note(Translations.SHARED))));
     TOLD_APART.forEach(
         each -> rules.add(Table.PORTLESS.rule(1, Packets.IP.with(MatchField.IP_PROTO, each))));
     return rules;

@@ -77,7 +77,7 @@ final class Routing {
                 MatchField.ETH_SRC,
                 GATEWAY_MAC,
                 MatchField.ETH_SRC.fullMask() & ~SOURCE_NETWORK.mask()),
-            move(SOURCE_NETWORK, NETWORK),
+            Register.toSourceNetwork(),
             set(MatchField.ETH_SRC, GATEWAY_MAC),
             Table.FILTER.call()));
   }

@@ -77,6 +77,8 @@ final class SharedAddresses {
         Asking.resume(Question.HOLDS, Packets.ARP, probe),
         Table.ARP.rule(PROBES_ANSWER, Asking.ask(Question.HOLDS)),
         Table.SHARER.rule(1, VRRP, pass),
+        // A guest with a virtual MAC hears only multicasts on that device.
+        Table.PAIRS.rule(2, VRRP, Action.set(ETH_DST, VRRP_MAC)),
         // A port's own packet would make its switch take it for the connection's other end.
         Table.SHARER.rule(
             Register.HUSHED.is(0),
@@ -134,11 +136,6 @@ final class SharedAddresses {
               Action.set(MatchField.ETH_SRC, port.mac()),
               address,
               Table.LOCATE.call()));
-      if (pair.mac() != 0) {
-        rules.add(
-            Table.PAIR_MAC.rule(
-                own.and(Packets.IP).with(MatchField.IP_DST, ip), Action.set(ETH_DST, pair.mac())));
-      }
       advertise.add(new Action.Clone(List.of(address, Table.FILTER.call())));
     }
     if (!advertise.isEmpty()) {

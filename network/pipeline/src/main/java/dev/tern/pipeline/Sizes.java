@@ -12,8 +12,10 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.pipeline.core.Asking;
+import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
@@ -35,6 +37,12 @@ final class Sizes {
   static List<Rule> base() {
     Match out = INBOUND.is(0);
     Match tooLarge = Register.TOO_LARGE.is(1);
+    Match ownError =
+        Register.QUESTION
+            .is(Question.ERROR.code())
+            .and(Register.UNTRACKED.is(1))
+            .and(out)
+            .and(VouchedRole.EITHER.made());
     List<Rule> rules =
         List.of(
             Table.PASSED.rule(1, out.and(NARROWING.is(1)), Table.SIZE.call()),
@@ -65,6 +73,10 @@ final class Sizes {
                 Register.ERROR_FOR.copyFrom(Register.ZONE),
                 VouchedRole.EITHER.make(),
                 Table.ROUTE.call()),
+            // It is no guest's, so no other port's switch need doubt it.
+            Table.CLAIM.rule(2, ownError, VouchedRole.REPLY.make(), Table.CLAIM.call()),
+            Table.CLAIM.rule(
+                3, ownError.with(MatchField.ETH_DST, Packets.EXIT_MAC), Table.TUNNEL.call()),
             // The sender's groups have just allowed what it quotes, and its connection may have no
             // note or no owner to judge it by.
             Table.ROLE.rule(

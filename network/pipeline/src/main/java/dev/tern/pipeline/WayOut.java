@@ -114,13 +114,15 @@ final class WayOut {
 
   /** The agent hears from other gateways which routers have moved, if no controller tells it. */
   private static List<Rule> yielding() {
-    Match claim = Packets.ARP.with(MatchField.ARP_OP, Question.ARP_CLAIM);
     Match flagged = Register.HUSHED.is(1);
-    return List.of(
-        Table.ADMIT.rule(1, claim, Table.FLAGS.call(), Table.ENTRANCE.call()),
-        Table.ENTRANCE.rule(2, claim.and(flagged), Asking.ask(Question.RIVAL)),
-        Table.ENTRANCE.rule(1, flagged),
-        Table.UPLINK.rule(3, flagged));
+    var rules =
+        new ArrayList<>(List.of(Table.ENTRANCE.rule(1, flagged), Table.UPLINK.rule(3, flagged)));
+    for (Match claim : Question.CLAIMS) {
+      rules.add(Table.ADMIT.rule(1, claim, Table.FLAGS.call(), Table.ENTRANCE.call()));
+      rules.add(Table.ENTRANCE.rule(2, claim.and(flagged), Asking.ask(Question.RIVAL)));
+      rules.add(Table.ENTRANCE.rule(1, claim));
+    }
+    return rules;
   }
 
   /**

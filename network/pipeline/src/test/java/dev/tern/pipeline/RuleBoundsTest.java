@@ -79,8 +79,7 @@ class RuleBoundsTest {
           .map(rule -> rule.decode().orElseThrow())
           .forEach(rule -> rule.appendTo(text));
     }
-    assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
-        .isEqualTo("1d0fef579f2f501c");
+    assertThat(Long.toHexString(Sha256.of(text.toString()).getLong())).isEqualTo("954779bffb6b996");
   }
 
   /** Stored logs were accepted and refused by these figures. */

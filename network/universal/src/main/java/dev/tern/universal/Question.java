@@ -1,10 +1,12 @@
 package dev.tern.universal;
 
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +114,17 @@ public enum Question {
   public static final int ARP_CLAIM = 24;
 
   /**
+   * The forms of a claim. The second is a probe for no address, since some networks drop the first.
+   */
+  public static final List<Match> CLAIMS =
+      List.of(
+          arp(ARP_CLAIM),
+          arp(1)
+              .with(MatchField.ARP_SPA, 0)
+              .with(MatchField.ARP_THA, 0)
+              .with(MatchField.ARP_TPA, 0));
+
+  /**
    * The other such operation. By it, a restored cluster says that it has the target address. If the
    * sender's MAC is 0, the two addresses are the halves of an IPv6 prefix instead.
    */
@@ -133,18 +146,6 @@ public enum Question {
   public static final Slice ADDRESS = MatchField.REG8.all();
   public static final Slice MAC = MatchField.METADATA.slice(0, 48);
   public static final Slice MTU = MatchField.REG7.slice(0, 16);
-
-  /** The packet is on its way out through a gateway. */
-  public static final Slice LEAVING = MatchField.REG4.slice(15, 1);
-
-  /** With {@link #ORPHAN}: the flow is rather shut because a second guest has sent the like. */
-  public static final Slice DISPUTED = MatchField.REG4.slice(21, 1);
-
-  /** The source of the entries that hold who last sent with no ports. Nothing comes in for it. */
-  public static final long ANY_GUEST = 0x7f00_0001L;
-
-  /** The mark of a disputed flow. */
-  public static final Slice SHUT = MatchField.CT_MARK.slice(6, 1);
 
   private final int code;
 
@@ -169,5 +170,9 @@ public enum Question {
   public static @Nullable Question in(PacketIn packet) {
     long asked = packet.get(CODE);
     return Stream.of(values()).filter(each -> each.code == asked).findAny().orElse(null);
+  }
+
+  private static Match arp(int operation) {
+    return Match.ANY.with(MatchField.ETH_TYPE, 0x0806).with(MatchField.ARP_OP, operation);
   }
 }

@@ -94,6 +94,7 @@ public final class Installs {
   private boolean anyReturned;
   private volatile long installedThrough;
   private volatile long installedOnAll;
+  private volatile boolean anySpoiled;
   private volatile long lastApplied;
   private volatile List<Endpoint> voters = List.of();
 
@@ -289,6 +290,11 @@ public final class Installs {
    */
   public long installedThrough() {
     return installedThrough;
+  }
+
+  /** Whether some table is known to be wrong. Any thread may ask. */
+  public boolean anySpoiled() {
+    return anySpoiled;
   }
 
   /**
@@ -523,7 +529,8 @@ public final class Installs {
     followLog();
     long confirmed = waits.raiseFrontier();
     tiers.forgetThrough(Math.max(confirmed, historyBegan.getAsLong() - 1));
-    installedThrough = tiers.anySpoiled() ? 0 : confirmed;
+    anySpoiled = tiers.anySpoiled();
+    installedThrough = anySpoiled ? 0 : confirmed;
     installedOnAll = Math.max(installedOnAll, confirmed);
     installedOnLive = Math.max(installedOnLive, waits.frontiers.installedOnLive());
   }

@@ -11,6 +11,7 @@ import dev.tern.confirm.log.CommitPoint;
 import dev.tern.confirm.log.Departures;
 import dev.tern.confirm.log.Succession;
 import dev.tern.confirm.report.Adoption;
+import dev.tern.confirm.report.Arrival;
 import dev.tern.confirm.report.Frames;
 import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.LaggingSwitch;
@@ -69,6 +70,7 @@ class InstallsTest {
     String reason = "late";
     long forgotAt;
     List<Integer> spoiled = List.of();
+    List<Arrival> arrivals = List.of();
     long foreignCluster;
     Optional<SwitchRules> table = Optional.empty();
 
@@ -94,7 +96,19 @@ class InstallsTest {
       lagging.put(
           key,
           new LaggingSwitch(
-              key, "hv", reason, List.of(lacks), foreignCluster, false, false, spoiled, condition));
+              key,
+              "hv",
+              reason,
+              List.of(lacks),
+              foreignCluster,
+              false,
+              false,
+              spoiled,
+              condition,
+              LaggingSwitch.Contact.REACHED,
+              0,
+              0,
+              arrivals));
       links.changed(key);
       return this;
     }
@@ -515,7 +529,6 @@ class InstallsTest {
   }
 
   @Test
-  @KnownBug("return-to-a-wrong-table-unconfirms-changes")
   void aChangeStaysInstalledWhenItsTenantReturnsToAWrongTable() {
     var accuser = new Replica(0, 1);
     accuser.spoiled = List.of(7);
@@ -537,7 +550,140 @@ class InstallsTest {
         .at(12, Map.of());
     world.run(ofMillis(200));
     assertThat(pending(12, 7).installed()).isFalse();
-    KnownBugs.demand(() -> assertThat(pending(11, 7).installed()).isTrue());
+    assertThat(pending(11, 7).installed()).isTrue();
+
+    log = new AppliedLog(CLUSTER, 13, List.of());
+    later.host.kill();
+    new Replica(0, 1)
+        .lists(
+            4,
+            LaggingSwitch.Condition.DOUBTFUL,
+            new Lack(Lack.ANY_TENANT, 0, 13),
+            new Lack(7, 13, Lack.OPEN))
+        .at(13, Map.of());
+    world.run(ofSeconds(2));
+    assertThat(pending(5, 7).installed()).isFalse();
+    assertThat(pending(12, 7).installed()).isFalse();
+    assertThat(pending(11, 7).installed()).as("after a replica has loaded again").isTrue();
+  }
+
+  @Test
+  void aChangeThatATableHasLostIsNotInstalledByItsTenantsLeaving() {
+    var accuser = new Replica(0, 1);
+    accuser.spoiled = List.of(7, 8);
+    accuser.lists(4, LaggingSwitch.Condition.DOUBTFUL).at(9, Map.of());
+    world.run(ofMillis(200));
+    accuser.spoiled = List.of(8);
+    log = new AppliedLog(CLUSTER, 11, List.of());
+    accuser
+        .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(7, 10, 10), new Lack(6, 10, 11))
+        .at(11, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(5, 7).installed()).isFalse();
+    assertThat(pending(5, 6).installed()).as("of one that only came and went").isTrue();
+    assertThat(pending(11, 7).installed()).isTrue();
+  }
+
+  /** A replica that starts after the leaving knows neither the tenant nor that it was there. */
+  @Test
+  @KnownBug("restarted-replicas-forget-who-lost-rules")
+  void norByARestartOfTheReplicasAfterThat() {
+    var accuser = new Replica(0, 1);
+    accuser.spoiled = List.of(7, 8);
+    accuser.lists(4, LaggingSwitch.Condition.DOUBTFUL).at(9, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(5, 7).installed()).isFalse();
+    accuser.spoiled = List.of(8);
+    log = new AppliedLog(CLUSTER, 11, List.of());
+    accuser
+        .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(Lack.ANY_TENANT, 10, 11))
+        .at(11, Map.of());
+    world.run(ofMillis(200));
+    KnownBugs.demand(() -> assertThat(pending(5, 7).installed()).isFalse());
+  }
+
+  @Test
+  void norAreAnotherTenantsOlderChangesUninstalledByItsComing() {
+    var accuser = new Replica(0, 1);
+    accuser.spoiled = List.of(8);
+    accuser.lists(4, LaggingSwitch.Condition.DOUBTFUL).at(9, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(5, 7).installed()).isTrue();
+    accuser.spoiled = List.of(7, 8);
+    accuser.arrivals = List.of(new Arrival(7, 10));
+    log = new AppliedLog(CLUSTER, 10, List.of());
+    accuser.lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(7, 10, Lack.OPEN)).at(10, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(5, 7).installed()).isTrue();
+    assertThat(pending(10, 7).installed()).isFalse();
+    assertThat(pending(5, 8).installed()).isFalse();
+
+    accuser.arrivals = List.of();
+    accuser.lists(4, LaggingSwitch.Condition.DOUBTFUL).at(10, Map.of());
+    assertThat(pending(5, 7).installed()).as("after an unheard repair and second loss").isFalse();
+  }
+
+  @Test
+  void aMemberThatStartsAfterAVisitTellsItFromALoss() {
+    var accuser = new Replica(0, 1);
+    accuser.spoiled = List.of(6, 8);
+    accuser.arrivals = List.of(new Arrival(7, 10), new Arrival(6, 11));
+    log = new AppliedLog(CLUSTER, 12, List.of());
+    accuser
+        .lists(
+            4,
+            LaggingSwitch.Condition.DOUBTFUL,
+            new Lack(7, 10, 11),
+            new Lack(6, 9, 9),
+            new Lack(6, 11, Lack.OPEN))
+        .at(12, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(5, 7).installed()).isTrue();
+    assertThat(pending(10, 7).installed()).isFalse();
+    assertThat(pending(5, 6).installed()).as("of one whose leaving is unconfirmed").isFalse();
+  }
+
+  @Test
+  void aLeavingThatIsKnownOnlyAsSomeTenantsMakesNoNewcomer() {
+    var accuser = new Replica(0, 1);
+    accuser.spoiled = List.of(7);
+    accuser.arrivals = List.of(new Arrival(7, 11));
+    log = new AppliedLog(CLUSTER, 12, List.of());
+    accuser
+        .lists(
+            4,
+            LaggingSwitch.Condition.DOUBTFUL,
+            new Lack(Lack.ANY_TENANT, 9, 9),
+            new Lack(7, 11, Lack.OPEN))
+        .at(12, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(5, 7).installed()).isFalse();
+  }
+
+  @Test
+  void norAtAMemberThatHearsOfTheLossOnlyAfterTheLeaving() {
+    var accuser = new Replica(0, 1);
+    accuser.spoiled = List.of(8);
+    log = new AppliedLog(CLUSTER, 11, List.of());
+    accuser.lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(7, 10, 10)).at(11, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(5, 7).installed()).isFalse();
+    assertThat(pending(11, 7).installed()).isTrue();
+  }
+
+  @Test
+  void alsoWhileItsAccuserLives() {
+    var accuser = new Replica(0, 1);
+    accuser.spoiled = List.of(7);
+    log = new AppliedLog(CLUSTER, 12, List.of());
+    accuser
+        .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(7, 9, 10), new Lack(7, 12, Lack.OPEN))
+        .at(12, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(5, 7).installed()).isFalse();
+    assertThat(pending(10, 7).installed()).isFalse();
+    assertThat(pending(12, 7).installed()).isFalse();
+    assertThat(pending(11, 7).installed()).isTrue();
   }
 
   @Test

@@ -81,8 +81,7 @@ public record BenchReport(
     if (late()) {
       text.append(
           format(
-              "%nFAILED: a change took %,.0f ms from its first sending, and the bound is %,d ms.%n",
-              worstMs(), boundMs));
+              "%nFAILED: a change took %,.0f ms, and the bound is %,d ms.%n", worstMs(), boundMs));
     }
     text.append(format("%n%-10s %10s %10s %12s%n", "layer", "processes", "cores", "memory MB"));
     usage.forEach(

@@ -46,12 +46,14 @@ class AbsentShardTest {
       addOutside(cluster, AWAY.getLast());
       cluster.client().changeAndWait(take("t", AWAY.getLast()));
       List<Node> chassis = cluster.select("chassis-0", "chassis-1");
-      // The third would take their shards, unless it is being drained. It keeps its own meanwhile.
-      List<Node> third = cluster.select("chassis-2");
-      cluster.chaos().inflict(Fault.PAUSE, third);
-      cluster.chaos().inflict(Fault.KILL, chassis);
+      // The third would take their shards, unless it is being drained. It keeps its own, since
+      // they can load none while the logical controller stands still.
+      List<Node> logical = cluster.select("logical:all");
+      cluster.chaos().inflict(Fault.PAUSE, logical);
       cluster.client().call("POST", "/v1/nodes/chassis-2/drain", null);
-      cluster.chaos().mend(third);
+      cluster.chaos().inflict(Fault.KILL, chassis);
+      cluster.chaos().mend(logical);
+      cluster.local().awaitReady(cluster.select("logical:all", "chassis-2"));
 
       for (int move = 1; move <= MOVES; move++) {
         assertThat(send(cluster, allOn(AWAY.get(move % 2)))).contains(ACCEPTED);

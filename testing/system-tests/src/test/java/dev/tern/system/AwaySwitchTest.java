@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.input.api.CheckedApi;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Waiting;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,9 +64,9 @@ class AwaySwitchTest {
       await(() -> entry(api).get("reason").asString().startsWith("not connected"));
       expectAsBefore.run();
 
-      try (Stream<Path> files = Files.find(dir, 6, (file, _) -> file.endsWith("confirmed"))) {
-        assertThat(files).hasSize(3);
-      }
+      assertThat(cluster.select("input:all"))
+          .hasSize(3)
+          .allSatisfy(input -> assertThat(Path.of(input.data(), "confirmed")).exists());
       cluster.chaos().inflict(Fault.KILL, cluster.select("input:all", "chassis:all"));
       cluster.chaos().mend(cluster.select("input:all", "chassis:all"));
       await(

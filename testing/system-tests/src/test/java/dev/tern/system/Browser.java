@@ -2,6 +2,7 @@ package dev.tern.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.launcher.Ports;
 import dev.tern.launcher.Waiting;
 import java.io.File;
 import java.io.IOException;
@@ -26,6 +27,9 @@ final class Browser implements AutoCloseable {
   /** Chromium does not remove its temporary files, so they go here. */
   private final Path scratch = Files.createTempDirectory("tern-browser");
 
+  /** Selenium would choose any port that is free just now, such as a killed controller's. */
+  private final Ports ports = Ports.reserve(1);
+
   Browser() throws IOException {
     var options = new ChromeOptions().setBinary(onPath("chromium").toFile());
     options.setAcceptInsecureCerts(true);
@@ -44,6 +48,7 @@ final class Browser implements AutoCloseable {
     var service =
         new ChromeDriverService.Builder()
             .usingDriverExecutable(onPath("chromedriver").toFile())
+            .usingPort(ports.base())
             .withEnvironment(Map.of("TMPDIR", scratch.toString()));
     driver = new ChromeDriver(service.build(), options);
   }
@@ -89,6 +94,7 @@ final class Browser implements AutoCloseable {
   @Override
   public void close() {
     driver.quit();
+    ports.close();
     // Its last processes may still be writing.
     Waiting.until(Duration.ofSeconds(10), () -> FileUtils.deleteQuietly(scratch.toFile()));
   }

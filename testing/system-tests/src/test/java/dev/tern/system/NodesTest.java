@@ -108,7 +108,9 @@ class NodesTest {
           .doesNotContain("logical-0");
 
       String lost = Files.readString(lostKey);
-      cluster.cli("node", "add", "logical-0", "--host=127.0.0.9:2000", "--cluster=" + file).ok();
+      var added =
+          cluster.cli("node", "add", "logical-0", "--host=127.0.0.9:2000", "--cluster=" + file);
+      assertThat(added.ok().err()).contains("ca.revoking as ca.pem");
       assertThat(lostKey).content().isNotEqualTo(lost);
     }
   }

@@ -7,6 +7,7 @@ import dev.tern.load.Exchange;
 import dev.tern.load.RecordFolder;
 import dev.tern.node.Json;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,32 +26,51 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("alone")
 class OverloadTest {
   private static final Duration OVERLOAD = Duration.ofSeconds(12);
+  private static final int LEAST_REFUSALS = 1000;
 
   @TempDir Path dir;
 
   @ParameterizedTest
   @ValueSource(strings = {"logical:all", "chassis:all"})
   void theExcessIsRefusedQuicklyAndWhatIsSavedIsInstalledInTime(String slowed) throws IOException {
-    try (var run = new LoadedCluster(dir, "--jvm=-Xmx1g")) {
+    long[] refusalsUs = overload(slowed, false);
+    if (refusalsUs.length <= LEAST_REFUSALS) {
+      // A quick machine keeps up although the layer is slowed.
+      refusalsUs = overload(slowed, true);
+    }
+    assertThat(refusalsUs).hasSizeGreaterThan(LEAST_REFUSALS);
+  }
+
+  /** Judges one run, and gives the time of each refusal. */
+  private long[] overload(String slowed, boolean onOneCore) throws IOException {
+    Path folder = Files.createTempDirectory(dir, "run");
+    try (var run = new LoadedCluster(folder, "--jvm=-Xmx1g")) {
       run.load.rate = Integer.getInteger("tern.faults.rate", 20_000);
       run.load.retryFor = Duration.ZERO;
       run.load.sample = 0.001;
       run.check.overloaded = true;
       run.judge(
-          () -> run.cluster.chaos().inflict(Fault.SLOW, run.cluster.select(slowed), OVERLOAD));
-      long[] refusalsUs = refusalTimes();
-      assertThat(refusalsUs).hasSizeGreaterThan(1000);
+          () -> {
+            if (onOneCore) {
+              run.cluster.chaos().squeeze(run.cluster.select(slowed));
+            }
+            run.cluster.chaos().inflict(Fault.SLOW, run.cluster.select(slowed), OVERLOAD);
+          });
       var after =
           List.of(
               Map.of("op", "patch", "kind", "switch", "name", "hv-0", "tunnel_ip", "100.127.0.1"));
       assertThat(run.cluster.client().changeAndWait(after).path("installed").asBoolean()).isTrue();
-      assertThat(refusalsUs[refusalsUs.length * 99 / 100]).isLessThan(1_000_000);
+      long[] refusalsUs = refusalTimes(folder);
+      if (refusalsUs.length > 0) {
+        assertThat(refusalsUs[refusalsUs.length * 99 / 100]).isLessThan(1_000_000);
+      }
+      return refusalsUs;
     }
   }
 
-  private long[] refusalTimes() throws IOException {
+  private static long[] refusalTimes(Path folder) throws IOException {
     try (Stream<String> lines =
-        RecordFolder.lines(new RecordFolder(dir.resolve("record")).client(0))) {
+        RecordFolder.lines(new RecordFolder(folder.resolve("record")).client(0))) {
       return lines
           .flatMap(line -> Json.MAPPER.readValue(line, Exchange.class).attempts().stream())
           .filter(attempt -> attempt.status() == 429)

@@ -134,6 +134,12 @@ class RecoveryTest {
   void aLowerControllerThatWasPausedFindsANewSoleInputController() {
     List<Member> inputs = new ArrayList<>(ClusterFile.read(dir.resolve(Deployment.FILE)).inputs());
     cluster.cli("members", "set", "input-0", "--force").ok();
+    // Until a member of its file has called it, a node takes no other's word.
+    assertThat(
+            Waiting.until(
+                LIMIT,
+                () -> cluster.metric(cluster.select("input-0"), "tern_log_unheard_witnesses") == 0))
+        .isTrue();
     cluster.chaos().inflict(Fault.PAUSE, cluster.select("chassis-0"));
     inputs.set(2, newMachine(3));
     ClusterFile next = addInputs(inputs, 1);

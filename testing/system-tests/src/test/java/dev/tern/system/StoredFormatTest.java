@@ -69,7 +69,9 @@ class StoredFormatTest {
     "6, data",
     "6, backup",
     "7, data",
-    "7, backup"
+    "7, backup",
+    "8, data",
+    "8, backup"
   })
   void stillGivesTheSameResources(int format, String source, @TempDir Path dir) throws IOException {
     Path stored = RESOURCES.resolve("format-" + format);
@@ -172,7 +174,7 @@ class StoredFormatTest {
 
   /** A member that has not raised its level must write what the older members read. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 5, 6, 7})
+  @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8})
   void anImageIsWrittenBackAsItWasStored(int format) throws IOException {
     var written = new ByteArrayOutputStream();
     loaded(format).writeTo(written);
@@ -224,7 +226,8 @@ class StoredFormatTest {
             .add(expected(4))
             .add(expected(5))
             .add(expected(6))
-            .add(expected(7));
+            .add(expected(7))
+            .add(expected(8));
     assertThat(stored.findValuesAsString("kind"))
         .containsAll(Stream.of(Kind.values()).map(Kind::toString).toList());
     List<String> fields =

@@ -4,9 +4,11 @@ import dev.tern.cli.common.OutputOptions;
 import dev.tern.cli.common.ResourceFinder;
 import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
+import dev.tern.client.UnavailableException;
 import dev.tern.config.field.Limits;
 import dev.tern.config.field.ResourceName;
 import dev.tern.daemon.ExitCode;
+import dev.tern.input.event.EventCursor;
 import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
 import java.util.Collection;
@@ -54,6 +56,8 @@ record EarlierChanges(TernClient client, ChangeOptions change, OutputOptions out
         throw refused;
       }
       return awaitAll();
+    } catch (UnavailableException _) {
+      return unanswered();
     }
   }
 
@@ -62,8 +66,17 @@ record EarlierChanges(TernClient client, ChangeOptions change, OutputOptions out
     if (!change.waits() || change.dryRun) {
       return 0;
     }
-    client.get("/v1/switches?limit=1"); // After a read, that node's status is current.
-    long saved = client.get("/v1/status").path("committed").asLong(Long.MAX_VALUE);
+    try {
+      return awaitLatestGroup();
+    } catch (UnavailableException _) {
+      return unanswered();
+    }
+  }
+
+  private int awaitLatestGroup() {
+    // A list is never stale. A status may be, if another controller answers.
+    long saved =
+        EventCursor.groupOfList(client.get("/v1/switches?limit=1").path("cursor").asString());
     Set<String> away = new HashSet<>();
     if (change.awaitReachable && !isInstalled(saved, away)) {
       for (JsonNode answer : touchEverything()) {
@@ -84,6 +97,7 @@ record EarlierChanges(TernClient client, ChangeOptions change, OutputOptions out
     JsonNode status = client.get("/v1/status");
     return status.path("installed").asLong(-1) >= group
         || (!except.isEmpty()
+            && status.path("committed").asLong(-1) >= group
             && status
                 .path("lagging_switches")
                 .valueStream()
@@ -113,6 +127,12 @@ record EarlierChanges(TernClient client, ChangeOptions change, OutputOptions out
         }
       }
     }
+  }
+
+  /** The failed request's own outcome and key must not pass for those of the user's change. */
+  private int unanswered() {
+    output.warn("nothing is left to save, but no input controller could serve the wait");
+    return ExitCode.NOT_INSTALLED;
   }
 
   private int stillWaiting(String detail) {

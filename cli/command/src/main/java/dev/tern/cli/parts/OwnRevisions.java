@@ -73,7 +73,9 @@ public final class OwnRevisions {
                       .anyMatch(field -> differ(now, old, field) && differ(now, op, field))) {
                 return op;
               }
-              return op.deepCopy().setAll(((ObjectNode) now).deepCopy().without(edited));
+              // A field that has been cleared since is absent from the read.
+              ObjectNode followed = ((ObjectNode) now).deepCopy().without(edited);
+              return followed.setAll(op.deepCopy().retain(edited));
             })
         .toList();
   }

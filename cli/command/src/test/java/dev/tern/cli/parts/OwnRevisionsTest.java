@@ -9,8 +9,11 @@ import dev.tern.config.command.Result;
 import dev.tern.config.field.ResourceName;
 import dev.tern.model.Kind;
 import dev.tern.node.Json;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.io.StringWriter;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -32,17 +35,9 @@ class OwnRevisionsTest {
         "after it"
       })
   void aPortThatAnEarlierPartRevisedIsWrittenButNoStrangersEditIsUndone(String stranger) {
-    save(
-        ResourceFinder.op("put", ResourceName.ofTenant("t")),
-        ResourceFinder.op("put", new ResourceName(Kind.NETWORK, "t", "n")),
-        ResourceFinder.op("put", SUBNET).put("network", "n").put("cidr", "10.0.0.0/24"),
-        ResourceFinder.op("put", PORT).put("subnet", "s"));
-    List<ObjectNode> second = List.of(read(PORT).put("op", "put").put("description", "edited"));
+    List<ObjectNode> second = editedExportOfAPort();
     disableIf(stranger.equals("before the command"));
-    var revisions =
-        new OwnRevisions(
-            second,
-            ops -> ops.stream().map(ResourceFinder::nameOf).collect(toMap(it -> it, this::read)));
+    OwnRevisions revisions = commandFor(second);
     disableIf(stranger.equals("before the first part"));
     if (stranger.equals("in the same field")) {
       save(ResourceFinder.op("patch", PORT).put("enabled", false).put("description", "theirs"));
@@ -55,6 +50,46 @@ class OwnRevisionsTest {
     assertThat(read(PORT).path("enabled").asBoolean()).isEqualTo(stranger.equals("never"));
     assertThat(read(PORT).path("description").asString("").equals("edited"))
         .isEqualTo(List.of("never", "before the first part").contains(stranger));
+  }
+
+  @Test
+  void norIsAFieldPutBackThatAStrangerCleared() {
+    var _ = editedExportOfAPort();
+    save(ResourceFinder.op("patch", PORT).put("hostname", "old"));
+    List<ObjectNode> second = List.of(read(PORT).put("op", "put").put("description", "edited"));
+    OwnRevisions revisions = commandFor(second);
+    save(ResourceFinder.op("patch", PORT).putNull("hostname"));
+    revisions.saved(save(ResourceFinder.op("patch", SUBNET).put("cidr6", "fd00::/64")));
+
+    assertThat(cluster.submit(Caller.OPERATOR, revisions.followedIn(second)))
+        .isInstanceOf(Result.Accepted.class);
+    assertThat(read(PORT).has("hostname")).isFalse();
+    assertThat(read(PORT).path("description").asString()).isEqualTo("edited");
+  }
+
+  @Test
+  @KnownBug("resumed-export-fails-on-its-own-parts")
+  void soItIsByACommandThatGoesOnAfterAFailure() {
+    List<ObjectNode> second = editedExportOfAPort();
+    var _ = save(ResourceFinder.op("patch", SUBNET).put("cidr6", "fd00::/64"));
+
+    Result result = cluster.submit(Caller.OPERATOR, commandFor(second).followedIn(second));
+    KnownBugs.demand(() -> assertThat(result).isInstanceOf(Result.Accepted.class));
+  }
+
+  private List<ObjectNode> editedExportOfAPort() {
+    save(
+        ResourceFinder.op("put", ResourceName.ofTenant("t")),
+        ResourceFinder.op("put", new ResourceName(Kind.NETWORK, "t", "n")),
+        ResourceFinder.op("put", SUBNET).put("network", "n").put("cidr", "10.0.0.0/24"),
+        ResourceFinder.op("put", PORT).put("subnet", "s"));
+    return List.of(read(PORT).put("op", "put").put("description", "edited"));
+  }
+
+  private OwnRevisions commandFor(List<ObjectNode> later) {
+    return new OwnRevisions(
+        later,
+        ops -> ops.stream().map(ResourceFinder::nameOf).collect(toMap(it -> it, this::read)));
   }
 
   private void disableIf(boolean now) {

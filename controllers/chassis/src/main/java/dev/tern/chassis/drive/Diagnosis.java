@@ -1,5 +1,6 @@
 package dev.tern.chassis.drive;
 
+import dev.tern.confirm.report.Arrival;
 import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.LaggingSwitch.Condition;
@@ -22,6 +23,7 @@ final class Diagnosis {
       boolean speaks,
       Contact contact,
       List<Integer> spoiled,
+      List<Arrival> arrivals,
       @Nullable Hearsay twins) {}
 
   private record Hearsay(String reason, long foreignCluster, Condition condition) {}
@@ -84,7 +86,14 @@ final class Diagnosis {
     LaggingSwitch twins = trouble == Trouble.NONE ? twinsTrouble() : null;
     if (twins != null) {
       var hearsay = new Hearsay(twins.reason(), twins.foreignCluster(), twins.condition());
-      return new Finding(trouble, "", false, control.silence.contact(), twins.spoiled(), hearsay);
+      return new Finding(
+          trouble,
+          "",
+          false,
+          control.silence.contact(),
+          twins.spoiled(),
+          twins.arrivals(),
+          hearsay);
     } else if (trouble == Trouble.NONE && !control.backlog.lagging()) {
       return null;
     }
@@ -100,7 +109,12 @@ final class Diagnosis {
         control.trust.wrong() && trouble != Trouble.GONE
             ? control.table.tenantsSince(control.lastRead)
             : List.of();
-    return new Finding(trouble, detail, control.speaks(), control.silence.contact(), spoiled, null);
+    List<Arrival> arrivals =
+        spoiled.isEmpty()
+            ? List.of()
+            : control.table.arrivals(control.backlog.lastConfirmed(), control.lastRead);
+    return new Finding(
+        trouble, detail, control.speaks(), control.silence.contact(), spoiled, arrivals, null);
   }
 
   /**
@@ -148,6 +162,7 @@ final class Diagnosis {
         twins != null ? twins.condition : reported.trouble.condition(),
         reported.contact,
         record.datapathId(),
-        control.addressedAt);
+        control.addressedAt,
+        reported.arrivals);
   }
 }

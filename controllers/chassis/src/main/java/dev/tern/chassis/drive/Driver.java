@@ -8,6 +8,7 @@ import dev.tern.chassis.session.Stage;
 import dev.tern.confirm.log.Chains;
 import dev.tern.confirm.report.Stamp;
 import dev.tern.node.Loop;
+import dev.tern.node.Tls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -123,14 +124,20 @@ public final class Driver {
     }
   }
 
-  public Driver(Sessions.Loops loops, Loop compute, Writer writer, Pace pace, Listener listener) {
+  public Driver(
+      Sessions.Loops loops,
+      Loop compute,
+      Writer writer,
+      @Nullable Tls keys,
+      Pace pace,
+      Listener listener) {
     this.loop = loops.main();
     this.writer = writer;
     this.pace = pace;
     this.listener = listener;
     outlet = new Outlet(loop);
     news = new Mailbox(compute);
-    sessions = new Sessions(loops);
+    sessions = new Sessions(loops, keys);
     allowance = new Allowance(pace);
     int places = Math.ceilDiv(pace.bundles(), pace.drivers());
     smallBundles = new BundleWindow(loop, places, SMALL_PERIOD_NANOS, this::settleSoon);

@@ -185,7 +185,7 @@ final class SwitchControl implements Session.Listener {
   }
 
   void add(Delivery delivery) {
-    table.add(delivery.update);
+    table.add(delivery.update, backlog.lastConfirmed());
     backlog.add(delivery, table.rules);
     jobs.added(delivery.update);
     needTicks();
@@ -402,6 +402,9 @@ final class SwitchControl implements Session.Listener {
   /** Twice a second. */
   void sweep() {
     dialer.sweep();
+    if (session != null && speaks() && author == Author.US) {
+      session.standInForAgent();
+    }
     if (session != null && session.awaiting()) {
       needTicks();
     }

@@ -79,6 +79,11 @@ public final class MapWatch {
     }
   }
 
+  /** Whether the switch has an uplink, and no agent that speaks on it. */
+  public boolean uplinksLackAgent() {
+    return note == null && !uplinks.isEmpty();
+  }
+
   /** Must be shown every reply but echoes. Returns whether it was for this watch alone. */
   public boolean handle(Reply reply) {
     switch (reply) {

@@ -2,9 +2,11 @@ package dev.tern.chassis.session;
 
 import dev.tern.node.Framing;
 import dev.tern.node.Loop;
+import dev.tern.node.Tls;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the sessions of one loop share. */
 public final class Sessions {
@@ -19,12 +21,14 @@ public final class Sessions {
   final Loop loop;
   final BulkWork bulk;
   final Nudges nudges;
+  final @Nullable Tls keys;
   private final Loops loops;
 
   int runningJobs;
   int bundles;
 
-  public Sessions(Loops loops) {
+  public Sessions(Loops loops, @Nullable Tls keys) {
+    this.keys = keys;
     this.loops = loops;
     this.loop = loops.main;
     this.bulk = new BulkWork(loop);
@@ -50,11 +54,19 @@ public final class Sessions {
 
   /** Does a job's slow work on another loop, and takes its result as bulk work. */
   <T> void aside(Job job, Supplier<T> slow, Consumer<T> then) {
-    (job instanceof Job.Advance ? loops.merger : loops.comparer)
-        .execute(
-            () -> {
-              T result = slow.get();
-              loop.execute(() -> bulk.addLast(() -> then.accept(result)));
-            });
+    aside(job instanceof Job.Advance ? loops.merger : loops.comparer, slow, then);
+  }
+
+  /** The same for work that no change waits for. */
+  <T> void atLeisure(Supplier<T> slow, Consumer<T> then) {
+    aside(loops.comparer, slow, then);
+  }
+
+  private <T> void aside(Loop other, Supplier<T> slow, Consumer<T> then) {
+    other.execute(
+        () -> {
+          T result = slow.get();
+          loop.execute(() -> bulk.addLast(() -> then.accept(result)));
+        });
   }
 }

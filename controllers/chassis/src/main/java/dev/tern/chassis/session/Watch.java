@@ -4,6 +4,7 @@ import dev.tern.node.Endpoint;
 import dev.tern.openflow.FlowEvent;
 import dev.tern.openflow.Reply;
 import dev.tern.universal.InterfaceMap;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,18 +61,26 @@ final class Watch {
           midCommit &= edits.more();
           return;
         }
-        if (!midCommit && !paused) {
-          if (Swap.begins(edits.events())) {
-            swapped.run();
-            if (Swap.sealed(edits.events())) {
-              listener.advancedByAnother();
-            }
-          } else {
-            listener.edited();
-          }
+        if (!midCommit) {
+          judgeCommit(edits.events());
         }
       }
     }
     midCommit = edits.more();
+  }
+
+  private void judgeCommit(List<FlowEvent> events) {
+    if (paused) {
+      // These may be only part of a swap. But if a monitor was stopped in the pause, the switch
+      // may never tell of its end, so the table is checked now.
+      listener.missedEdits();
+    } else if (Swap.begins(events)) {
+      swapped.run();
+      if (Swap.sealed(events)) {
+        listener.advancedByAnother();
+      }
+    } else {
+      listener.edited();
+    }
   }
 }

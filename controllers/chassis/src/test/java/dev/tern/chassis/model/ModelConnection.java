@@ -90,6 +90,8 @@ final class ModelConnection implements LinkHandler {
             ? model.monitors.add(this)
             : model.monitors.remove(this))) {
           throw new AssertionError("a monitor was started or stopped twice");
+        } else {
+          model.pausedMonitors.remove(this);
         }
       }
       case BUNDLE_CONTROL -> control(xid, in.readInt(), in.readUnsignedShort());

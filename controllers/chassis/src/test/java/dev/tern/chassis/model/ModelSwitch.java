@@ -57,6 +57,7 @@ public final class ModelSwitch {
   private static final int EVENTS_THAT_PAUSE = 1000;
 
   final Set<ModelConnection> monitors = new LinkedHashSet<>();
+  final Set<ModelConnection> pausedMonitors = new HashSet<>();
   private final Set<EncodedRule> misspelled = new HashSet<>();
   private SimHost host;
   private Duration dumpTime = Duration.ZERO;
@@ -234,8 +235,17 @@ public final class ModelSwitch {
     table.forEach(this::addByHand);
   }
 
+  /** Pauses each monitor until it is stopped, and sends no word of the pause's end. */
+  public void pauseMonitors() {
+    pausedMonitors.addAll(monitors);
+    monitors.forEach(each -> each.notice(List.of(new FlowEvent(Kind.PAUSED, -1))));
+  }
+
   private void announce(@Nullable ModelConnection writer, List<FlowEvent> events) {
     for (ModelConnection each : List.copyOf(monitors)) {
+      if (pausedMonitors.contains(each)) {
+        continue;
+      }
       each.notice(each.equals(writer) ? List.of(new FlowEvent(Kind.OWN, -1)) : events);
       if (!each.equals(writer) && events.size() > EVENTS_THAT_PAUSE) {
         each.notice(List.of(new FlowEvent(Kind.PAUSED, -1)));

@@ -10,17 +10,18 @@ import dev.tern.model.Cidr;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Subnet;
+import dev.tern.node.FeatureLevel;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Settles a port's IPv6 address, in the three passes of {@link PortAllocator}, once the port has
  * its MAC. An address that was made from the MAC follows the MAC, as a guest's own would. Any other
- * keeps its low half under a new prefix, if that is free.
+ * keeps its low half under a new prefix, and in another subnet if it is free there.
  *
  * @param claim notes a value for this port, and tells whether it was free
  */
-record Ipv6Allocator(Draft draft, Subnet subnet, Predicate<Claim> claim) {
+record Ipv6Allocator(Draft draft, Subnet subnet, int level, Predicate<Claim> claim) {
   /** An odd stride visits every value. */
   private static final long STRIDE = 0x9e37_79b9_7f4a_7c15L;
 
@@ -33,11 +34,17 @@ record Ipv6Allocator(Draft draft, Subnet subnet, Predicate<Claim> claim) {
     }
     if ((draft.pinned & IP6.bit()) != 0) {
       check(ip);
-    } else if (prefix == null || !ip.equals(carried(ip, prefix))) {
+    } else if (prefix == null || !staysInPlace(ip, carried(ip, prefix))) {
       draft.loose |= IP6.bit();
       return;
+    } else if (!prefix.contains(ip)) {
+      set(carried(ip, prefix));
     }
     var _ = take(ip);
+  }
+
+  private boolean staysInPlace(IpAddress ip, IpAddress carried) {
+    return level >= FeatureLevel.SOUND ? ip.low() == carried.low() : ip.equals(carried);
   }
 
   private void check(IpAddress ip) {

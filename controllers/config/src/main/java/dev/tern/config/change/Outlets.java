@@ -86,7 +86,7 @@ final class Outlets {
   void vacate() {
     for (int i = 0; level >= FeatureLevel.MENDED && i < drafts.all().size(); i++) {
       Resource old = drafts.all().get(i).before;
-      Outlet outlet = ReleasedAddresses.guardedOf(old);
+      Outlet outlet = ReleasedAddresses.guardedOf(old, level);
       if (old != null && outlet != null && outlet.at() != null) {
         int key = outlet.at().switchKey();
         datapaths = datapaths.isEmpty() ? new Int2LongOpenHashMap() : datapaths;
@@ -101,7 +101,7 @@ final class Outlets {
   void commit(long group) {
     guard.commit(drafts, group);
     if (vacated.size() > 0) {
-      released.release(drafts.all(), datapaths, group);
+      released.release(drafts.all(), datapaths, group, level);
     }
   }
 

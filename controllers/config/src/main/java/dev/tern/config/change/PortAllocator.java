@@ -125,7 +125,7 @@ final class PortAllocator {
   }
 
   private Ipv6Allocator ipv6(Placed port) {
-    return new Ipv6Allocator(port.draft, port.subnet, this::take);
+    return new Ipv6Allocator(port.draft, port.subnet, level, this::take);
   }
 
   /** Fills {@link Resolver#keptSlots}, since the store does not know of these ports now. */

@@ -96,13 +96,11 @@ final class Prefixes {
     if (!had && !store.isTaken(SubnetSchema.publicClaim(prefix))) {
       boolean vouched =
           drafts.byOperator() && it.isNamed() && prefix.equals(it.fields().get(CIDR6));
-      outlets.checkPassing(
-          network,
-          ReleasedAddresses.standIn(prefix),
-          prefix.toString(),
-          it.tenant(),
-          CIDR6,
-          vouched);
+      ReleasedAddresses.standIns(prefix, level)
+          .forEach(
+              ip ->
+                  outlets.checkPassing(
+                      network, ip, prefix.toString(), it.tenant(), CIDR6, vouched));
     }
     return new Subnet.Outside(outlet, range);
   }
@@ -177,7 +175,8 @@ final class Prefixes {
   private boolean isFree(Cidr prefix, Skipping skipping) {
     return !spokenFor.contains(prefix)
         && !store.isTaken(SubnetSchema.publicClaim(prefix))
-        && !outlets.isSkipped(ReleasedAddresses.standIn(prefix), skipping);
+        && ReleasedAddresses.standIns(prefix, level)
+            .noneMatch(ip -> outlets.isSkipped(ip, skipping));
   }
 
   private @Nullable Outlet outletOf(int router) {

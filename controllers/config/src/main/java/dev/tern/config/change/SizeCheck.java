@@ -12,6 +12,7 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Tenant;
 import dev.tern.node.FeatureLevel;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 
 /**
@@ -25,6 +26,8 @@ final class SizeCheck {
 
   /** The tenants that the change makes. They may start above their quota, as their export may. */
   private final SmallMap founded = new SmallMap();
+
+  private final SmallMap checked = new SmallMap();
 
   /** Made before the store is touched. */
   SizeCheck(Store store, Collection<Draft> drafts, int level) {
@@ -49,8 +52,11 @@ final class SizeCheck {
           if (isNew(draft)) {
             checkCount(draft, resource, store.count(resource.tenant(), resource.kind()));
           }
-          if (resource.kind().inTenant()) {
-            checkRules(store.holdings(resource.tenant()).estimate(), access);
+          if (resource.kind().inTenant() && !checked.containsKey(resource.tenant())) {
+            checked.put(resource.tenant(), 0);
+            RuleEstimate estimate = store.holdings(resource.tenant()).estimate();
+            checkRules(estimate, access);
+            checkEachSwitch(resource.tenant(), estimate);
           }
         } catch (Refusal refusal) {
           throw draft.blame(refusal);
@@ -107,11 +113,10 @@ final class SizeCheck {
     if (onASwitch > mostOnASwitch) {
       throw tooManyRules(onASwitch + " rules on a switch, and the limit is " + mostOnASwitch);
     }
-    if (estimate.perSwitch() > Limits.DISTINCT_RULES_PER_TENANT) {
+    long distinct = level < FeatureLevel.SOUND ? estimate.perSwitch() : estimate.perSwitchAtRest();
+    if (distinct > Limits.DISTINCT_RULES_PER_TENANT) {
       throw tooManyRules(
-          estimate.perSwitch()
-              + " distinct rules, and the limit is "
-              + Limits.DISTINCT_RULES_PER_TENANT);
+          distinct + " distinct rules, and the limit is " + Limits.DISTINCT_RULES_PER_TENANT);
     }
     if (estimate.placedFilters() > Limits.PLACED_FILTERS_PER_TENANT) {
       throw tooManyRules(
@@ -127,6 +132,15 @@ final class SizeCheck {
           access.isOperator()
               ? estimate.inAll() + " rules on all its switches, and the limit is " + mostInAll
               : "too many rules");
+    }
+  }
+
+  private void checkEachSwitch(int tenant, RuleEstimate estimate) {
+    if (level >= FeatureLevel.SOUND) {
+      IntList full = estimate.switchesAbove(Limits.RULES_TO_JOIN_A_TENANT);
+      if (!full.isEmpty() && full.intStream().anyMatch(new RuleGrowth(tenant, drafts)::addsTo)) {
+        throw tooManyRules("more than " + Limits.RULES_TO_JOIN_A_TENANT + " rules on a switch");
+      }
     }
   }
 

@@ -59,7 +59,10 @@ public final class Limits {
   /** These bound the {@code RuleEstimate}, from level 7 on. This is for all switches together. */
   public static final long RULES_PER_TENANT = 2_000_000_000;
 
-  /** What a switch must take in one bundle when it gets the tenant's first port. */
+  /**
+   * What a switch must take in one bundle when it gets the tenant's first port. From level 8 on it
+   * also bounds those and the switch's own together.
+   */
   public static final long RULES_TO_JOIN_A_TENANT = 400_000;
 
   /** Each counted once, as the controllers hold them. */

@@ -12,6 +12,7 @@ import dev.tern.model.Outlet;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
+import dev.tern.node.Digests;
 import dev.tern.node.FeatureLevel;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -52,10 +53,18 @@ public final class ReleasedAddresses implements Section {
 
   /**
    * An IPv6 prefix is guarded as this multicast address, which no host has. Two prefixes of one /36
-   * never share it. Others may, and then wait for each other.
+   * never share it. From level 8 each /36 is shifted by its own hash, so two others do so by a
+   * chance of 1 in 2^28, and then wait for each other.
    */
-  public static int standIn(Cidr prefix) {
-    return STAND_INS.base() | ((int) prefix.first().high() & ~STAND_INS.mask());
+  private static int standIn(Cidr prefix, int level) {
+    long high = prefix.first().high();
+    long shift = level < FeatureLevel.SOUND ? 0 : Digests.HASH.hashLongToLong(high >>> 28);
+    return STAND_INS.base() | ((int) (high + shift) & ~STAND_INS.mask());
+  }
+
+  /** Those under which the prefix may have been released, at this level or an earlier one. */
+  public static IntStream standIns(Cidr prefix, int level) {
+    return IntStream.of(standIn(prefix, level), standIn(prefix, FeatureLevel.REGION));
   }
 
   public static boolean isStandIn(int ip) {
@@ -63,9 +72,9 @@ public final class ReleasedAddresses implements Section {
   }
 
   /** A resource's outlet. For a subnet that is routed outside, its address is the stand-in. */
-  public static @Nullable Outlet guardedOf(@Nullable Resource resource) {
+  public static @Nullable Outlet guardedOf(@Nullable Resource resource, int level) {
     return resource instanceof Subnet subnet && subnet.outside() != null
-        ? subnet.outside().outlet().withIp(standIn(requireNonNull(subnet.cidr6())))
+        ? subnet.outside().outlet().withIp(standIn(requireNonNull(subnet.cidr6()), level))
         : Outlet.of(resource);
   }
 
@@ -78,10 +87,10 @@ public final class ReleasedAddresses implements Section {
   /**
    * Notes each address that the change has taken from its gateway, whose datapath is given by key.
    */
-  public void release(List<Draft> drafts, Int2LongMap datapaths, long group) {
+  public void release(List<Draft> drafts, Int2LongMap datapaths, long group, int level) {
     for (Draft draft : drafts) {
-      Outlet old = guardedOf(draft.before);
-      Outlet now = guardedOf(draft.after);
+      Outlet old = guardedOf(draft.before, level);
+      Outlet now = guardedOf(draft.after, level);
       if (old != null
           && old.at() != null
           && !(now != null

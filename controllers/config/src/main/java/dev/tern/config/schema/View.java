@@ -12,6 +12,11 @@ public record View(ResourceName id, long revision, Fields fields) implements Jso
     return new View(id, revision, fields.with(PortSchema.UP, up));
   }
 
+  /** Whether it shows a port as up, and not as stale. */
+  public boolean isUp() {
+    return fields.getOr(PortSchema.UP, false) && !fields.getOr(PortSchema.UP_STALE, false);
+  }
+
   /** For a port that was up when it was last heard of. */
   public View withStaleUp() {
     return new View(id, revision, fields.with(PortSchema.UP, true).with(PortSchema.UP_STALE, true));

@@ -140,10 +140,9 @@ public final class State {
       }
       numbers.addresses.settle(group, byDatapath);
       numbers.ranges.settle(group, byDatapath);
-    }
-    if (lagging.isEmpty()) {
-      numbers.settleKeys(group);
-      moves.settle(group);
+      long everywhere = byDatapath.values().stream().reduce(group, Math::min);
+      numbers.settleKeys(everywhere);
+      moves.settle(everywhere);
     }
     tombstones.settle(group, lagging);
     successions.settle(reached);

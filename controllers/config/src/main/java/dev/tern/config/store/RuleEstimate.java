@@ -17,6 +17,7 @@ import dev.tern.model.Tenant;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntIntBiConsumer;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.List;
@@ -55,7 +56,8 @@ public final class RuleEstimate {
 
   /**
    * By group and switch, the ports; and by group, its switches and its rules. One table takes fewer
-   * cache misses than four.
+   * cache misses than four. Under {@link #ANY_GROUP}, a switch's upper half has its {@link
+   * #ownRules}.
    */
   private SharedTable<Void> counts = SharedTable.ofNumbers();
 
@@ -67,6 +69,14 @@ public final class RuleEstimate {
 
   /** On a port's own switch, summed over the ports. */
   private long local;
+
+  /** The part of {@link #local}, and of {@link #seats}, that goes when the migrations end. */
+  private long localOfMigrations;
+
+  private long seatsOfMigrations;
+
+  /** No switch has ever had more {@link #ownRules}. It only spares a search. */
+  private long peakOnASwitch;
 
   /** Of security groups: counted once, and counted once for each switch with a member. */
   private long filters;
@@ -94,6 +104,9 @@ public final class RuleEstimate {
     local = other.local;
     servingSubnets = other.servingSubnets;
     seats = other.seats;
+    localOfMigrations = other.localOfMigrations;
+    seatsOfMigrations = other.seatsOfMigrations;
+    peakOnASwitch = other.peakOnASwitch;
     ipv6Subnets = other.ipv6Subnets;
     filters = other.filters;
     placedFilters = other.placedFilters;
@@ -109,6 +122,29 @@ public final class RuleEstimate {
   /** What the tenant could need on any one switch. */
   public long perSwitch() {
     return shared + local() + filters;
+  }
+
+  /** The same once its migrations have ended. */
+  public long perSwitchAtRest() {
+    return perSwitch() - localOfMigrations - (serves() ? seatsOfMigrations : 0);
+  }
+
+  /**
+   * The switches that could need more than so many of its rules, once its migrations have ended.
+   */
+  public IntList switchesAbove(long rules) {
+    IntList found = new IntArrayList(0);
+    if (toJoin() + peakOnASwitch > rules) {
+      forEachSwitch(
+          ANY_GROUP,
+          key -> {
+            long own = counts.number(place(ANY_GROUP, key)) >> Integer.SIZE;
+            if (toJoin() + own > rules) {
+              found.add(key);
+            }
+          });
+    }
+    return found;
   }
 
   /** What a switch could need for its first port of the tenant, besides that port's own. */
@@ -174,8 +210,8 @@ public final class RuleEstimate {
   /** Names each switch with a member of the group, or with any port for {@link #ANY_GROUP}. */
   public void forEachSwitch(int group, IntConsumer action) {
     counts.forEachNumber(
-        (place, _) -> {
-          if (place >> Integer.SIZE == group && (int) place > 0) {
+        (place, number) -> {
+          if (place >> Integer.SIZE == group && (int) place > 0 && (int) number != 0) {
             action.accept((int) place);
           }
         });
@@ -186,8 +222,8 @@ public final class RuleEstimate {
     Int2ObjectMap<IntList> all = new Int2ObjectOpenHashMap<>();
     all.defaultReturnValue(IntList.of());
     counts.forEachNumber(
-        (place, _) -> {
-          if ((int) place > 0) {
+        (place, number) -> {
+          if ((int) place > 0 && (int) number != 0) {
             all.computeIfAbsent((int) (place >> Integer.SIZE), (int _) -> new IntArrayList())
                 .add((int) place);
           }
@@ -239,12 +275,40 @@ public final class RuleEstimate {
       return subnet.outside() == null ? 0 : LOCAL_PER_PUBLIC6;
     }
     if (resource instanceof LoadBalancer balancer) {
-      // An unbound member counts too, so that no limit refuses its binding.
+      // An unbound member counts too, so that its binding adds nothing here.
       return perSeat(balancer)
           * balancer.members().stream().mapToInt(each -> Math.max(1, each.seats().size())).sum();
     }
     return resource.bindings().size()
         * (resource instanceof Port port ? localRules(port) : localRules(Outlet.of(resource)));
+  }
+
+  /** Gives each switch and what the resource puts on it alone, as if no port were migrating. */
+  public static void ownRules(Resource resource, IntIntBiConsumer action) {
+    if (resource instanceof LoadBalancer balancer) {
+      for (LoadBalancer.Member member : balancer.members()) {
+        if (!member.seats().isEmpty()) {
+          action.accept(member.seats().getFirst().switchKey(), perSeat(balancer));
+        }
+      }
+    } else if (resource instanceof Port port) {
+      if (port.binding() != null) {
+        action.accept(port.binding().switchKey(), localRulesAtRest(port) + 1); // It may be served.
+      }
+    } else {
+      resource
+          .bindings()
+          .forEach(at -> action.accept(at.switchKey(), localRules(Outlet.of(resource))));
+    }
+  }
+
+  /** As {@link #localRules}, if no port were migrating. */
+  public static int localRulesAtRest(Resource resource) {
+    return switch (resource) {
+      case LoadBalancer balancer -> perSeat(balancer) * balancer.members().size();
+      case Port port -> port.binding() == null ? 0 : localRules(port, false);
+      default -> localRules(resource);
+    };
   }
 
   /** What a balancer puts on a switch for each member there. */
@@ -259,7 +323,10 @@ public final class RuleEstimate {
   }
 
   private static int localRules(Port port) {
-    boolean moving = port.migratingTo() != null || port.migratedFrom() != null;
+    return localRules(port, port.migratingTo() != null || port.migratedFrom() != null);
+  }
+
+  private static int localRules(Port port, boolean moving) {
     return LOCAL_PER_PORT * (1 + port.pairs().size() + (moving ? 1 : 0))
         + (port.ip6() == null ? 0 : LOCAL_PER_IP6);
   }
@@ -272,7 +339,9 @@ public final class RuleEstimate {
   /** Adds a resource if {@code sign} is 1, and takes it away if it is -1. */
   void count(Resource resource, int sign) {
     shared += (long) sign * sharedRules(resource);
-    local += (long) sign * localRules(resource);
+    int locals = localRules(resource);
+    local += (long) sign * locals;
+    localOfMigrations += (long) sign * (locals - localRulesAtRest(resource));
     if (resource instanceof SecurityGroup group) {
       int rules = sign * filters(group);
       add(group.key(), RULES, rules);
@@ -288,6 +357,17 @@ public final class RuleEstimate {
       Port.Binding binding = bindings.get(i);
       count(binding, groups(resource), sign);
     }
+    if (resource instanceof Port && bindings.size() > 1) {
+      seatsOfMigrations += sign * (bindings.size() - 1L);
+    }
+    ownRules(resource, (switchKey, rules) -> addOwn(switchKey, (long) sign * rules));
+  }
+
+  private void addOwn(int switchKey, long rules) {
+    long place = place(ANY_GROUP, switchKey);
+    long number = counts.number(place) + (rules << Integer.SIZE);
+    counts = counts.withNumber(edition, place, number);
+    peakOnASwitch = Math.max(peakOnASwitch, number >> Integer.SIZE);
   }
 
   private void count(Port.Binding binding, List<Integer> groups, int sign) {
@@ -318,7 +398,7 @@ public final class RuleEstimate {
     long place = place(group, switchKey);
     long before = counts.number(place);
     counts = counts.withNumber(edition, place, before + amount);
-    return before == 0 || before + amount == 0;
+    return (int) before == 0 || (int) before + amount == 0;
   }
 
   private static long place(int group, int switchKey) {

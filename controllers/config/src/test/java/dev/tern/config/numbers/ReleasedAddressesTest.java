@@ -67,6 +67,19 @@ class ReleasedAddressesTest {
   }
 
   @Test
+  void whatWaitsForEverySwitchPassesOneThatIsAlwaysALittleBehind() {
+    driver.settle();
+    long released = driver.accept("patch switch hv-2 {tunnel_ip: '172.16.0.9'}").group();
+    driver.accept("put tenant other");
+    driver.apply(new Command.Settle(released + 1, List.of(first), Map.of(first, released - 1)));
+    assertThat(driver.machine.awaitsSettling()).isTrue();
+    driver.apply(new Command.Settle(released + 1, List.of(first)));
+    assertThat(driver.machine.awaitsSettling()).isTrue();
+    driver.apply(new Command.Settle(released + 1, List.of(first), Map.of(first, released)));
+    assertThat(driver.machine.awaitsSettling()).isFalse();
+  }
+
+  @Test
   void itWaitsForAGatewayThatItLeftEarlier() {
     failOver();
     driver.accept("delete floating_ip acme/f");

@@ -30,12 +30,14 @@ final class LogScan {
   /** What is wrong with the first of those. */
   @Nullable String damage;
 
+  final EndMark.Found mark;
+
   private final Set<Path> superseded = new LinkedHashSet<>();
   private boolean torn;
 
   LogScan(Path folder, LogEnd snapshot) throws IOException {
     List<Path> files = files(folder);
-    EndMark.Found mark = EndMark.read(folder);
+    mark = EndMark.read(folder);
     for (int i = 0; i < files.size(); i++) {
       Path file = files.get(i);
       boolean last = i == files.size() - 1;

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
+import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.net.Doubt;
 import dev.tern.consensus.net.Enlargement;
 import dev.tern.consensus.net.PeerNames;
@@ -55,12 +56,20 @@ record Recovery(
     Recovery found;
     try {
       found = read(folder, member);
+      if (!alone && found.uncounted() && found.members().equals(List.of(member))) {
+        // JRaft would elect it at once. No change was saved on the strength of this copy.
+        for (Segment segment : found.log.segments) {
+          segment.close();
+        }
+        throw new DamagedException(
+            folder, "its copy of the log ends at a time when " + member + " had no peers");
+      }
     } catch (DamagedException e) {
       Path aside = aside(folder, String.valueOf(e.getMessage()), alone);
       for (String part :
           List.of(
-              LOG_FOLDER,
               SNAPSHOT_FOLDER,
+              LOG_FOLDER,
               Vote.FILE,
               NamesFile.LIVES.fileName,
               NamesFile.CERTIFICATES.fileName,
@@ -118,6 +127,12 @@ record Recovery(
               .flatMap(List::stream);
     }
     return PeerNames.names(new Configuration(peers.distinct().toList()));
+  }
+
+  /** See {@link EndMark.Found}. The last append may have ended before it could change the mark. */
+  boolean uncounted() {
+    LogEnd end = log.end.max(DataFolder.endOf(snapshot));
+    return end.equals(LogEnd.EMPTY) || (log.mark.uncounted() && end.term() < vote.term());
   }
 
   private static Path aside(Path folder, String damage, boolean alone) throws IOException {

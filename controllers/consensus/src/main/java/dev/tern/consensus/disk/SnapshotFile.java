@@ -63,7 +63,7 @@ public record SnapshotFile(Path path, Header header, long imageBytes, List<Snaps
   /**
    * Fills a JRaft snapshot folder, and syncs it.
    *
-   * @param previous a snapshot whose parts need only be linked, if they are still there
+   * @param previous a snapshot whose parts need only be linked, if they are still whole
    */
   public static SnapshotFile create(
       Path folder, Header header, Image image, @Nullable SnapshotFile previous) throws IOException {
@@ -76,7 +76,7 @@ public record SnapshotFile(Path path, Header header, long imageBytes, List<Snaps
       SnapshotPart known = linkable.get(part.id());
       if (previous == null
           || known == null
-          || !Files.exists(previous.path.resolveSibling(known.name()))) {
+          || !SnapshotPart.holds(previous.path.resolveSibling(known.name()), known.description())) {
         parts.add(SnapshotPart.create(folder, part));
       } else {
         Files.createLink(folder.resolve(known.name()), previous.path.resolveSibling(known.name()));

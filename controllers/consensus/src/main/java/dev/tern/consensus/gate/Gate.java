@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A recovery is forced if an operator's word stands in for the proof, or most members are {@link
  * Report#forgetful}. Saved entries may then be lost, so the member enters a new one of the {@link
- * Eras}.
+ * Eras}. Without that word it first hears whoever left the witnesses' latest receipt: these disks
+ * may be removed machines', which know nothing of the present members.
  */
 public final class Gate {
   /** See the class comment. */
@@ -37,6 +38,11 @@ public final class Gate {
 
     /** The wall clock. */
     long nowSeconds();
+
+    /**
+     * Who gave the witnesses' latest receipt, if the log ends before it; null until they are heard.
+     */
+    @Nullable List<String> giversBeyond(long cluster, LogEnd log);
 
     /** Durably enter this term, if in a lower one, and vote for no one else in it. */
     void spendVote(long term);
@@ -62,6 +68,7 @@ public final class Gate {
   private LogEnd floor = LogEnd.EMPTY;
   private LogEnd ownLog;
   private @Nullable String recalled;
+  private @Nullable String recoveryAwaits;
 
   /**
    * Creates a gate; {@link #start} comes next.
@@ -145,14 +152,30 @@ public final class Gate {
       effects.madeUp();
       prove(best, 0);
     } else if (round.majorityForgot() && (state == State.SHUT || !best.reaches(floor))) {
-      // The clock stands in for the eras of disks that nobody names.
-      prove(best, round.highestTerm() >= nextEra ? nextEra : eraAfter(best.term()));
+      recoveryAwaits = round.highestTerm() >= nextEra ? null : obstacleToRecovery(best);
+      if (recoveryAwaits == null) {
+        // The clock stands in for the eras of disks that nobody names.
+        prove(best, round.highestTerm() >= nextEra ? nextEra : eraAfter(best.term()));
+      }
     } else if (round.highestTerm() >= nextEra || round.majorityForgot()) {
       prove(best, 0);
     } else if (round.canElect()) {
       // Else only a removed member can lead, whose log may lack what was saved without it.
       prove(round.bestLogOfMembers(), 0);
     }
+  }
+
+  private @Nullable String obstacleToRecovery(LogEnd best) {
+    List<String> givers =
+        effects.giversBeyond(round.clusters().stream().findAny().orElse(0L), best);
+    if (givers == null) {
+      return self + " is asking the lower layers who has later changes";
+    }
+    List<String> unheard = givers.stream().filter(name -> !round.has(name)).toList();
+    return unheard.isEmpty()
+        ? null
+        : "the lower layers hold receipts from %s for changes that no disk here has; stop %s if it was replaced, and otherwise start those and these with a cluster file that names all, or see trust-disk"
+            .formatted(String.join(" and ", unheard), self);
   }
 
   /**
@@ -204,6 +227,7 @@ public final class Gate {
   }
 
   private void nextRound() {
+    recoveryAwaits = null;
     lastRound = round;
     round = new Round();
     round.add(self, effects.report());
@@ -237,7 +261,7 @@ public final class Gate {
       state = State.CATCHING_UP;
       noted = Promises.NONE;
       floor = lastRound.bestLog();
-      recalled = lastRound.outsiderWith(floor);
+      recalled = lastRound.holderOfBestLog();
       askAnew();
       saved(ownLog);
     }
@@ -251,7 +275,7 @@ public final class Gate {
     effects.opened();
   }
 
-  /** Whether to ask this peer to be a member again, since no member has the log that is needed. */
+  /** Whether to ask this peer to make itself electable, since it has the log that is needed. */
   public boolean recalls(String peer) {
     return peer.equals(recalled);
   }
@@ -272,6 +296,9 @@ public final class Gate {
 
   /** Why the gate is not open, for the operator. */
   public @Nullable String waitingFor() {
+    if (state != State.OPEN && recoveryAwaits != null) {
+      return recoveryAwaits;
+    }
     return switch (state) {
       case OPEN -> null;
       case CATCHING_UP ->

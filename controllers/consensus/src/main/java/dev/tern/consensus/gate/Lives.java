@@ -86,8 +86,7 @@ public final class Lives {
             save(name, life);
             return;
           }
-          if (of(self) == 0 && effects.beganEarlier(life)) {
-            // A release without lives has filled this folder, maybe since that life ended.
+          if (mayBeOver(life)) {
             gate.shut();
           }
           if (gate.state() == Gate.State.SHUT) {
@@ -98,6 +97,16 @@ public final class Lives {
             effects.doubtNote();
           }
         });
+  }
+
+  /** Whether to learn of this later life under its own name would be the end of this process. */
+  public boolean wouldYieldTo(long life) {
+    return !lacksProof() && !mayBeOver(life);
+  }
+
+  /** A release without lives has filled this folder, maybe since that life ended. */
+  private boolean mayBeOver(long life) {
+    return of(self) == 0 && effects.beganEarlier(life);
   }
 
   private void beginAbove(long life) {

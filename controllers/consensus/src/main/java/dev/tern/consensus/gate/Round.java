@@ -21,6 +21,10 @@ final class Round {
     reports.putAll(later.reports);
   }
 
+  boolean has(String member) {
+    return reports.containsKey(member);
+  }
+
   /** Any disk may be old, so no one list of members is believed. */
   private Stream<String> named() {
     return reports.values().stream()
@@ -55,7 +59,7 @@ final class Round {
 
   /** Those that are named, and have not answered. */
   List<String> missing() {
-    return named().filter(name -> !reports.containsKey(name)).toList();
+    return named().filter(name -> !has(name)).toList();
   }
 
   /** If so, the answers were all true at one moment. */
@@ -143,13 +147,17 @@ final class Round {
   /** Who has the best log, if that reaches the floor and no member's does. */
   @Nullable String outsiderWith(LogEnd floor) {
     LogEnd best = bestLog();
-    return bestLogOfMembers().reaches(floor) || !best.reaches(floor)
-        ? null
-        : reports.entrySet().stream()
-            .filter(each -> each.getValue().log().equals(best))
-            .findFirst()
-            .orElseThrow()
-            .getKey();
+    return bestLogOfMembers().reaches(floor) || !best.reaches(floor) ? null : holderOfBestLog();
+  }
+
+  /** One that its own log has for a member, if there is a choice. */
+  String holderOfBestLog() {
+    LogEnd best = bestLog();
+    return reports.entrySet().stream()
+        .filter(each -> each.getValue().log().equals(best))
+        .min(Comparator.comparing(each -> !each.getValue().voters().contains(each.getKey())))
+        .orElseThrow()
+        .getKey();
   }
 
   private static LogEnd best(Stream<Report> some) {

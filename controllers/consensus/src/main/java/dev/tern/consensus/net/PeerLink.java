@@ -35,6 +35,9 @@ public final class PeerLink implements LinkHandler {
 
   private static final long VOTING_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final String RIVAL =
+      "the peer has met a second process under a name that is in use";
+
   /** How much longer an answer may take then: the largest entry at 0.6 Mbit/s. */
   public static final int CONGESTED_EXTRA_MILLIS = 120_000;
 
@@ -53,7 +56,7 @@ public final class PeerLink implements LinkHandler {
   private final Peers peers;
 
   /** Whether the peer answers at the address that this member's cluster file gives it. */
-  private final boolean dialed;
+  final boolean dialed;
 
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final LongArrayFIFOQueue pingedAtNanos = new LongArrayFIFOQueue();
@@ -286,6 +289,10 @@ public final class PeerLink implements LinkHandler {
           pingedAtTick = peers.ticks;
           heard = frame.isReadable() ? Roster.read(frame) : heard;
           if (hasSay && heard != null) {
+            if (heard.lacksProof() && peers.bringsRival(this, heard.lives(), false)) {
+              close(RIVAL);
+              return;
+            }
             peers.learn(heard);
           }
           peers.listener.pinged(name);
@@ -386,11 +393,23 @@ public final class PeerLink implements LinkHandler {
       // A voter that was upgraded with no reboot has no life, just like an empty folder.
       // And only its address tells a copy of a folder from the folder.
       otherFolder |= (hello.cluster() == 0 || !dialed) && succeeds != life && peers.isVoter(name);
-      if (life > known && peers.nameIsInUse(this, otherFolder)) {
+      if (life > known && peers.nameIsInUse(name, this, otherFolder)) {
         close("another process has the name");
         return;
       }
-      peers.lives().learn(peers.vouchedFor(name) ? theirs : Map.of(name, life));
+      Map<String, Long> believed = peers.vouchedFor(name) ? theirs : Map.of(name, life);
+      boolean unproven = succeeds != life || life < known;
+      if (unproven && peers.bringsRival(this, believed, false)) {
+        close(RIVAL);
+        return;
+      }
+      // First, or two that have rebooted would each be kept waiting for knowing of the other.
+      peers.lives().learn(Map.of(name, life));
+      if (unproven && peers.bringsRival(this, believed, true)) {
+        close(RIVAL);
+      } else {
+        peers.lives().learn(believed);
+      }
     }
     peers.reviewLinks();
     if (!closing) {

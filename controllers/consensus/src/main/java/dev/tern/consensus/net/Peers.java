@@ -483,30 +483,58 @@ public final class Peers {
   }
 
   /**
-   * Whether another process of this link's name is still answering. Then a later life must wait, or
-   * a replaced machine that boots again would put out a voter before it could take its place.
+   * Whether another process than this link's still answers under the name. Then a later life must
+   * wait, or a replaced machine that boots again would put out a voter before it could take its
+   * place.
    *
    * @param otherFolder whether the process may have another folder than the name's last holder,
    *     which may then still run. It gets time to link, since this member may just have started or
    *     woken
    */
-  boolean nameIsInUse(PeerLink link, boolean otherFolder) {
+  boolean nameIsInUse(String name, PeerLink link, boolean otherFolder) {
     boolean inUse =
         open.stream()
-            .filter(other -> other.name().equals(link.name()) && other.process != link.process)
+            .filter(other -> other.name().equals(name) && other.process != link.process)
             .anyMatch(
                 other ->
                     other.pingedAtTick >= 0
                         && ticks - other.heardAtTick < TIMEOUTS_BEFORE_A_TAKEOVER * silentTicks);
     if (inUse && waitingProcess != link.process) {
       waitingProcess = link.process;
-      LOG.warn("ignoring a second process as {} for as long as the first answers", link.name());
+      LOG.warn(
+          "ignoring {}a second process as {} for as long as the first answers",
+          name.equals(link.name()) ? "" : link.name() + ", whose data folder has met ",
+          name);
     }
     if (inUse || !claims.containsKey(link.process)) {
       claims.put(link.process, ticks);
     }
     long waited = ticks - claims.getOrDefault(link.process, ticks);
     return inUse || (otherFolder && waited <= TIMEOUTS_BEFORE_A_TAKEOVER * silentTicks);
+  }
+
+  /**
+   * Whether a peer that lacks proof knows a later life under another name, which is in use. It may
+   * be a replaced machine that has met another. What is heard must be believed, so its link must
+   * end.
+   *
+   * @param greeting whether the link is new, and the name's holder may have yet to link
+   */
+  boolean bringsRival(PeerLink link, Map<String, Long> theirs, boolean greeting) {
+    return theirs.entrySet().stream()
+        .filter(it -> !it.getKey().equals(link.name()) && it.getValue() > lives().of(it.getKey()))
+        .anyMatch(
+            it ->
+                it.getKey().equals(self.name())
+                    ? keepsOwnName(link, it.getValue())
+                    : nameIsInUse(it.getKey(), link, greeting && isVoter(it.getKey())));
+  }
+
+  /** One that most members shun must learn why. A sole voter may be an old image. */
+  private boolean keepsOwnName(PeerLink link, long rival) {
+    return lives().wouldYieldTo(rival)
+        && own.voters().size() > 1
+        && !(link.dialed && ticksWithoutMajority > TIMEOUTS_BEFORE_A_TAKEOVER * silentTicks);
   }
 
   /** Logs of two clusters can agree in term and index, and must never be mixed. */

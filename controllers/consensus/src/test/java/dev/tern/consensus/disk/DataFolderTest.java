@@ -172,7 +172,7 @@ class DataFolderTest {
 
   /** The mark as it is while the next entry is being written. */
   private void markAt(long index) throws IOException {
-    new EndMark(data.resolve("log"), new LogEnd(1, index)).close();
+    new EndMark(data.resolve("log"), new LogEnd(1, index), false).close();
   }
 
   @ParameterizedTest
@@ -202,7 +202,8 @@ class DataFolderTest {
     Forgetful.unmark(data);
     Files.delete(NoteFile.pathOf(member));
     Files.delete(segments().getLast());
-    new EndMark(data.resolve("log"), new LogScan(data.resolve("log"), LogEnd.EMPTY).end).close();
+    new EndMark(data.resolve("log"), new LogScan(data.resolve("log"), LogEnd.EMPTY).end, false)
+        .close();
     try (var folder = open(false)) {
       assertThat(folder.promises().log().index()).isBetween(1L, 9L);
       KnownBugs.demand(() -> assertThat(folder.forgetful()).isTrue());

@@ -2,13 +2,10 @@ package dev.tern.consensus.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.consensus.StateMachine.Image;
 import dev.tern.consensus.StateMachine.Part;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -76,7 +73,6 @@ class SnapshotFileTest {
   }
 
   @Test
-  @KnownBug("damaged-part-is-linked-into-later-snapshots")
   void aDamagedPartIsWrittenAgain() throws IOException {
     SnapshotFile first = create("a", image(1, 2), null);
     Path part = first.path().resolveSibling(first.parts().getLast().name());
@@ -86,8 +82,8 @@ class SnapshotFileTest {
     assertDamaged(first);
 
     SnapshotFile second = create("b", image(1, 2), first);
-    KnownBugs.demand(
-        () -> assertThatCode(() -> SnapshotFile.check(second.path())).doesNotThrowAnyException());
+    assertThat(SnapshotFile.check(second.path())).isEqualTo(second);
+    assertThat(written).containsExactly(1, 2, 2);
   }
 
   @Test

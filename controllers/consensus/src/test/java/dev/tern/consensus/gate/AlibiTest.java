@@ -59,7 +59,19 @@ class AlibiTest {
     assertThat(alibi.lacked(disk, List.of("a", "b", "c"))).hasSize(counts ? 1 : 0);
   }
 
-  /** Without TLS, no witness knows that a was removed, so its receipt keeps the opening. */
+  @Test
+  void aRecoveryAwaitsOnlyThoseWhoGaveItsClustersLatestReceipt() {
+    var alibi = new Alibi(_ -> false);
+    alibi.shown(Receipt.of(1, "replaced since", false, 2, 7, 7, 3).withOpening(9));
+    alibi.shown(Receipt.of(1, "d", false, 3, 9, 7, 3).withOpening(9));
+    alibi.shown(Receipt.of(1, "e", false, 3, 9, 7, 3).withOpening(9));
+    alibi.shown(Receipt.of(1, "a removed key", false, 4, 9, 7, 3));
+    alibi.shown(Receipt.of(2, "another cluster's", false, 4, 9, 7, 3).withOpening(9));
+    assertThat(alibi.giversBeyond(1, new LogEnd(2, 5))).containsExactly("d", "e");
+    assertThat(alibi.giversBeyond(1, new LogEnd(3, 9))).isEmpty();
+  }
+
+  /** They began it while no witness was in reach, and none knows that a was removed. */
   @Test
   @KnownBug("removed-machines-stop-the-cluster")
   void aHistoryThatRemovedMachinesBeganRefutesNobody() {

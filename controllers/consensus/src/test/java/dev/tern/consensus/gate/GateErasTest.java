@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.consensus.gate.Report.Standing;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** When the gate of the empty member a starts an era, given what the others answer. */
@@ -13,11 +14,17 @@ class GateErasTest implements Gate.Effects {
 
   private final Gate gate = new Gate("a", Promises.NONE, THREE.current(), null, false, this);
   private List<String> listed = THREE.current();
+  private @Nullable List<String> givers = List.of();
   private long term;
 
   @Override
   public Report report() {
     return new Report(0, term, LogEnd.EMPTY, Standing.UNPROVEN, THREE, listed, List.of(), 0, true);
+  }
+
+  @Override
+  public @Nullable List<String> giversBeyond(long cluster, LogEnd log) {
+    return givers;
   }
 
   @Override
@@ -60,6 +67,20 @@ class GateErasTest implements Gate.Effects {
     listed = List.of("a", "b", "c", "d", "e");
     hear(disk(1, 2, THREE, true), disk(1, 5, THREE, false));
     assertThat(gate.waitingFor()).endsWith("hears from d and e");
+  }
+
+  @Test
+  void notBeforeTheWitnessesAndWhoeverGaveTheirLatestReceiptAreHeard() {
+    givers = null;
+    hear(report(), disk(1, 5, THREE, false));
+    assertThat(gate.waitingFor()).contains("asking the lower layers");
+    givers = List.of("b", "d");
+    hear(report(), disk(1, 5, THREE, false));
+    assertThat(gate.waitingFor()).contains("receipts from d for");
+    assertThat(term).isZero();
+    givers = List.of("b");
+    hear(report(), disk(1, 5, THREE, false));
+    assertThat(Eras.of(term)).isOne();
   }
 
   /** The change may never have been committed, and a and b have saved entries without c. */

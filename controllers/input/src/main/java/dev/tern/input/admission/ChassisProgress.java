@@ -74,6 +74,11 @@ public record ChassisProgress(List<Reporter> reporters) {
         each -> each.rulesVersion() == versions.getMax() && versions.getMin() < versions.getMax());
   }
 
+  /** Whether some shard has loaded replicas, and all are cut off from the logical layer. */
+  public boolean anyShardCutOff() {
+    return slowest(each -> each.cutOff() ? 0 : 1) == 0;
+  }
+
   private ChassisProgress only(Predicate<Reporter> counts) {
     return new ChassisProgress(reporters.stream().filter(counts).toList());
   }

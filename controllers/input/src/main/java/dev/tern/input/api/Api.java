@@ -199,7 +199,10 @@ public final class Api implements RequestHandler {
           .answer(call)
           .exceptionally(Responses::failure)
           .thenCompose(
-              found -> barrier == null ? completedFuture(found) : barrier.thenApply(_ -> found))
+              found ->
+                  barrier == null
+                      ? completedFuture(found)
+                      : renewed(barrier, request).thenApply(_ -> found))
           .thenApply(
               found -> {
                 var _ = authenticate(who.caller);
@@ -225,6 +228,13 @@ public final class Api implements RequestHandler {
               return route.handler().answer(call);
             },
             request.thread());
+  }
+
+  /** A barrier from before a wait, a pause or a cut says nothing of what was revoked since. */
+  private CompletableFuture<Void> renewed(CompletableFuture<Void> barrier, Request request) {
+    return request.parameter("wait") != null || health.lapsedSince(request.arrivedNanos())
+        ? configuration.caughtUp(request)
+        : barrier;
   }
 
   /**

@@ -99,9 +99,22 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
     return (reach.tenants().hashCode() + 65_599 * (reach.switches().hashCode() - 1)) & 0xff_ffff;
   }
 
+  boolean owesSecondEvents() {
+    return awaited.stream().anyMatch(each -> each.debt != Debt.UNTOLD);
+  }
+
   /** For a follower who has seen everything through a group. */
   public static EventCursor after(Position seen) {
     return new EventCursor(seen.cluster(), new Place(seen.group() + 1, 0), List.of());
+  }
+
+  /** The group as of which a list was read, from its {@code cursor}. */
+  public static long groupOfList(String cursor) {
+    Matcher head = HEAD.matcher(cursor);
+    if (!head.lookingAt()) {
+      throw new IllegalArgumentException("not a cursor: " + cursor);
+    }
+    return Long.parseLong(head.group(2)) - 1;
   }
 
   static EventCursor parse(String text) {

@@ -145,7 +145,7 @@ public record EventRoutes(
                 history,
                 group -> followers.index.nextGroup(interest, group),
                 wanted,
-                reach -> waits.installed(reach, asked.worker),
+                reach -> waits.installed(reach, asked.worker, EventRoutes::unheard),
                 waits.recorder()::through,
                 state.installDates(),
                 () -> configuration.peek(_ -> state.keepInstallDates()),
@@ -165,7 +165,7 @@ public record EventRoutes(
                   last.ports()
                       .look(configuration.upPorts(), followers.index, interest, asked.limit);
               return feed.look(last.changes().cursor(), asked.limit, System.nanoTime())
-                  .thenApply(page -> new News(page, ports));
+                  .thenApply(page -> new News(unlessDeaf(page), ports));
             },
             news -> news.any() || ended.getAsBoolean(),
             last -> {
@@ -176,6 +176,19 @@ public record EventRoutes(
                   : poll.pause(last);
             })
         .whenComplete((_, _) -> wake.run());
+  }
+
+  /** Such a member learns only what the log records, which a dead switch may stop. */
+  private Page unlessDeaf(Page page) {
+    if (waits.health().deafAlone() && page.cursor().owesSecondEvents()) {
+      throw unheard();
+    }
+    return page;
+  }
+
+  private static ApiException unheard() {
+    return new ApiException(
+        503, "a change is saved, but " + InstallWaits.UNHEARD + "; try another");
   }
 
   private static ApiException registeredSince(Switch node) {

@@ -59,7 +59,11 @@ public record GroupRoutes(
                                   workers.bulk(),
                                   () -> unheard(group))
                               : waits.until(
-                                  reach, deadline, call.request().over()::isDone, workers.bulk()))
+                                  reach,
+                                  deadline,
+                                  call.request().over()::isDone,
+                                  workers.bulk(),
+                                  () -> unheard(group)))
                   .thenApplyAsync(
                       standing ->
                           Responses.object(

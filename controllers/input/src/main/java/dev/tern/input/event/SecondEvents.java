@@ -231,6 +231,10 @@ final class SecondEvents {
       oldest &= !run.takesAll() || run.isEmpty();
     }
     runs.dropEmpty();
+    runs.each().stream()
+        .filter(Run::takesAll)
+        .findFirst()
+        .ifPresent(run -> sweeps.skipTo(run.from));
     runs.tenants.tell(take, runs::addToRun);
     for (Asked asked : askedOfList) {
       if (told.test(asked)) {

@@ -136,7 +136,13 @@ final class Sweeps {
     }
     wanted = true;
     from = place;
-    current = new Swept(OwedRuns.later(current.end, place), current.date);
+    skipTo(place);
+  }
+
+  /** What lies before this place has been told in order or set aside, so no sweep may tell it. */
+  void skipTo(Place place) {
+    from = OwedRuns.later(from, place);
+    current = new Swept(OwedRuns.later(current.end, from), current.date);
   }
 
   boolean isHalfway() {

@@ -31,6 +31,9 @@ public final class ClusterHealth {
   /** The member of {@code /status} that names the chassis controllers which are heard. */
   public static final String HEARS_CHASSIS = "hears_chassis";
 
+  /** The member of {@code /status} that says whether some switch is known to have lost rules. */
+  public static final String WRONG_TABLES = "wrong_tables";
+
   private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** When a shard fails, the other members take up to two reviews to say that they are deaf too. */
@@ -54,6 +57,7 @@ public final class ClusterHealth {
   private long reviewedNanos;
   private int deafReviews;
   private volatile boolean deafAlone;
+  private volatile boolean othersKnowWrongTables;
   private volatile long tickedNanos;
   private volatile long wokeNanos;
   private volatile long outNanos;
@@ -104,12 +108,25 @@ public final class ClusterHealth {
       deafReviews = deaf ? Math.min(deafReviews + 1, DEAF_REVIEWS) : 0;
       if (deafReviews < DEAF_REVIEWS) {
         deafAlone = false;
+        othersKnowWrongTables = false;
       } else {
+        Predicate<JsonNode> hears = own -> !own.path("deaf").asBoolean(true);
+        var _ = anotherIsReady(hears).thenAccept(yes -> deafAlone = yes);
         var _ =
-            anotherIsReady(own -> !own.path("deaf").asBoolean(true))
-                .thenAccept(hears -> deafAlone = hears);
+            anotherIsReady(hears.and(own -> own.path(WRONG_TABLES).asBoolean(false)))
+                .thenAccept(yes -> othersKnowWrongTables = yes);
       }
     }
+  }
+
+  /** Whether it hears no replica of some chassis shard, while another member hears them all. */
+  public boolean deafAlone() {
+    return deafAlone;
+  }
+
+  /** Whether such a member knows of a switch that has lost rules, which may be any. */
+  public boolean missesWrongTables() {
+    return othersKnowWrongTables;
   }
 
   /** Says how many input controllers vote, in touch or not. */
@@ -142,6 +159,11 @@ public final class ClusterHealth {
     long stood = stoodStillNanos(nanoTime());
     long out = outNanos;
     return stood - out > 0 ? stood : out;
+  }
+
+  /** Whether it has been out of touch at any time since then. */
+  public boolean lapsedSince(long nanos) {
+    return outOfTouchNanos() - nanos >= 0;
   }
 
   /** Whether it is out of touch now, or has only just come back. */

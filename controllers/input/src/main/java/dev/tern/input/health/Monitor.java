@@ -152,7 +152,9 @@ public final class Monitor {
   private void weigh(InstallStatus status, Hearing hearing) {
     foreign = foreign.after(status, hearing, state.group());
     deaf = !status.knowsAll();
-    orphans = status.anyOrphaned();
+    orphans =
+        status.anyOrphaned()
+            || new ChassisProgress(status.reporters()).newerRelease().anyShardCutOff();
     lagDates.follow(status);
     health = new SwitchHealth(status.lagging(), configuration::switches);
     InputMetrics.LAGGING.set((double) health.lagging());

@@ -11,7 +11,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 /**
  * For each change, the index of the log entry that first recorded it as installed. Every member
  * gives the same date, except that it gives none before {@link #since}. Dates are kept only on
- * request, and until they are too many. The apply thread writes, and any thread may read.
+ * request or from a {@link LongHoldUp} on, and until they are too many. The apply thread writes,
+ * and any thread may read.
  */
 public final class InstallDates {
   public static final long NONE = Long.MAX_VALUE;

@@ -5,11 +5,13 @@ import dev.tern.config.command.Command;
 import dev.tern.config.command.Group;
 import dev.tern.config.command.Result;
 import dev.tern.config.state.HistoryOpening;
+import dev.tern.confirm.log.InstalledChanges;
 import dev.tern.consensus.StateMachine;
 import dev.tern.consensus.StateMachine.Part;
 import dev.tern.input.admission.Meter;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.InstallDates;
+import dev.tern.input.history.LongHoldUp;
 import dev.tern.input.history.RecentGroups;
 import dev.tern.input.http.InputMetrics;
 import dev.tern.input.publish.GroupPublisher;
@@ -53,7 +55,12 @@ public final class AppliedState implements StateMachine<Result> {
   private final Supplier<ShardMap> maps;
   private final MapDesk desk;
   private final InstallDates installDates = new InstallDates();
+  private LongHoldUp holdUp = new LongHoldUp();
   private long index;
+
+  /** That of the last entry with commands, or 0 if there was none since a snapshot. */
+  private long lastApplied;
+
   private volatile long cluster;
   private volatile int switches;
   private volatile long switchesChanged;
@@ -131,6 +138,8 @@ public final class AppliedState implements StateMachine<Result> {
     cluster = position.cluster();
     recent.restart(position);
     index = 0;
+    lastApplied = 0;
+    holdUp = new LongHoldUp();
     installDates.forget();
     onSkip.run();
     countSwitches();
@@ -152,12 +161,14 @@ public final class AppliedState implements StateMachine<Result> {
   @Override
   public List<Result> apply(long timeMillis, List<byte[]> commands) {
     long start = System.nanoTime();
+    keepDatesIfHeldUp(timeMillis);
     ConfigMachine.Applied applied = machine.apply(timeMillis, commands, meter.start());
     pass(applied.group(), timeMillis);
     meter.finish(commands);
     if (installDates.since() != InstallDates.NONE) {
       commands.forEach(this::date);
     }
+    lastApplied = index;
     InputMetrics.observe(InputMetrics.APPLY, System.nanoTime() - start);
     return applied.results();
   }
@@ -165,6 +176,15 @@ public final class AppliedState implements StateMachine<Result> {
   @Override
   public void enters(long entry) {
     index = entry;
+  }
+
+  /** It comes before the entry, since another member may have begun a sweep after the last. */
+  private void keepDatesIfHeldUp(long timeMillis) {
+    InstalledChanges recorded = machine.appliedLog().installed();
+    if (holdUp.begins(recorded.through(), timeMillis)
+        && installDates.since() == InstallDates.NONE) {
+      installDates.keep(lastApplied, recorded);
+    }
   }
 
   private void date(byte[] command) {
@@ -190,6 +210,7 @@ public final class AppliedState implements StateMachine<Result> {
     if (group != null) {
       publisher.publish(group, leading.getAsBoolean());
       history.add(group, timeMillis);
+      holdUp.saved(group.position().group(), group.changes().size(), timeMillis);
       for (Result.Accepted answer : group.answers()) {
         if (!answer.switches().isEmpty()) {
           countSwitches();

@@ -159,6 +159,11 @@ public final class Configuration {
     return machine.lookUpIfPresent(reader, name);
   }
 
+  /** It may wait for a large change, so call it on a worker. */
+  public long newestRevision(List<ResourceName> names) {
+    return machine.newestRevision(names);
+  }
+
   /** As this node has applied it, with no wait. It throws a {@link Refusal} if there is none. */
   public Switch switchCalled(String name) {
     return machine.switchCalled(name);

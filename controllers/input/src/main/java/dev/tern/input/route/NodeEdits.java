@@ -4,6 +4,7 @@ import dev.tern.input.http.ApiException;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
 import dev.tern.node.Suggestions;
+import dev.tern.node.map.Attendance;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.ShardMap;
 import dev.tern.node.map.ShardMap.Node;
@@ -11,7 +12,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -91,13 +92,14 @@ record NodeEdits(ShardMap map, ClusterFile file, List<Member> inputs) {
     return next;
   }
 
-  /** A node that runs cannot leave its shards to lost ones. */
-  ShardMap drain(String name, Predicate<String> lost) {
+  /** Unless the node is lost, it needs an heir that is heard. */
+  ShardMap drain(String name, Function<String, Attendance> seen) {
+    boolean lost = seen.apply(name).lost();
     Node node = named(name);
     ShardMap next = map.with(node.draining(true));
     require(
         next.nodes(node.layer()).stream()
-            .anyMatch(it -> !it.draining() && (lost.test(name) || !lost.test(it.name()))),
+            .anyMatch(it -> !it.draining() && (lost || seen.apply(it.name()).heard())),
         409,
         "no other " + node.layer() + " controller could take its shards; start or add one first");
     return next;
@@ -109,7 +111,9 @@ record NodeEdits(ShardMap map, ClusterFile file, List<Member> inputs) {
         Stream.of(Layer.values()).allMatch(layer -> map.wanted(layer, name).isEmpty()),
         409,
         name + " still has shards; drain it first");
-    return map.node(name).isEmpty() ? map : drain(name, _ -> false).without(name);
+    return map.node(name).isEmpty()
+        ? map
+        : drain(name, _ -> Attendance.silentFor(Attendance.LOST_NANOS)).without(name);
   }
 
   private Node named(String name) {

@@ -62,11 +62,7 @@ public record NodeRoutes(
         });
     routes.forOperators(
         "POST /v1/nodes/{name}/drain",
-        call ->
-            edit(
-                call,
-                (edits, seen) ->
-                    edits.drain(call.variable("name"), name -> seen.apply(name).lost())));
+        call -> edit(call, (edits, seen) -> edits.drain(call.variable("name"), seen)));
     routes.forOperators(
         "DELETE /v1/nodes/{name}",
         call -> edit(call, (edits, _) -> edits.remove(call.variable("name"))));

@@ -1,5 +1,7 @@
 package dev.tern.input.route;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.tern.config.field.Literals;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.View;
@@ -66,9 +68,13 @@ public record ResourceRoutes(
 
   private CompletableFuture<Response> get(Call call, Kind kind) {
     var name = new ResourceName(kind, call.variable("tenant"), call.variable("name"));
-    if (Until.of(call, Until.UP) == Until.SAVED) {
-      return get(call, name, false);
-    }
+    return Until.of(call, Until.UP) == Until.SAVED
+        ? read(call, name, this::tagged)
+        : onceUp(call, name);
+  }
+
+  /** If the port is down again by the time that it is read, the wait goes on. */
+  private CompletableFuture<Response> onceUp(Call call, ResourceName name) {
     return configuration
         .read(
             call,
@@ -76,23 +82,30 @@ public record ResourceRoutes(
             catalog -> {
               configuration.levels().require(FeatureLevel.IDENTITY);
               var _ = catalog.resource(call.access(), name);
-              return ports.until(call, List.of(name));
+              return ports.until(call, List.of(name), true);
             })
         .thenCompose(waiting -> waiting)
-        .thenCompose(up -> get(call, name, up));
+        .thenCompose(
+            wasUp ->
+                read(
+                    call,
+                    name,
+                    view ->
+                        wasUp && !view.isUp() && System.nanoTime() - call.installDeadline() < 0
+                            ? onceUp(call, name)
+                            : completedFuture(tagged(view))))
+        .thenCompose(answer -> answer);
   }
 
-  private CompletableFuture<Response> get(Call call, ResourceName name, boolean foundUp) {
+  private <T> CompletableFuture<T> read(Call call, ResourceName name, Function<View, T> answer) {
     return configuration.read(
-        call,
-        workers.bulk(call),
-        name,
-        saved -> {
-          View view = ports.show(saved, foundUp);
-          byte[] body = view.toJson().getBytes(StandardCharsets.UTF_8);
-          return Etags.tagged(
-              Response.of(Response.JSON, body), configuration.cluster(), view.revision(), body);
-        });
+        call, workers.bulk(call), name, saved -> answer.apply(ports.show(saved, false)));
+  }
+
+  private Response tagged(View view) {
+    byte[] body = view.toJson().getBytes(StandardCharsets.UTF_8);
+    return Etags.tagged(
+        Response.of(Response.JSON, body), configuration.cluster(), view.revision(), body);
   }
 
   private CompletableFuture<Response> list(Call call, Kind kind) {

@@ -166,9 +166,10 @@ public record StatusRoutes(
 
   /** In an upgrade the old tier still answers, but takes no switch back. */
   private boolean newerTierHasFailed(InstallStatus heard) {
-    var progress = new ChassisProgress(heard.reporters());
+    ChassisProgress newer = new ChassisProgress(heard.reporters()).newerRelease();
     return heard.anyOrphaned()
-        || progress.newerRelease().ageNanos(state.history(), System.nanoTime()) > Deadlines.PROMISE;
+        || newer.anyShardCutOff()
+        || newer.ageNanos(state.history(), System.nanoTime()) > Deadlines.PROMISE;
   }
 
   /** Late in a resize or an upgrade, the tier that works is not yet in the map. */

@@ -17,6 +17,7 @@ import dev.tern.node.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,8 @@ public final class InstallRecorder {
   /** Fewer are not worth joining: as a rule all switches pass them in a moment. */
   private static final int FEW_SPANS = 4;
 
-  private record Claim(List<InstalledSpan> spans, CompletableFuture<Boolean> saved) {}
+  private record Claim(
+      List<InstalledSpan> spans, CompletableFuture<Boolean> saved, BooleanSupplier givesUp) {}
 
   private final Installs installs;
   private final Configuration configuration;
@@ -108,8 +110,12 @@ public final class InstallRecorder {
         || configuration.installed().covers(change);
   }
 
-  /** Call once the switches have confirmed a change. Gives false if that is not saved in time. */
-  CompletableFuture<Boolean> record(Reach reach) {
+  /**
+   * Call once the switches have confirmed a change. Gives false if that is not saved in time.
+   *
+   * @param givesUp is asked after each try that fails
+   */
+  CompletableFuture<Boolean> record(Reach reach, BooleanSupplier givesUp) {
     if (mayBeCalledInstalled(reach)) {
       return completedFuture(true);
     }
@@ -117,7 +123,7 @@ public final class InstallRecorder {
     var saved = new CompletableFuture<Boolean>();
     loop.execute(
         () -> {
-          claims.add(new Claim(spans, saved));
+          claims.add(new Claim(spans, saved, givesUp));
           saveSoon();
         });
     return saved.completeOnTimeout(false, PATIENCE_NANOS, NANOSECONDS);
@@ -161,6 +167,9 @@ public final class InstallRecorder {
                     batch.forEach(claim -> claim.saved.complete(true));
                     goOn();
                   } else {
+                    batch.stream()
+                        .filter(claim -> claim.givesUp.getAsBoolean())
+                        .forEach(claim -> claim.saved.complete(false));
                     claims.addAll(batch);
                     loop.schedule(RETRY_NANOS, this::goOn);
                   }

@@ -41,7 +41,7 @@ public final class InstallWaits {
       "this input controller has been out of touch, and cannot tell whether it is installed";
 
   /** How long the reports may take to arrive, once this controller is back in touch. */
-  private static final long HEARING_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long HEARING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final Pending NOTHING_HEARD = new Pending(List.of(), Shards.where(1, _ -> true));
 
@@ -134,10 +134,24 @@ public final class InstallWaits {
     return recorder;
   }
 
-  /** Says whether a client may be told just now that the change is installed. */
-  public CompletableFuture<Boolean> installed(Reach reach, Executor worker) {
+  /**
+   * Says whether a client may be told just now that the change is installed.
+   *
+   * @param doubt what to fail with if a switch may have lost it unheard, or null to say no
+   */
+  public CompletableFuture<Boolean> installed(
+      Reach reach, Executor worker, @Nullable Supplier<ApiException> doubt) {
     return confirmed(reach, worker)
-        .thenCompose(yes -> yes ? recorder.record(reach) : completedFuture(false));
+        .thenCompose(yes -> yes ? mayTell(reach, () -> false, doubt) : completedFuture(false));
+  }
+
+  /** Records a confirmed change, unless a switch may have lost it unheard. */
+  private CompletableFuture<Boolean> mayTell(
+      Reach reach, BooleanSupplier givesUp, @Nullable Supplier<ApiException> doubt) {
+    if (!health.missesWrongTables()) {
+      return recorder.record(reach, givesUp);
+    }
+    return doubt == null ? completedFuture(false) : CompletableFuture.failedFuture(doubt.get());
   }
 
   /** Says whether the switches have confirmed the change, also while a shard is away. */
@@ -178,10 +192,16 @@ public final class InstallWaits {
    * @param worker where the pending switches are named
    */
   public CompletableFuture<Standing> until(
-      Reach reach, long deadline, BooleanSupplier left, Executor worker) {
+      Reach reach,
+      long deadline,
+      BooleanSupplier left,
+      Executor worker,
+      Supplier<ApiException> doubt) {
     return await(reach, Until.INSTALLED, deadline, left, worker)
         .thenCompose(held -> named(reach, held, worker))
-        .thenCompose(stands -> recorded(stands, reach, worker, null))
+        .thenCompose(
+            stands ->
+                recorded(stands, reach, worker, null, () -> mayTell(reach, () -> false, doubt)))
         .thenApply(stands -> stands.askedFor(Until.INSTALLED));
   }
 
@@ -200,10 +220,12 @@ public final class InstallWaits {
       Executor worker,
       @Nullable Supplier<ApiException> unheard) {
     BooleanSupplier left = call.request().over()::isDone;
+    BooleanSupplier givesUp =
+        () -> unheard != null && health.stranded(call.request().arrivedNanos());
     var stranded = new AtomicBoolean();
     BooleanSupplier over =
         () -> {
-          stranded.set(unheard != null && health.stranded(call.request().arrivedNanos()));
+          stranded.set(givesUp.getAsBoolean());
           return stranded.get() || left.getAsBoolean();
         };
     return await(reach, until, deadline, over, worker)
@@ -220,18 +242,24 @@ public final class InstallWaits {
               return await(reach, until, lapsed + HEARING_NANOS, left, worker)
                   .thenCompose(later -> namedIfKnown(reach, later, worker, unheard));
             })
-        .thenCompose(stands -> recorded(stands, reach, worker, unheard))
+        .thenCompose(
+            stands ->
+                recorded(stands, reach, worker, unheard, () -> mayTell(reach, givesUp, unheard)))
         .thenApply(stands -> stands.askedFor(until));
   }
 
   /** What the log does not hold may be forgotten, so it is told as if no shard had been heard. */
   private CompletableFuture<Standing> recorded(
-      Standing stands, Reach reach, Executor worker, @Nullable Supplier<ApiException> unheard) {
+      Standing stands,
+      Reach reach,
+      Executor worker,
+      @Nullable Supplier<ApiException> unheard,
+      Supplier<CompletableFuture<Boolean>> record) {
     if (!stands.installed) {
       return completedFuture(stands);
     }
-    return recorder
-        .record(reach)
+    return record
+        .get()
         .thenCompose(
             saved -> {
               if (!saved && unheard != null) {

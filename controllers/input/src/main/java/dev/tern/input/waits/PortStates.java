@@ -1,13 +1,17 @@
 package dev.tern.input.waits;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.View;
 import dev.tern.config.store.Catalog;
 import dev.tern.input.clock.Duties;
+import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.UnheardSwitches;
+import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.waits.InstallWaits.Standing;
@@ -26,7 +30,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows whether ports are up, as far as this node has applied the log, and waits. What the log says
@@ -49,6 +56,7 @@ public final class PortStates {
   }
 
   private final Configuration configuration;
+  private final ClusterHealth health;
   private final UnheardSwitches unheard;
   private final Executor reviewer;
   private final Queue<Wait> waits = new ConcurrentLinkedQueue<>();
@@ -57,7 +65,12 @@ public final class PortStates {
   /**
    * @param reviewer runs one job at a time
    */
-  public PortStates(Configuration configuration, UnheardSwitches unheard, Executor reviewer) {
+  public PortStates(
+      Configuration configuration,
+      ClusterHealth health,
+      UnheardSwitches unheard,
+      Executor reviewer) {
+    this.health = health;
     this.unheard = unheard;
     this.configuration = configuration;
     this.reviewer = reviewer;
@@ -141,22 +154,61 @@ public final class PortStates {
     return byTenant.values().stream().flatMap(Set::stream).toList();
   }
 
-  /** How a change stands once it is installed, and then once the ports are up. */
+  /**
+   * How a change stands once it is installed, and then once the ports are up.
+   *
+   * @param doubt what to fail with if this controller cannot tell, or null to go by what it knows
+   */
   public CompletableFuture<Standing> after(
       CompletableFuture<Standing> installing,
       Call call,
-      List<ResourceName> ports,
-      Executor worker) {
+      WrittenPorts ports,
+      Executor worker,
+      @Nullable Supplier<ApiException> doubt) {
     return installing.thenComposeAsync(
-        stands -> until(call, ports).thenApply(stands::withUp), worker);
+        stands ->
+            until(call, ports.names, doubt != null)
+                .exceptionallyCompose(
+                    _ -> doubt == null ? completedFuture(false) : failedFuture(doubt.get()))
+                .thenApplyAsync(
+                    up -> stands.withUp(up && !ports.anyReplaced(configuration)), worker),
+        worker);
   }
 
   /**
    * Gives true once the ports are all up, and false once one is deleted, the client has left, or
-   * its timeout has run out.
+   * its timeout has run out. A controller that was out of touch meanwhile first catches up and
+   * listens for a moment, and fails if it cannot.
+   *
+   * @param givesUp whether one that is stranded does so before the timeout
    */
-  public CompletableFuture<Boolean> until(Call call, List<ResourceName> ports) {
-    var wait = new Wait(call.request().over(), ports, call.installDeadline());
+  public CompletableFuture<Boolean> until(Call call, List<ResourceName> ports, boolean givesUp) {
+    long arrived = call.request().arrivedNanos();
+    long deadline = call.installDeadline();
+    BooleanSupplier left = call.request().over()::isDone;
+    BooleanSupplier stranded = () -> givesUp && health.stranded(arrived) && !configuration.ready();
+    return await(ports, deadline, () -> left.getAsBoolean() || stranded.getAsBoolean())
+        .thenCompose(
+            up ->
+                up || !health.lapsedSince(arrived)
+                    ? completedFuture(up)
+                    : configuration.caughtUp().thenCompose(_ -> awaitAgain(ports, deadline, left)));
+  }
+
+  private CompletableFuture<Boolean> awaitAgain(
+      List<ResourceName> ports, long deadline, BooleanSupplier left) {
+    long now = System.nanoTime();
+    return await(ports, now + Math.max(deadline - now, InstallWaits.HEARING_NANOS), left)
+        .thenCompose(
+            up ->
+                up
+                    ? completedFuture(true)
+                    : configuration.caughtUp().thenCompose(_ -> await(ports, now, left)));
+  }
+
+  private CompletableFuture<Boolean> await(
+      List<ResourceName> ports, long deadline, BooleanSupplier over) {
+    var wait = new Wait(over, ports, deadline);
     waits.add(wait);
     configuration.upPorts().atNextUp(this::wake);
     wait.endIfUp();
@@ -189,14 +241,14 @@ public final class PortStates {
 
   private final class Wait {
     final CompletableFuture<Boolean> result = new CompletableFuture<>();
-    private final CompletableFuture<?> over;
+    private final BooleanSupplier over;
     private final List<ResourceName> ports;
     private final long deadline;
 
     /** The port that was down last time. Starting there makes most looks short. */
     private volatile int first;
 
-    Wait(CompletableFuture<?> over, List<ResourceName> ports, long deadline) {
+    Wait(BooleanSupplier over, List<ResourceName> ports, long deadline) {
       this.over = over;
       this.ports = ports;
       this.deadline = deadline;
@@ -217,7 +269,7 @@ public final class PortStates {
     void endIfFailed(Catalog catalog) {
       if (!endIfUp()
           && (catalog.find(ports.get(first)) == null
-              || over.isDone()
+              || over.getAsBoolean()
               || System.nanoTime() - deadline >= 0)) {
         result.complete(false);
       }

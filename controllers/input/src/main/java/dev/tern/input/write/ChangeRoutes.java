@@ -30,6 +30,7 @@ import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.InstallWaits.Standing;
 import dev.tern.input.waits.PortStates;
 import dev.tern.input.waits.Until;
+import dev.tern.input.waits.WrittenPorts;
 import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
@@ -243,7 +244,8 @@ public record ChangeRoutes(
                   ? waits.until(call, until, reach, deadline, workers.bulk(call), ifUnheard(call))
                   : standingNow(call, reach, appliedBefore);
           if (until.up) {
-            standing = ports.after(standing, call, awaited, workers.bulk(call));
+            var written = new WrittenPorts(awaited, accepted.resources(), reach, monitor.history());
+            standing = ports.after(standing, call, written, workers.bulk(call), ifUnheard(call));
           }
           return new ChangeAnswers(configuration.cluster(), ports, workers)
               .when(standing, call, accepted)
@@ -278,7 +280,9 @@ public record ChangeRoutes(
     return reach.group() > appliedBefore
             && (call.idempotencyKey() == null || !waits.recorder().mayBeCalledInstalled(reach))
         ? completedFuture(new Standing(false, null))
-        : waits.installed(reach, workers.bulk(call)).thenApply(yes -> new Standing(yes, null));
+        : waits
+            .installed(reach, workers.bulk(call), ifUnheard(call))
+            .thenApply(yes -> new Standing(yes, null));
   }
 
   /** A node that is not ready lets the log say so: a 503 sends the client to another. */

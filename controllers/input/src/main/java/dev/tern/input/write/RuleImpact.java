@@ -28,6 +28,10 @@ final class RuleImpact {
   private record Identity(Kind kind, int key) {}
 
   private final Set<Integer> switches = new HashSet<>();
+
+  /** For the new key of each datapath that is registered again, its former one. */
+  private final Map<Integer, Integer> formerKeys = new HashMap<>();
+
   private long added;
   private long removed;
 
@@ -37,11 +41,10 @@ final class RuleImpact {
     Map<Integer, List<ConfigRecord>> changes =
         run.records().stream().collect(Collectors.groupingBy(ConfigRecord::tenant));
     var impact = new RuleImpact();
+    impact.countSwitches(changes.getOrDefault(Resource.SYSTEM_TENANT, List.of()), run);
     changes.forEach(
         (tenant, records) -> {
-          if (tenant == Resource.SYSTEM_TENANT) {
-            impact.countSwitches(records, run);
-          } else {
+          if (tenant != Resource.SYSTEM_TENANT) {
             impact.countTenant(run.before().resourcesOf(tenant), records);
           }
         });
@@ -60,7 +63,7 @@ final class RuleImpact {
     return switches.size();
   }
 
-  /** A datapath that is deleted and registered again keeps its base rules. */
+  /** A datapath that is deleted and registered again keeps its table. */
   private void countSwitches(List<ConfigRecord> records, DryRun run) {
     Map<Long, Integer> made = new HashMap<>();
     List<Switch> deleted = new ArrayList<>();
@@ -75,8 +78,11 @@ final class RuleImpact {
       }
     }
     for (Switch old : deleted) {
-      if (made.remove(old.datapathId()) == null) {
+      Integer heir = made.remove(old.datapathId());
+      if (heir == null) {
         count(old.key(), 0, Pipeline.BASE.size());
+      } else {
+        formerKeys.put(heir, old.key());
       }
     }
     made.values().forEach(key -> count(key, Pipeline.BASE.size(), 0));
@@ -103,10 +109,12 @@ final class RuleImpact {
               || written.contains(new Identity(each.kind(), each.key()))
               || !were.readBy(recipe).equals(are.readBy(recipe));
         };
-    var tally = new RuleTally();
+    var tally = new RuleTally(this::formerKey);
     Set<Integer> before = PlainCompiler.compile(saved, changes, (rule, _) -> tally.add(rule, -1));
     Set<Integer> after =
-        PlainCompiler.compile(resources.values(), changes, (rule, _) -> tally.add(rule, 1));
+        PlainCompiler.compile(resources.values(), changes, (rule, _) -> tally.add(rule, 1)).stream()
+            .map(this::formerKey)
+            .collect(Collectors.toSet());
     long unchanged = before.equals(after) ? 0 : shared(saved, changes.negate());
     for (int key : before) {
       if (after.contains(key)) {
@@ -120,6 +128,10 @@ final class RuleImpact {
         count(key, unchanged + tally.all(key, 1), 0);
       }
     }
+  }
+
+  private int formerKey(int switchKey) {
+    return formerKeys.getOrDefault(switchKey, switchKey);
   }
 
   /** How many rules some of the resources have on a switch that is none of theirs. */

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,15 @@ final class RuleTally {
   /** By sign, how many of the common rules are unmatched. */
   private final Int2LongOpenHashMap commonBySign = new Int2LongOpenHashMap();
 
+  private final IntUnaryOperator places;
+
+  /**
+   * @param places gives the key under which a switch's rules are counted
+   */
+  RuleTally(IntUnaryOperator places) {
+    this.places = places;
+  }
+
   void add(UniversalRule rule, int sign) {
     EncodedRule elsewhere = rule.on(COMMON);
     add(COMMON, elsewhere, sign, 1);
@@ -38,8 +48,8 @@ final class RuleTally {
           case UniversalRule.Located located -> located.homeSwitch();
         };
     if (home != COMMON) {
-      add(home, elsewhere, sign, -1);
-      add(home, rule.on(home), sign, 1);
+      add(places.applyAsInt(home), elsewhere, sign, -1);
+      add(places.applyAsInt(home), rule.on(home), sign, 1);
     }
   }
 

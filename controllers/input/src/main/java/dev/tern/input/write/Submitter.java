@@ -58,7 +58,8 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
         .keptAnswer(call, key, bytes, workers.bulk(call))
         .thenCompose(
             kept ->
-                kept.map(CompletableFuture::completedFuture)
+                kept.map(configuration::witnessed)
+                    .map(it -> it.thenApplyAsync(same -> same, workers.bulk(call)))
                     .orElseGet(() -> log(call, bytes, save)));
   }
 

@@ -43,6 +43,15 @@ class ChassisProgressTest {
   }
 
   @Test
+  void aShardIsCutOffOnlyIfAllItsReplicasAre() {
+    var some = List.of(replica(0, 3, true), replica(0, 3, false), replica(1, 3, false));
+    var all = List.of(replica(0, 3, true), replica(0, 3, true), replica(1, 3, false));
+    assertThat(new ChassisProgress(some).anyShardCutOff()).isFalse();
+    assertThat(new ChassisProgress(all).anyShardCutOff()).isTrue();
+    assertThat(new ChassisProgress(all).newerRelease().anyShardCutOff()).isFalse();
+  }
+
+  @Test
   void aShardThatIsOnlySlowStillDoes() {
     assertThat(drained(replica(0, 3, true), replica(0, 4, false), replica(1, 9, false)))
         .isEqualTo(4);

@@ -15,6 +15,8 @@ import dev.tern.input.history.Place;
 import dev.tern.input.history.Reach;
 import dev.tern.input.http.ApiException;
 import dev.tern.node.FeatureLevel;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -342,6 +344,43 @@ class EventFeedTest {
     }
     told.addAll(drain(30));
     assertThat(told).isEqualTo(freed);
+  }
+
+  @Test
+  void aSweepDoesNotRepeatWhatWasToldInOrderMeanwhile() {
+    listIsShort = true;
+    int count = TenantSet.MOST_BITS / 2 + 3000;
+    IntStream.rangeClosed(1, count).forEach(held::add);
+    while (created < count) {
+      addGroup(100);
+    }
+    drain();
+    held.removeIf(n -> n > count - 2500 && n % 2 == 0);
+    var told = new ArrayList<>(drain(100));
+    assertThat(told).hasSize(1250);
+    held.clear();
+    told.addAll(drain(100));
+    assertThat(told).hasSize(count).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @KnownBug("member-without-dates-repeats-second-events")
+  void withThatSetFullNoSecondEventComesAgainFromAMemberThatRestarted() {
+    listIsShort = true;
+    int count = TenantSet.MOST_BITS / 2 + 500;
+    IntStream.rangeClosed(1, count).forEach(held::add);
+    while (created < count) {
+      addGroup(100);
+    }
+    drain();
+    held.remove(count - 300);
+    assertThat(drain(100)).containsExactly("" + (count - 300));
+    held.remove(count - 200);
+    logIndex++;
+    source = sourceAt(members.getLast());
+    List<String> told = drain(100);
+    assertThat(told).contains("" + (count - 200));
+    KnownBugs.demand(() -> assertThat(told).hasSize(1));
   }
 
   @Test

@@ -1,22 +1,28 @@
 package dev.tern.input.route;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tern.input.http.ApiException;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
 import dev.tern.node.Layers;
+import dev.tern.node.map.Attendance;
+import dev.tern.node.map.Readiness;
 import dev.tern.node.map.ShardMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeEditsTest {
   private static final ClusterFile FILE = Layers.file("a", "ab", "ab");
   private static final ShardMap MAP = ShardMap.of(FILE);
+  private static final Attendance HEARD = new Attendance(0, 1, 0, 0, Readiness.COLD, 0);
 
   private static NodeEdits on(ShardMap map) {
     return new NodeEdits(map, FILE, FILE.inputs());
@@ -54,20 +60,40 @@ class NodeEditsTest {
     String body = "{'role':' Chassis','host':'2001:db8::1 ','port':9,'zone':null}";
     ShardMap added = add(MAP, "new", body);
     assertThat(add(added, "new", body)).isEqualTo(added).isNotEqualTo(MAP);
-    ShardMap draining = on(added).drain("new", _ -> false);
-    assertThat(on(draining).drain("new", _ -> false)).isEqualTo(draining).isNotEqualTo(added);
+    ShardMap draining = on(added).drain("new", _ -> HEARD);
+    assertThat(on(draining).drain("new", _ -> HEARD)).isEqualTo(draining).isNotEqualTo(added);
     assertThat(add(draining, "new", body)).isEqualTo(added);
     assertThat(on(on(added).remove("new")).remove("new"))
         .isEqualTo(
             new ShardMap(MAP.number(), MAP.nodes(), MAP.logical(), MAP.chassis(), List.of("new")));
   }
 
-  @Test
-  void theLastNodeThatRunsIsNotDrainedButALostOneIs() {
+  /** A node that has never called is silent for 0 s at first. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 5000, 30_000})
+  void theLastNodeThatRunsIsNotDrainedButALostOneIs(int silentMillis) {
+    Attendance dead = silentFor(silentMillis);
     ApiException refusal =
         catchThrowableOfType(
-            ApiException.class, () -> on(MAP).drain("chassis-0", "chassis-1"::equals));
+            ApiException.class,
+            () -> on(MAP).drain("chassis-0", name -> name.equals("chassis-1") ? dead : HEARD));
     assertThat(new String(refusal.response().body(), UTF_8)).contains("start or add one first");
-    assertThat(on(MAP).drain("chassis-1", _ -> true)).isNotEqualTo(MAP);
+    assertThat(on(MAP).drain("chassis-1", _ -> silentFor(30_000))).isNotEqualTo(MAP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 30_000})
+  void norIsOneThatRestartsBesideADeadOne(int silentMillis) {
+    assertThatThrownBy(
+            () ->
+                on(MAP)
+                    .drain(
+                        "chassis-0",
+                        name -> silentFor(name.equals("chassis-0") ? 2000 : silentMillis)))
+        .isInstanceOf(ApiException.class);
+  }
+
+  private static Attendance silentFor(int millis) {
+    return Attendance.silentFor(MILLISECONDS.toNanos(millis));
   }
 }

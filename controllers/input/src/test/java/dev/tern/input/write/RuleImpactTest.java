@@ -67,6 +67,32 @@ class RuleImpactTest {
   }
 
   @Test
+  void alsoThoseOfPortsThatAreBoundAgain() {
+    Driver driver = Driver.atLevel(FeatureLevel.SOUND).addTenants();
+    driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1'}");
+    driver.accept("put port acme/b {subnet: 'web', switch: 'hv-2'}");
+    String[] change = {
+      "patch port acme/a {switch: null}",
+      "delete switch hv-1",
+      "put switch hv-1 {address: 'tcp:h:1', datapath_id: '0000000000000001', tunnel_ip: '172.16.0.1'}",
+      "patch port acme/a {switch: 'hv-1'}"
+    };
+    var impact =
+        RuleImpact.of(driver.dryRun(Caller.OPERATOR, OperationParser.change(Driver.body(change))));
+    int former = driver.key("switch hv-1");
+    Set<Placed> before = tables(driver.machine);
+    driver.accept(change);
+    int heir = driver.key("switch hv-1");
+    Set<Placed> after =
+        tables(driver.machine).stream()
+            .map(it -> it.switchKey == heir ? new Placed(it.tenant, former, it.rule) : it)
+            .collect(Collectors.toSet());
+    assertThat(impact.added()).isEqualTo(after.stream().filter(it -> !before.contains(it)).count());
+    assertThat(impact.removed())
+        .isEqualTo(before.stream().filter(it -> !after.contains(it)).count());
+  }
+
+  @Test
   void aChangeCountsForAtLeastWhatItDoesToTheTables() {
     int checked = 0;
     for (int seed = 0; seed < 10; seed++) {

@@ -338,4 +338,13 @@ class SubmitterTest {
             .to(call(), change("key", put("tenant", "t", "")));
     assertThat(Responses.failure(catchThrowable(answer::join)).status()).isEqualTo(504);
   }
+
+  @Test
+  void soDoesTheKeptAnswerOfALongChange() {
+    machine.found(1);
+    String[] ops = longChange();
+    send("key", ops);
+    refuted = true;
+    assertThat(Responses.failure(catchThrowable(() -> send("key", ops))).status()).isEqualTo(504);
+  }
 }

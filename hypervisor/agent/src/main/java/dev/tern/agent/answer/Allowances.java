@@ -50,8 +50,7 @@ final class Allowances {
         switch (question) {
           case ASSOCIATION -> like(packet, Question.ASKER, Question.CODE, Association.STRANGER);
           case BALANCED -> like(packet, Question.ASKER, Question.CODE, Balanced.BY_AGENT);
-          case ORPHAN ->
-              like(packet, Question.ASKER, Question.CODE, Question.DISPUTED, Question.LEAVING);
+          case ORPHAN -> like(packet, Question.ASKER, Question.CODE);
           case QUOTE -> like(packet, Question.ASKER, Question.CODE, Question.NETWORK);
           case SOLICITED ->
               like(packet, Question.ASKER, Question.CODE, MatchField.IN_PORT.all())

@@ -150,7 +150,9 @@ final class DhcpServer {
     }
     Map<Integer, ByteBuf> options = options(request.slice().skipBytes(COOKIE + 4));
     int asked = options.getOrDefault(TYPE, Unpooled.EMPTY_BUFFER).getByte(0);
-    int has = request.getInt(CLIENT_IP);
+    // NetworkManager still gives its former address when it takes up an offer.
+    boolean takesOffer = options.containsKey(SERVER) && options.containsKey(REQUESTED_IP);
+    int has = takesOffer ? 0 : request.getInt(CLIENT_IP);
     boolean current =
         address(options, REQUESTED_IP, has) == lease.ip() && (has == 0 || !hasFormerGateway);
     int type =

@@ -3,6 +3,7 @@ package dev.tern.agent.answer;
 import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.openflow.Reply;
+import dev.tern.universal.ClaimSignatures;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import java.util.Set;
@@ -64,17 +65,7 @@ final class GatewayAnswers {
     desk.answers(Question.RIVAL, rivals::heard);
     desk.answers(Question.PING_ID, (packet, _) -> PingIds.answer(packet, desk.out));
 
-    var orphans = new Orphans(desk.out, onKernel);
-    var disputes = new Disputes(desk.out);
-    desk.answers(
-        Question.ORPHAN,
-        (packet, now) -> {
-          if (packet.get(Question.DISPUTED) == 1) {
-            disputes.heard(packet, now);
-          } else {
-            orphans.end(packet, now);
-          }
-        });
+    desk.answers(Question.ORPHAN, new Orphans(desk.out, onKernel)::end);
     desk.ticks(addresses::busy, addresses::tick);
     desk.ticks(rivals::busy, rivals::tick);
     desk.ticks(neighbours::busy, neighbours::tick);

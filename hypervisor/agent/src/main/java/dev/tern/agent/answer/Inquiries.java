@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Asks guests whether they hold a shared address, where an announcement may have been missed. A
@@ -62,6 +63,10 @@ final class Inquiries {
     open.remove(subject);
   }
 
+  void closeAll() {
+    open.clear();
+  }
+
   Finding finding(Subject subject, long now) {
     Inquiry inquiry = open.get(subject);
     if (inquiry == null) {
@@ -92,19 +97,19 @@ final class Inquiries {
     }
   }
 
-  /** Takes a question's copy, or a guest's answer. */
-  void heard(PacketIn packet, long now) {
+  /** Takes a question's copy, or a guest's answer. Returns whom that has shown to be a holder. */
+  Optional<Subject> heard(PacketIn packet, long now) {
     ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
     boolean copy = frame.getShort(Headers.ARP_OPERATION) == REQUEST;
-    Inquiry inquiry =
-        open.get(
-            new Subject(
-                packet.get(Question.NETWORK),
-                packet.get(Question.OWNER),
-                packet.get(Question.ASKER),
-                frame.getInt(copy ? Headers.ARP_TARGET_IP : Headers.ARP_SENDER_IP)));
+    var subject =
+        new Subject(
+            packet.get(Question.NETWORK),
+            packet.get(Question.OWNER),
+            packet.get(Question.ASKER),
+            frame.getInt(copy ? Headers.ARP_TARGET_IP : Headers.ARP_SENDER_IP));
+    Inquiry inquiry = open.get(subject);
     if (inquiry == null) {
-      return;
+      return Optional.empty();
     }
     if (!copy) {
       inquiry.answered = true;
@@ -112,5 +117,6 @@ final class Inquiries {
     } else if (inquiry.unanswered++ == 0) {
       inquiry.unansweredSince = now;
     }
+    return copy ? Optional.empty() : Optional.of(subject);
   }
 }

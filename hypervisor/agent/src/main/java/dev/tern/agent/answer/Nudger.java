@@ -37,11 +37,18 @@ final class Nudger {
       Pattern.compile(
           "tcp,orig=\\(src=([\\d.]+),dst=([\\d.]+),sport=(\\d+),dport=(\\d+)\\).*,zone=(\\d+).*=ESTABLISHED.*");
 
+  /** A label ends in the MAC of the port at the other end, or else in 0 or one of Tern's own. */
+  private static final Pattern LABELLED_MAC =
+      Pattern.compile("labels=0x\\p{XDigit}*?(\\p{XDigit}{1,12})\\b");
+
+  private static final long VENDOR = 0xffff_ff00_0000L;
+
   private record Source(int zone, int ip) {}
 
-  private record Guest(long mark, long mac) {}
+  private record Guest(long mark, long mac, long network) {}
 
   private final Outbox out;
+  private final List<Match> subnets;
   private final Map<Source, Guest> guests = new HashMap<>();
   private final Map<Integer, Integer> sentByZone = new HashMap<>();
 
@@ -54,6 +61,7 @@ final class Nudger {
    */
   Nudger(List<Match> subnets, List<Rule> admitting, List<EncodedRule> seating, Outbox out) {
     this.out = out;
+    this.subnets = subnets;
     Map<Long, Integer> zones = new HashMap<>();
     seating.stream()
         .map(Seat::givenBy)
@@ -65,11 +73,16 @@ final class Nudger {
       long ip = rule.match().value(Question.ADDRESS.field());
       long network = Question.loadedBy(rule, Question.NETWORK.field());
       Integer zone = zones.get(mark);
-      if (zone != null && subnets.stream().anyMatch(subnet -> has(subnet, network, ip))) {
+      if (zone != null && isInside(network, ip)) {
         guests.put(
-            new Source(zone, (int) ip), new Guest(mark, rule.match().value(MatchField.ETH_SRC)));
+            new Source(zone, (int) ip),
+            new Guest(mark, rule.match().value(MatchField.ETH_SRC), network));
       }
     }
+  }
+
+  private boolean isInside(long network, long ip) {
+    return subnets.stream().anyMatch(subnet -> has(subnet, network, ip));
   }
 
   private static boolean has(Match subnet, long network, long ip) {
@@ -92,10 +105,10 @@ final class Nudger {
     var source = new Source(Integer.parseInt(open.group(5)), address(open.group(1)));
     Guest guest = guests.get(source);
     int peer = address(open.group(2));
-    // Another port may have called it from an address that they share.
-    boolean called = guests.containsKey(new Source(source.zone, peer));
+    // A neighbour needs no gateway, and may have called from an address that they share.
     if (guest == null
-        || called
+        || isInside(guest.network, Integer.toUnsignedLong(peer))
+        || isWithAPort(connection)
         || sentByZone.merge(source.zone, 1, Integer::sum) > MOST_OF_A_PORT) {
       return false;
     }
@@ -108,6 +121,13 @@ final class Nudger {
     out.toInterface(
         guest.mark, Headers.ip(guest.mac, Headers.GATEWAY_MAC, source.ip, peer, TCP, tcp));
     return true;
+  }
+
+  /** That port may be the opener, and have had the guest's address before. */
+  private static boolean isWithAPort(String connection) {
+    Matcher label = LABELLED_MAC.matcher(connection);
+    long mac = label.find() ? Long.parseLong(label.group(1), 16) : 0;
+    return mac != 0 && (mac & VENDOR) != Headers.GATEWAY_MAC;
   }
 
   private static int address(String text) {

@@ -19,7 +19,7 @@ final class Orphans {
   private static final long APART_MILLIS = 250;
 
   /** The frame is for a MAC that ends in the router's address. */
-  static final int OUTSIDE_ADDRESS_AT = 2;
+  private static final int OUTSIDE_ADDRESS_AT = 2;
 
   /** 127.0.0.1, which never leaves. */
   private static final int NOWHERE = 0x7f00_0001;

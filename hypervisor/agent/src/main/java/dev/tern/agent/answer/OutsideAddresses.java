@@ -4,6 +4,7 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.Bits;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Rule;
+import dev.tern.universal.ClaimFrames;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import java.util.Comparator;
@@ -28,11 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class OutsideAddresses {
   /** An address on the uplink with this mark. */
   record Address(long mark, int ip, long mac) {
-    /** A MAC that is no address's. */
-    long asker() {
-      return mac ^ ASKER_BIT;
-    }
-
     byte[] ask(long to, int target) {
       return Headers.arpRequest(to, mac, ip, target);
     }
@@ -40,8 +36,6 @@ final class OutsideAddresses {
 
   private static final int CALLS = 3;
   private static final long APART_MILLIS = 500;
-
-  private static final long ASKER_BIT = 1L << 44;
 
   private final Outbox out;
   private final Consumer<Set<Long>> uplinks;
@@ -201,10 +195,10 @@ final class OutsideAddresses {
         address.mark,
         held.contains(address)
             ? address.ask(Headers.BROADCAST, address.ip)
-            : Headers.arpRequest(Headers.BROADCAST, address.asker(), 0, address.ip));
+            : Headers.arpRequest(Headers.BROADCAST, ClaimFrames.asker(address.mac), 0, address.ip));
   }
 
-  static Stream<Address> given(Rule rule) {
+  private static Stream<Address> given(Rule rule) {
     long mark = rule.match().value(InterfaceMap.MARK);
     int ip = (int) rule.match().value(Question.ADDRESS.field());
     return rule.actions().stream()

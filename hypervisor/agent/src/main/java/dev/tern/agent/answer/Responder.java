@@ -1,12 +1,13 @@
 package dev.tern.agent.answer;
 
 import dev.tern.agent.ovs.Bequest;
-import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.node.Pause;
+import dev.tern.node.Tls;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
+import dev.tern.universal.ClaimSignatures;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -44,7 +45,7 @@ public final class Responder implements Runnable {
       Consumer<Set<Long>> uplinks,
       BooleanSupplier guestsMapped,
       BooleanSupplier onKernel,
-      Supplier<Bridge.@Nullable Keys> keys) {
+      Supplier<@Nullable Tls> keys) {
     this.signatures = new ClaimSignatures(keys);
     this.onKernel = onKernel;
     this.sharers = new Sharers(System::currentTimeMillis, guestsMapped);

@@ -1,31 +1,32 @@
 package dev.tern.agent.answer;
 
-import dev.tern.agent.answer.OutsideAddresses.Address;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
-import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.Association;
 import dev.tern.universal.CheckResults;
+import dev.tern.universal.ClaimFrames;
+import dev.tern.universal.ClaimSignatures;
+import dev.tern.universal.Claimant;
+import dev.tern.universal.Claimant.Version;
+import dev.tern.universal.Holding;
+import dev.tern.universal.Holding.Place;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,48 +40,13 @@ import org.slf4j.LoggerFactory;
  * switch. An IPv6 prefix counts as one of its router's addresses.
  */
 final class Rivals {
-  static final long ROUND_MILLIS = 2000;
-
   /** After so many without a claim, a restored cluster's gateway counts as gone. */
   private static final int SILENT_ROUNDS = 5;
 
   private static final Logger LOG = LoggerFactory.getLogger(Rivals.class);
 
-  /**
-   * A claim is an ARP frame, and after that the cluster, the group, the size of an entry, and the
-   * entries: addresses, or the high halves of prefixes.
-   */
-  private static final int CLAIM_AT = 60;
-
-  /** So many fit the least MTU. */
-  private static final int BYTES_OF_ENTRIES = 512;
-
   /** Tells its rules from the others of their table. */
   private static final int PRIORITY = 0;
-
-  private static final int RULES_VERSION_BIT = 48;
-
-  /** A restored cluster's groups come from the clock, and no cluster counts so far without that. */
-  private static final long LEAST_RESTORED_GROUP = 10_000_000_000_000L;
-
-  /** What the switch's table stands for. */
-  private record Version(long cluster, long group) {
-    static Version of(Rule rule) {
-      Match match = rule.match();
-      long rules = match.value(MatchField.XREG2) >>> RULES_VERSION_BIT;
-      return new Version(match.value(MatchField.XREG1) - rules, match.value(MatchField.METADATA));
-    }
-  }
-
-  /** An address or a prefix on an uplink, as an entry of so many bytes. */
-  private record Place(long mark, int bytes, long entry) {}
-
-  /** A prefix's address has only the uplink's mark and the router's MAC. */
-  private record Held(Place place, Address address, long router, EncodedRule rule) {
-    RestoreNotices.Notice notice() {
-      return new RestoreNotices.Notice(address, place.bytes == Long.BYTES, place.entry);
-    }
-  }
 
   private record Clash(Place place, long cluster) {}
 
@@ -88,8 +54,9 @@ final class Rivals {
   private final ObjLongConsumer<List<EncodedRule>> served;
   private final RestoreNotices notices;
   private final ClaimSignatures signatures;
-  private Map<Place, Held> held = Map.of();
-  private Map<Place, Held> prefixes = Map.of();
+  private final Claimant claimant;
+  private Map<Place, Holding> held = Map.of();
+  private Map<Place, Holding> prefixes = Map.of();
 
   /** By router, the group at which this switch stood when it yielded. */
   private final Map<Long, Long> yielded = new HashMap<>();
@@ -121,6 +88,7 @@ final class Rivals {
     this.out = out;
     this.served = served;
     this.signatures = signatures;
+    this.claimant = new Claimant(signatures, Outbox.XID);
     this.notices = new RestoreNotices(out);
   }
 
@@ -135,7 +103,7 @@ final class Rivals {
   }
 
   void tick(long now) {
-    if (busy() && Math.abs(now - askedAt) >= ROUND_MILLIS) {
+    if (busy() && Math.abs(now - askedAt) >= Claimant.ROUND_MILLIS) {
       askedAt = now;
       askForVersion();
       if (++rounds > SILENT_ROUNDS) {
@@ -165,10 +133,10 @@ final class Rivals {
   /** Takes the rules of {@link Question#OUTSIDE}. */
   void addressesAre(List<EncodedRule> rules, long now) {
     Set<Place> before = held.keySet();
-    held = read(rules, (address, _) -> new Place(address.mark(), Integer.BYTES, address.ip()));
+    held = Holding.in(rules);
     yielded
         .keySet()
-        .retainAll(held.values().stream().map(Held::router).collect(Collectors.toSet()));
+        .retainAll(held.values().stream().map(Holding::router).collect(Collectors.toSet()));
     obey(now);
     claim();
     if (busy() && (!before.containsAll(held.keySet()) || !yielded.isEmpty())) {
@@ -179,39 +147,20 @@ final class Rivals {
   /** Takes the rules of {@link Question#PREFIXES}. */
   void prefixesAre(List<EncodedRule> rules) {
     Set<Place> before = prefixes.keySet();
-    prefixes =
-        read(
-            rules,
-            (address, match) ->
-                new Place(address.mark(), Long.BYTES, match.value(Question.HOP6_HIGH)));
+    prefixes = Holding.in(rules);
     claimPrefixes();
     if (busy() && !before.containsAll(prefixes.keySet())) {
       askForVersion();
     }
   }
 
-  private static Map<Place, Held> read(
-      List<EncodedRule> rules, BiFunction<Address, Match, Place> placing) {
-    Map<Place, Held> found = new HashMap<>();
-    for (EncodedRule encoded : rules) {
-      for (Rule rule : encoded.decode().stream().toList()) {
-        for (Address address : OutsideAddresses.given(rule).toList()) {
-          Place place = placing.apply(address, rule.match());
-          found.put(
-              place, new Held(place, address, Question.loadedBy(rule, Question.ROUTER), encoded));
-        }
-      }
-    }
-    return found;
-  }
-
-  private @Nullable Held at(Place place) {
-    return (place.bytes == Long.BYTES ? prefixes : held).get(place);
+  private @Nullable Holding at(Place place) {
+    return (place.isPrefix() ? prefixes : held).get(place);
   }
 
   void heard(PacketIn packet, long now) {
     long mark = packet.fields().value(InterfaceMap.MARK);
-    ByteBuf heard = Unpooled.wrappedBuffer(packet.frame()).skipBytes(CLAIM_AT);
+    ByteBuf heard = Unpooled.wrappedBuffer(packet.frame()).skipBytes(ClaimFrames.CLAIM_AT);
     signatures
         .open(mark, heard, claim -> !clashesIn(claim, mark).isEmpty(), now)
         .ifPresent(
@@ -229,8 +178,9 @@ final class Rivals {
     Map<Clash, Long> found = new HashMap<>();
     while (claim.isReadable(bytes)) {
       var place = new Place(mark, bytes, bytes == Long.BYTES ? claim.readLong() : claim.readInt());
-      Held own = at(place);
-      if (own != null && (!yielded.containsKey(own.router) || toRestored.containsKey(own.router))) {
+      Holding own = at(place);
+      if (own != null
+          && (!yielded.containsKey(own.router()) || toRestored.containsKey(own.router()))) {
         found.put(new Clash(place, cluster), group);
       }
     }
@@ -252,15 +202,10 @@ final class Rivals {
    */
   void versionIs(Reply.Flows answer, boolean addressesCurrent, boolean prefixesCurrent, long now) {
     asking = false;
-    unclaimed =
-        answer.rules().stream()
-            .flatMap(rule -> rule.decode().stream())
-            .map(Version::of)
-            .findAny()
-            .orElse(null);
+    unclaimed = Version.in(answer.rules());
     unclaimedForPrefixes = unclaimed;
     // Where a table is not current, a controller is writing, and any rival will speak again.
-    clashes.keySet().removeIf(clash -> !prefixesCurrent && clash.place.bytes == Long.BYTES);
+    clashes.keySet().removeIf(clash -> !prefixesCurrent && clash.place.isPrefix());
     if (addressesCurrent && unclaimed != null) {
       settle(unclaimed, now);
       claim();
@@ -272,48 +217,44 @@ final class Rivals {
   }
 
   private void settle(Version own, long now) {
-    boolean changed = yielded.values().removeIf(group -> group != own.group);
+    boolean changed = yielded.values().removeIf(group -> group != own.group());
     for (Map.Entry<Clash, Long> clash : clashes.entrySet()) {
-      Held lost = at(clash.getKey().place);
-      boolean ours = clash.getKey().cluster == own.cluster;
+      Holding lost = at(clash.getKey().place);
+      boolean ours = clash.getKey().cluster == own.cluster();
       if (lost != null
-          && clash.getValue() > own.group
-          && (ours || clash.getValue() >= LEAST_RESTORED_GROUP)) {
-        changed |= yielded.put(lost.router, own.group) == null;
-        var _ = ours ? toRestored.remove(lost.router) : toRestored.put(lost.router, now);
+          && clash.getValue() > own.group()
+          && (ours || clash.getValue() >= Claimant.LEAST_RESTORED_GROUP)) {
+        changed |= yielded.put(lost.router(), own.group()) == null;
+        var _ = ours ? toRestored.remove(lost.router()) : toRestored.put(lost.router(), now);
       }
     }
     for (Map.Entry<Long, Long> claimed : toRestored.entrySet()) {
       changed |=
-          now - claimed.getValue() > SILENT_ROUNDS * ROUND_MILLIS
+          now - claimed.getValue() > SILENT_ROUNDS * Claimant.ROUND_MILLIS
               && yielded.remove(claimed.getKey()) != null;
     }
     toRestored.keySet().retainAll(yielded.keySet());
     if (changed) {
-      LOG.info("at group {}, it yields {} routers to other gateways", own.group, yielded.size());
+      LOG.info("at group {}, it yields {} routers to other gateways", own.group(), yielded.size());
       obey(now);
     }
   }
 
-  private List<Held> kept(Map<Place, Held> all) {
-    return all.values().stream().filter(each -> !yielded.containsKey(each.router)).toList();
+  private List<Holding> kept(Map<Place, Holding> all) {
+    return all.values().stream().filter(each -> !yielded.containsKey(each.router())).toList();
   }
 
   private void obey(long now) {
     write();
-    served.accept(kept(held).stream().map(Held::rule).toList(), now);
+    served.accept(kept(held).stream().map(Holding::rule).toList(), now);
   }
 
   private void write() {
     Set<EncodedRule> wanted = new HashSet<>();
-    Match claims =
-        Match.ANY
-            .with(MatchField.ETH_TYPE, Tallies.ARP)
-            .with(MatchField.ARP_OP, Question.ARP_CLAIM);
-    held.keySet().stream()
-        .map(Place::mark)
-        .distinct()
-        .forEach(mark -> wanted.add(flagging(claims.with(InterfaceMap.MARK, mark), 0)));
+    for (long mark : held.keySet().stream().map(Place::mark).collect(Collectors.toSet())) {
+      Question.CLAIMS.forEach(
+          claim -> wanted.add(flagging(claim.with(InterfaceMap.MARK, mark), 0)));
+    }
     yielded.forEach(
         (router, group) -> wanted.add(flagging(Match.ANY.with(Question.ROUTER, router), group)));
     var keys = wanted.stream().map(EncodedRule::key).collect(Collectors.toSet());
@@ -336,17 +277,14 @@ final class Rivals {
     Version version = unclaimed;
     unclaimed = null;
     if (version != null) {
-      List<Held> kept = kept(held);
-      notices.listen(version.cluster);
+      List<Holding> kept = kept(held);
+      notices.listen(version.cluster());
       if (signatures.demanded()) {
         notices.ignoreForNow();
       }
-      if (version.group >= LEAST_RESTORED_GROUP) {
-        notices.send(
-            version.cluster,
-            Stream.concat(kept.stream(), kept(prefixes).stream()).map(Held::notice).toList());
-      }
-      send(kept, Integer.BYTES, version);
+      claimant.giveNotice(
+          out.bytes(), version, Stream.concat(kept.stream(), kept(prefixes).stream()).toList());
+      claimant.claim(out.bytes(), version, kept);
     }
   }
 
@@ -354,34 +292,7 @@ final class Rivals {
     Version version = unclaimedForPrefixes;
     unclaimedForPrefixes = null;
     if (version != null) {
-      send(kept(prefixes), Long.BYTES, version);
+      claimant.claim(out.bytes(), version, kept(prefixes));
     }
-  }
-
-  private void send(List<Held> kept, int bytes, Version version) {
-    kept.stream().collect(Collectors.groupingBy(each -> each.place.mark)).values().stream()
-        .flatMap(all -> all.stream().gather(Gatherers.windowFixed(BYTES_OF_ENTRIES / bytes)))
-        .forEach(some -> broadcast(some.getFirst(), claimOf(some, bytes, version)));
-  }
-
-  /** A rival may have no keys, so a signed claim goes out unsigned too. */
-  private void broadcast(Held from, ByteBuf claim) {
-    byte[] head = Headers.arp(Headers.BROADCAST, Question.ARP_CLAIM, from.address.asker(), 0, 0, 0);
-    for (ByteBuf form :
-        Stream.concat(Stream.of(claim), signatures.sign(from.place.mark, claim).stream())
-            .toList()) {
-      out.toInterface(
-          from.place.mark,
-          ByteBufUtil.getBytes(Unpooled.buffer().writeBytes(head).writeBytes(form)));
-    }
-  }
-
-  private static ByteBuf claimOf(List<Held> some, int bytes, Version version) {
-    ByteBuf claim =
-        Unpooled.buffer().writeLong(version.cluster).writeLong(version.group).writeByte(bytes);
-    for (Held each : some) {
-      claim.writeBytes(Unpooled.copyLong(each.place.entry), Long.BYTES - bytes, bytes);
-    }
-    return claim;
   }
 }

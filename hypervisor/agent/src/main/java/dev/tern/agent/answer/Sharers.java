@@ -96,7 +96,7 @@ final class Sharers {
   }
 
   /** The owner of which a port has last heard. An announcement names {@link #SOME_PORT}. */
-  private record Owner(long port, Claim claim, long heardAt) {}
+  private record Owner(long port, Claim claim, Finding finding, long heardAt) {}
 
   private static final int SOME_PORT = 0;
   private static final int CHECK = 1;
@@ -172,12 +172,13 @@ final class Sharers {
     }
   }
 
-  /** Nothing could be heard without the switch. */
+  /** Nothing could be heard without the switch, and what guests answered before may be stale. */
   void connected(long now, Tallies found) {
     tallies = found;
     complete = Tallies.NONE;
     staleSince.clear();
     silentSoFar.clear();
+    inquiries.closeAll();
     standings.replaceAll((_, standing) -> standing.afterAbsence(now));
     standings.forEach((sharer, standing) -> doubt(sharer, standing, now));
     adopting = true;
@@ -299,7 +300,8 @@ final class Sharers {
     if (frame.getInt(Headers.ARP_TARGET_IP) != 0) {
       announced(sharer, before, own, now, out);
       long stamp = nextClaim(sharer, before == null ? Claim.NONE : before.claim()).stamp();
-      owners.put(sharer, new Owner(SOME_PORT, new Claim(stamp, 0, sender), now));
+      owners.put(
+          sharer, new Owner(SOME_PORT, new Claim(stamp, 0, sender), Finding.NOT_IN_DOUBT, now));
       return;
     }
     int kind = frame.getShort(Headers.ARP_OPERATION);
@@ -328,7 +330,7 @@ final class Sharers {
     } else {
       Finding theirs = Finding.CODED.get(frame.getByte(FINDING_AT));
       othersClaim(sharer, before, claim, theirs, now, out);
-      owners.put(sharer, new Owner(port, claim, now));
+      owners.put(sharer, new Owner(port, claim, theirs, now));
     }
     askGuest(sharer, packet, now, out);
   }
@@ -339,8 +341,23 @@ final class Sharers {
     }
   }
 
-  void answered(PacketIn packet, long now) {
-    inquiries.heard(packet, now);
+  void answered(PacketIn packet, long now, Outbox out) {
+    inquiries.heard(packet, now).ifPresent(holder -> reconsider(holder, now, out));
+  }
+
+  /** The claim that had this guest asked came before its answer, and the next is a second away. */
+  private void reconsider(Inquiries.Subject holder, long now, Outbox out) {
+    owners.forEach(
+        (sharer, owner) -> {
+          Standing before = sharer.subject().equals(holder) ? standings.get(sharer) : null;
+          if (before != null && before.role() == Role.STANDBY) {
+            Standing after = before.told(Finding.HOLDS, owner.claim, owner.finding, now);
+            if (after.role() == Role.UNSURE) {
+              put(sharer, after, out);
+              send(DOUBT, sharer, after.claim(), now, out);
+            }
+          }
+        });
   }
 
   private void doubt(Sharer sharer, Standing standing, long now) {

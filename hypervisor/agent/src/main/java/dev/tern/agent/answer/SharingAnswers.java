@@ -18,7 +18,7 @@ final class SharingAnswers {
           witness.keep();
         });
     desk.answers(Question.ANNOUNCED, (packet, now) -> sharers.heard(packet, now, desk.out));
-    desk.answers(Question.HOLDS, sharers::answered);
+    desk.answers(Question.HOLDS, (packet, now) -> sharers.answered(packet, now, desk.out));
     desk.ticks(
         sharers::busy,
         now -> {

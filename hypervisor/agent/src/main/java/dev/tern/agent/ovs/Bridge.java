@@ -1,6 +1,6 @@
 package dev.tern.agent.ovs;
 
-import java.nio.file.Path;
+import dev.tern.node.Tls;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +22,7 @@ public record Bridge(
     Map<String, String> externalIds,
     List<Interface> interfaces,
     List<Interface> geneve,
-    @Nullable Keys keys) {
-  /** The files of the switch's identity, and of whom it trusts. */
-  public record Keys(Path key, Path certificate, Path authorities) {}
-
+    @Nullable Tls keys) {
   /** Its datapath, as {@code dpctl} names it. */
   public String datapath() {
     return datapathType + "@ovs-" + datapathType;

@@ -3,6 +3,7 @@ package dev.tern.agent.ovs;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.node.Pause;
+import dev.tern.node.Tls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +37,7 @@ public final class Database implements Runnable {
 
   private @Nullable JsonRpc link;
   private @Nullable Bridge bridge;
-  private Bridge.@Nullable Keys keys;
+  private @Nullable Tls keys;
   private long taken;
   private long sent;
   private long sentAt;
@@ -71,7 +72,7 @@ public final class Database implements Runnable {
   }
 
   /** Those of the last reading, also while the database is away. */
-  public synchronized Bridge.@Nullable Keys keys() {
+  public synchronized @Nullable Tls keys() {
     return keys;
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.agent.ovs;
 
+import dev.tern.node.Tls;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ final class Mirror {
   private final Map<String, List<String>> ports = new HashMap<>();
   private final Map<String, Interface> interfaces = new HashMap<>();
   private final Map<String, String> listeners = new HashMap<>();
-  private final Map<String, Bridge.Keys> keys = new HashMap<>();
+  private final Map<String, Tls> keys = new HashMap<>();
 
   private static Object columns(String names) {
     return Map.of("columns", List.of(names.split(" ")));
@@ -45,10 +46,10 @@ final class Mirror {
         tables.path("SSL"),
         keys,
         (_, row) ->
-            new Bridge.Keys(
-                Path.of(Datum.text(row.path("private_key"))),
+            new Tls(
+                Path.of(Datum.text(row.path("ca_cert"))),
                 Path.of(Datum.text(row.path("certificate"))),
-                Path.of(Datum.text(row.path("ca_cert")))));
+                Path.of(Datum.text(row.path("private_key")))));
   }
 
   private static <T> void update(

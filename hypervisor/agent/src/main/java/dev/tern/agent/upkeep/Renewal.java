@@ -2,6 +2,7 @@ package dev.tern.agent.upkeep;
 
 import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.Program;
+import dev.tern.node.Tls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
@@ -19,7 +20,7 @@ final class Renewal implements Upkeep.Chore {
 
   @Override
   public @Nullable String tend(Bridge bridge) throws IOException {
-    Bridge.Keys keys = bridge.keys();
+    Tls keys = bridge.keys();
     if (keys == null) {
       return null;
     }
@@ -39,13 +40,13 @@ final class Renewal implements Upkeep.Chore {
     return trouble;
   }
 
-  private static List<Object> changeTimes(Bridge.Keys keys) throws IOException {
+  private static List<Object> changeTimes(Tls keys) throws IOException {
     return List.of(
         Files.getAttribute(keys.key(), "unix:ctime"),
         Files.getAttribute(keys.certificate(), "unix:ctime"));
   }
 
-  private static boolean arePair(Bridge.Keys keys) throws IOException {
+  private static boolean arePair(Tls keys) throws IOException {
     return Program.run(List.of("openssl", "pkey", "-pubout", "-in", keys.key().toString()))
         .equals(
             Program.run(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.node.Tls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,20 +30,20 @@ final class Retirement implements Upkeep.Chore {
 
   @Override
   public @Nullable String tend(Bridge bridge) throws IOException {
-    Bridge.Keys keys = bridge.keys();
+    Tls keys = bridge.keys();
     if (keys == null) {
       return null;
     }
     List<String> trusted =
         CERTIFICATE
-            .matcher(Files.readString(keys.authorities(), ISO_8859_1))
+            .matcher(Files.readString(keys.authority(), ISO_8859_1))
             .results()
             .map(found -> found.group(1).replaceAll("\\s", ""))
             .toList();
     Path file = ovs.ownFile("authorities");
     List<String> before = Files.exists(file) ? Files.readAllLines(file) : List.of();
     if (!trusted.containsAll(before)) {
-      LOG.info("an authority has left {}, so controllers must connect again", keys.authorities());
+      LOG.info("an authority has left {}, so controllers must connect again", keys.authority());
       ovs.control("bridge/reconnect", List.of(ovs.bridge()));
     }
     if (!trusted.equals(before)) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.agent.answer.Advertisement.Prefix;
 import dev.tern.agent.ovs.Bequest;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Bits;
 import dev.tern.openflow.FlowEvent;
@@ -78,18 +80,10 @@ class AdvertiserTest {
   @Test
   void aGuestWithALeaseIsToldToPreferThatOnlyOnceItSendsFromADrawnAddress() throws Exception {
     linksAre(link(1, lease(OLD, true)));
-    var guest = new Packet6.End(MAC, Discovery.UNSPECIFIED);
-    ByteBuf probe =
-        Packet6.writeAddress(
-            Discovery.begin(Discovery.SOLICITATION).writeInt(0), new Bits(OLD, -5));
-    guestSends(Discovery.frame(guest, Discovery.ALL_NODES, probe));
+    guestDraws();
     assertThat(sentWithin(10).getLast()).endsWith(frame(OLD, true, 1450));
 
-    ByteBuf renewal =
-        Unpooled.buffer().writeZero(8).writeInt(5 << 24).writeInt(1 << 16 | 2).writeShort(7);
-    ByteBuf server = Dhcp6Server.serverId();
-    renewal.writeShort(2).writeShort(server.readableBytes()).writeBytes(server);
-    guestSends(Packet6.frame(guest, Discovery.ALL_NODES, 1, Packet6.UDP, renewal));
+    guestRenews();
     sentWithin(1);
     register();
     linksAre(link(1, lease(OLD, true)));
@@ -107,6 +101,34 @@ class AdvertiserTest {
     assertThat(sentWithin(1).getLast())
         .endsWith(ByteBufUtil.hexDump(without))
         .doesNotEndWith(frame(OLD, true, 1450));
+  }
+
+  @Test
+  @KnownBug("networkmanager-loses-ipv6-at-each-advertisement")
+  void aGuestThatHasDrawnAndLeasesIsNotMadeToDrawEachMinute() throws Exception {
+    linksAre(link(1, lease(OLD, true)));
+    guestDraws();
+    guestRenews();
+    sentWithin(10);
+    List<String> sent = sentWithin(60);
+    KnownBugs.demand(() -> assertThat(sent).noneMatch(it -> it.endsWith(frame(OLD, true, 1450))));
+  }
+
+  private void guestDraws() {
+    var guest = new Packet6.End(MAC, Discovery.UNSPECIFIED);
+    ByteBuf probe =
+        Packet6.writeAddress(
+            Discovery.begin(Discovery.SOLICITATION).writeInt(0), new Bits(OLD, -5));
+    guestSends(Discovery.frame(guest, Discovery.ALL_NODES, probe));
+  }
+
+  private void guestRenews() {
+    var guest = new Packet6.End(MAC, Discovery.UNSPECIFIED);
+    ByteBuf renewal =
+        Unpooled.buffer().writeZero(8).writeInt(5 << 24).writeInt(1 << 16 | 2).writeShort(7);
+    ByteBuf server = Dhcp6Server.serverId();
+    renewal.writeShort(2).writeShort(server.readableBytes()).writeBytes(server);
+    guestSends(Packet6.frame(guest, Discovery.ALL_NODES, 1, Packet6.UDP, renewal));
   }
 
   private void guestSends(byte[] frame) {

@@ -126,6 +126,14 @@ class DhcpServerTest {
   }
 
   @Test
+  void oneThatStillGivesItsFormerAddressGetsWhatItWasOffered() {
+    var lease = new Lease(2, 24, 1, false, List.of(), List.of(), "", "");
+    String takesOffer = "350103" + "320400000002" + "360400000001" + "ff";
+    assertThat(DhcpServer.answer(request(7, takesOffer), lease, 1450, true, () -> {}))
+        .isEqualTo(answer(request(0, takesOffer), lease, 1450));
+  }
+
+  @Test
   @KnownBug("later-router-strands-dhclient")
   void soMustOneThatGetsARouter(@TempDir Path folder) throws IOException {
     Path notes = folder.resolve("gateways");

@@ -9,6 +9,8 @@ import dev.tern.openflow.MatchField;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
+import dev.tern.universal.ClaimSignatures;
+import dev.tern.universal.Claimant;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
@@ -60,7 +62,7 @@ class RivalsTest {
 
   @Test
   void aRestoredClustersClaimShutsTheRouterForAsLongAsItIsRepeated() {
-    for (; now < 30_000; now += Rivals.ROUND_MILLIS) {
+    for (; now < 30_000; now += Claimant.ROUND_MILLIS) {
       hear(UPLINK, CLUSTER + 1, 1_800_000_000_000_000L, 1);
       standAt(10, true);
       assertThat(served).containsExactly(address(2, 3));
@@ -85,6 +87,26 @@ class RivalsTest {
     assertThat(ByteBufUtil.hexDump(out.bytes()))
         .containsOnlyOnce(notice)
         .containsOnlyOnce(ofPrefix);
+  }
+
+  @Test
+  void aRestoredClustersGatewaySaysEverythingInPlainProbesToo() {
+    String claim = "0001080006040001" + "1a7400000003" + "00".repeat(32) + "0000000000000007";
+    String notice = "0001080006040001" + "1a7400000003" + "00000000" + "800000000007" + "00000003";
+    String ofPrefix =
+        "ffffffffffff1a740000000186dd6000000000183aff"
+            + "00".repeat(16)
+            + "ff0200000000000000000001ff000007"
+            + "8700cbd600000000"
+            + "20010db80100000a0000800000000007";
+    rivals.addressesAre(List.of(address(2, 3)), 0);
+    rivals.prefixesAre(List.of(prefix(1, PREFIX)));
+    standAt(10, true);
+    assertThat(ByteBufUtil.hexDump(out.bytes())).doesNotContain(claim, notice, ofPrefix);
+
+    standAt(1_800_000_000_000_000L, true);
+
+    assertThat(ByteBufUtil.hexDump(out.bytes())).contains(claim, notice, ofPrefix);
   }
 
   /** The claimant is then the one that lags. */

@@ -69,9 +69,9 @@ class SharersTest {
     void send(byte[] frame) {
       long to = Headers.mac(Unpooled.wrappedBuffer(frame), 0);
       if (to == Headers.BROADCAST && !cannotAsk) {
-        sharers.answered(question(frame), now);
+        sharers.answered(question(frame), now, out);
         if (holds && mapped) {
-          sharers.answered(question(Headers.arp(0, 2, number, IP, 0, 0)), now);
+          sharers.answered(question(Headers.arp(0, 2, number, IP, 0, 0)), now, out);
         }
       }
       for (Host host : hosts) {
@@ -430,10 +430,26 @@ class SharersTest {
     Host next = hosts.get(1);
     next.holds = true;
     next.sharers.connected(now, Tallies.NONE);
-    pass(1, hosts);
     for (int second = 0; second < 10; second++) {
       pass(1, hosts);
       assertThat(receivers()).contains(next).doesNotContain(hosts.getLast());
+    }
+    assertThat(receivers()).containsExactly(next);
+  }
+
+  @Test
+  void aGuestsSilenceBeforeItsSwitchWasAwayCountsNoLonger() {
+    hosts.getFirst().announce();
+    pass(2, hosts);
+    Host next = hosts.get(1);
+    next.move();
+    pass(5, hosts);
+    assertThat(receivers()).containsExactly(hosts.getFirst());
+    next.holds = true;
+    next.sharers.connected(now, Tallies.NONE);
+    for (int second = 0; second < 10; second++) {
+      pass(1, hosts);
+      assertThat(receivers()).contains(next);
     }
     assertThat(receivers()).containsExactly(next);
   }
@@ -444,7 +460,7 @@ class SharersTest {
     hosts.getFirst().announce();
     pass(2, hosts);
     hosts.get(1).sharers.connected(now, Tallies.NONE);
-    pass(2, hosts);
+    pass(1, hosts);
     for (int second = 0; second < 60; second++) {
       pass(1, hosts);
       assertThat(receivers()).containsExactly(hosts.getFirst());

@@ -53,7 +53,7 @@ final class MemberSide {
 
   /** A sender's switch that lags may still choose a port that is no member any more. */
   private static List<Rule> arrivals() {
-    Action network = Register.NETWORK.copyFrom(Packets.SOURCE_NETWORK);
+    List<Action> network = Register.toSourceNetwork();
     Action filter = Table.FILTER.call();
     var rules =
         new ArrayList<>(
@@ -68,8 +68,7 @@ final class MemberSide {
           Table.ARRIVE.rule(
               4,
               REQUEST.and(each.packets()).with(Fragment.NOT_LATER),
-              each.loadService(each.destinationPort()),
-              network,
+              Steps.of(each.loadService(each.destinationPort()), network.toArray(Action[]::new)),
               BALANCED.set(1),
               Table.TARGET_PORT.call()));
     }

@@ -11,6 +11,7 @@ import dev.tern.universal.Balanced;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import dev.tern.universal.Quote;
+import java.util.List;
 
 /**
  * What the pipeline keeps beside a packet. All are 0 when it enters a switch. One that shares bits
@@ -18,7 +19,9 @@ import dev.tern.universal.Quote;
  */
 public enum Register {
   NETWORK(MatchField.REG0.all(), "The network's key"),
-  ROUTER(Question.ROUTER.all(), "The router's key"),
+  ROUTER(
+      Question.ROUTER.all(),
+      "The router's key. Once the packet has arrived at a port, its network's"),
   ADDRESS(
       Question.ADDRESS,
       "The IP to look up: sender, ARP target, next hop or remote end. For IPv6, its alias"),
@@ -47,7 +50,7 @@ public enum Register {
   FRAGMENTED(MatchField.REG4.slice(12, 1), "The packet came in fragments"),
   ARRIVING(MatchField.REG4.slice(13, 1), "The port is migrating to this switch"),
   TRANSLATING(MatchField.REG4.slice(14, 1), "The packet is crossing a gateway"),
-  LEAVING(Question.LEAVING, "It is on its way out"),
+  LEAVING(MatchField.REG4.slice(15, 1), "It is on its way out"),
   LOOKING(
       MatchField.REG4.slice(16, 1), "The rules ask who has an address or a pin, and send nothing"),
   FORWARDED(
@@ -57,7 +60,7 @@ public enum Register {
   RENUMBERED(MatchField.REG4.slice(19, 1), "It is a ping to which the agent has given another id"),
   NARROWING(MatchField.REG4.slice(20, 1), "It is routed to a network with a smaller MTU"),
   NOTED(
-      Question.DISPUTED,
+      MatchField.REG4.slice(21, 1),
       "The label has the port number that is being judged, or a gateway's mark the opener"),
   PAIRED(MatchField.REG4.slice(22, 1), "The port that sends it has address pairs"),
   UNREAD(Association.UNREAD, "The tracker does not read its ports, so the agent must"),
@@ -193,6 +196,11 @@ public enum Register {
   public static Action beginTranslating(boolean leaving) {
     long flags = TRANSLATING.flag(true) | LEAVING.flag(leaving);
     return Action.set(MatchField.XREG2, flags << Integer.SIZE);
+  }
+
+  /** Loads the network that a routed or balanced frame came from, and keeps the port's own. */
+  public static List<Action> toSourceNetwork() {
+    return List.of(ROUTER.copyFrom(NETWORK), NETWORK.copyFrom(Packets.SOURCE_NETWORK));
   }
 
   /** Clears the filter's flags, so that the agent's own packet passes no sender's groups. */

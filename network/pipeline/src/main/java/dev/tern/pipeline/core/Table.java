@@ -43,7 +43,7 @@ public enum Table {
   CLAIM(23, "Writes the claim into the frame, for the tunnel"),
   DELIVER(Seat.TABLE, "Loads the mark of the port, and asks the agent's table for its interface"),
   SHARER(25, "Passes a packet for a shared address to one of its ports, unless that stands by"),
-  PAIR_MAC(26, "Addresses the frame to the MAC of an address pair"),
+  PAIRS(26, "Finds the port's pair that has the destination, and addresses the frame to its MAC"),
   COPY(27, "Passes on a packet for a shared address, unless the port sent it itself"),
   HOLDER(
       28, "Leaves a port with no tenure out of a shared address's identity, except for a gateway"),
@@ -142,6 +142,11 @@ public enum Table {
   OWN_PORT(115, "Adds the port's own port number to the label of a contested connection"),
   SHARED(116, "Gives the identity of a shared address: that of the port that came to it last"),
   FORMER(117, "Compares that with the one that a gateway remembers"),
+  ADDRESSEE(118, "Makes a reply unproven, unless the port may send from its destination"),
+  WAY_BACK(
+      119, "Loads who came last to the sender's pair, on the network that an answer would reach"),
+  OTHER_WAY(120, "Takes that one too for the remembered end"),
+  SAME_WAY(121, "Has the connection remembered anew, if that one has changed"),
   FROM_INTERFACE(InterfaceMap.FROM, "The agent's. Loads the mark of an interface's label"),
   TO_INTERFACE(InterfaceMap.TO, "The agent's. Sends the packet to the interface with the mark"),
   NEIGHBOURS(Question.NEIGHBOURS, "The agent's. Loads the MAC of an address behind an uplink"),

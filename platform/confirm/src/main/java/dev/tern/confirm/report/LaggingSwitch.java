@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     wrong. Their changes are not installed, whatever it once confirmed
  * @param datapathId 0 if the reporter is of release 0.5.0
  * @param addressedAt a replica that lacks this group does not know where the switch is
+ * @param arrivals if its table is known to be wrong, the tenants that have only just come to it
  */
 public record LaggingSwitch(
     int key,
@@ -34,7 +35,8 @@ public record LaggingSwitch(
     Condition condition,
     Contact contact,
     long datapathId,
-    long addressedAt) {
+    long addressedAt,
+    List<Arrival> arrivals) {
   /** Every release gives this reason, and writes nothing to such a switch. */
   public static final String NEWER_RULES = "holds the rules of a newer release";
 
@@ -103,6 +105,36 @@ public record LaggingSwitch(
     lacks = lacks.stream().sorted(Comparator.comparingLong(Lack::through)).toList();
   }
 
+  /** With no arrivals. */
+  public LaggingSwitch(
+      int key,
+      String name,
+      String reason,
+      List<Lack> lacks,
+      long foreignCluster,
+      boolean deleted,
+      boolean driven,
+      List<Integer> spoiled,
+      Condition condition,
+      Contact contact,
+      long datapathId,
+      long addressedAt) {
+    this(
+        key,
+        name,
+        reason,
+        lacks,
+        foreignCluster,
+        deleted,
+        driven,
+        spoiled,
+        condition,
+        contact,
+        datapathId,
+        addressedAt,
+        List.of());
+  }
+
   /** As release 0.5.0 reports it. */
   public LaggingSwitch(
       int key,
@@ -157,19 +189,32 @@ public record LaggingSwitch(
         .orElse(0);
   }
 
-  /**
-   * A group after which the switch has not carried the tenant, or {@link Lack#OPEN}. The lacks name
-   * all that it carries only while it has confirmed nothing since the reporter loaded.
-   */
-  public long carriedThrough(int tenant) {
-    if (lacks.stream().noneMatch(lack -> lack.tenant() == Lack.ANY_TENANT && lack.from() == 0)) {
-      return Lack.OPEN;
+  /** The group that the reporter loaded, if it has seen nothing confirmed since. */
+  public long confirmedNothingAfter() {
+    return lacks.stream().anyMatch(lack -> lack.tenant() == Lack.ANY_TENANT && lack.from() == 0)
+        ? blindThrough()
+        : Lack.OPEN;
+  }
+
+  /** Whether a wrong table bears on the change: not if the tenant had left, or had yet to come. */
+  public boolean spoils(int tenant, AwaitedChange change) {
+    List<Lack> stays = lacks.stream().filter(lack -> lack.tenant() == tenant).toList();
+    if (cameAfter(tenant, change.group())
+        && lacks.stream()
+            .filter(lack -> lack.tenant() == tenant || lack.tenant() == Lack.ANY_TENANT)
+            .noneMatch(lack -> cameAfter(tenant, lack.from()))) {
+      return false;
     }
-    return lacks.stream()
-        .filter(lack -> lack.tenant() == tenant || lack.tenant() == Lack.ANY_TENANT)
-        .mapToLong(Lack::through)
-        .max()
-        .orElseThrow();
+    if (stays.isEmpty() || change.reachesBackTo(stays.getFirst().through())) {
+      return true;
+    }
+    boolean cameBackLater = stays.getLast().from() > change.group();
+    return (!cameBackLater && spoiled.contains(tenant))
+        || lacks.stream().anyMatch(lack -> lack.covers(tenant, change));
+  }
+
+  private boolean cameAfter(int tenant, long group) {
+    return arrivals.stream().anyMatch(came -> came.tenant() == tenant && came.group() > group);
   }
 
   /** Whether it is working on what it lacks, so that more work would queue behind that. */
@@ -214,6 +259,13 @@ public record LaggingSwitch(
   void write(ByteBuf out) {
     writeStored(out);
     Wire.writeVarLong(out, addressedAt);
+    Wire.writeList(
+        out,
+        arrivals,
+        (to, came) -> {
+          Wire.writeVarLong(to, came.tenant());
+          Wire.writeVarLong(to, came.group());
+        });
   }
 
   /** For a file, in which entries have no length. So this layout cannot grow. */
@@ -257,7 +309,10 @@ public record LaggingSwitch(
         in.isReadable() ? readCondition(in) : Condition.DOUBTFUL,
         in.isReadable() ? readContact(in) : Contact.REACHED,
         in.isReadable() ? in.readLong() : 0,
-        framed && in.isReadable() ? Wire.readVarLong(in) : 0);
+        framed && in.isReadable() ? Wire.readVarLong(in) : 0,
+        framed && in.isReadable()
+            ? Wire.readList(in, i -> new Arrival(Wire.readVarInt(i), Wire.readVarLong(i)))
+            : List.of());
   }
 
   private static Contact readContact(ByteBuf in) {

@@ -12,13 +12,10 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +28,17 @@ final class SpoiledTables {
   private final Int2ObjectMap<LaggingSwitch> known = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<IntSet> byTenant = new Int2ObjectOpenHashMap<>();
 
+  /** For each of them, the tenants that it may have carried when it was found wrong. */
+  private final Int2ObjectMap<IntSet> losers = new Int2ObjectOpenHashMap<>();
+
   /** For each of them, how far its accuser had come. */
   private final Int2LongMap accusedAt = new Int2LongOpenHashMap();
 
-  /** If that is gone, the tenants that have left since, each with its last group there. */
-  private final Int2ObjectMap<Map<Integer, Long>> leftAt = new Int2ObjectOpenHashMap<>();
+  /**
+   * If that is gone, the last group that the switch may have confirmed. Whether a later change
+   * waits for it is left to the lacks, which follow the tenants as they come and go.
+   */
+  private final Int2LongMap frozenAt = new Int2LongOpenHashMap();
 
   /** Those, and the switches that a replica calls wrong in vain, as long as another has the say. */
   private final IntSet suspects = new IntOpenHashSet();
@@ -86,7 +89,7 @@ final class SpoiledTables {
       }
     }
     set(switchKey, cleared && !driverAccuses ? null : wrong);
-    followTenants(switchKey, views);
+    noteFreeze(switchKey, views);
     if (accused || known.containsKey(switchKey)) {
       suspects.add(switchKey);
     } else {
@@ -94,42 +97,42 @@ final class SpoiledTables {
     }
   }
 
-  private void followTenants(int switchKey, List<ReplicaView> views) {
+  private void noteFreeze(int switchKey, List<ReplicaView> views) {
+    long before = frozenAt.getOrDefault(switchKey, Lack.OPEN);
     if (!known.containsKey(switchKey)) {
       accusedAt.remove(switchKey);
-      leftAt.remove(switchKey);
+      frozenAt.remove(switchKey);
     } else if (views.stream().anyMatch(view -> view.accuses(switchKey))) {
-      leftAt.remove(switchKey);
+      frozenAt.remove(switchKey);
     } else {
+      long accused = accusedAt.get(switchKey);
       views.stream()
-          .filter(view -> view.head() >= accusedAt.get(switchKey))
+          .filter(view -> view.head() >= accused)
           .max(Comparator.comparingLong(ReplicaView::head))
           .map(view -> view.lagging(switchKey))
-          .ifPresent(this::noteLeavers);
+          .map(entry -> Math.max(accused, entry.confirmedNothingAfter()))
+          .ifPresent(at -> frozenAt.put(switchKey, at == Lack.OPEN ? at : Math.min(at, before)));
     }
-  }
-
-  /** A replica that loaded after a tenant had left does not know when that was. */
-  private void noteLeavers(LaggingSwitch entry) {
-    Set<Integer> named = entry.lacks().stream().map(Lack::tenant).collect(Collectors.toSet());
-    Map<Integer, Long> before = leftAt.getOrDefault(entry.key(), Map.of());
-    Map<Integer, Long> now = new HashMap<>();
-    for (int tenant : known.get(entry.key()).spoiled()) {
-      long through = entry.carriedThrough(tenant);
-      if (through != Lack.OPEN) {
-        now.put(tenant, named.contains(tenant) ? through : before.getOrDefault(tenant, through));
-      }
-    }
-    if (!now.equals(before)) {
-      leftAt.put(entry.key(), now);
-      changed.accept(entry.key());
+    if (frozenAt.getOrDefault(switchKey, Lack.OPEN) != before) {
+      changed.accept(switchKey);
     }
   }
 
   private void set(int switchKey, @Nullable LaggingSwitch entry) {
     LaggingSwitch old = entry == null ? known.remove(switchKey) : known.put(switchKey, entry);
-    List<Integer> before = old == null ? List.of() : old.spoiled();
-    List<Integer> after = entry == null ? List.of() : entry.spoiled();
+    if (Objects.equals(old, entry)) {
+      return;
+    }
+    if (old == null && entry != null) {
+      var tenants = new IntOpenHashSet(entry.spoiled());
+      entry.lacks().forEach(lack -> tenants.add(lack.tenant()));
+      losers.put(switchKey, tenants);
+    }
+    IntSet before = tenantsOf(old);
+    IntSet after = tenantsOf(entry);
+    if (entry == null) {
+      losers.remove(switchKey);
+    }
     if (!before.equals(after)) {
       for (int tenant : before) {
         IntSet keys = byTenant.get(tenant);
@@ -144,6 +147,19 @@ final class SpoiledTables {
     }
   }
 
+  /** One that has lost rules stays among them until the switch has confirmed its leaving. */
+  private IntSet tenantsOf(@Nullable LaggingSwitch entry) {
+    var tenants = new IntOpenHashSet();
+    if (entry != null) {
+      tenants.addAll(entry.spoiled());
+      entry.lacks().stream()
+          .mapToInt(Lack::tenant)
+          .filter(losers.get(entry.key())::contains)
+          .forEach(tenants::add);
+    }
+    return tenants;
+  }
+
   /** Those that should hold a part of the change, some of them twice. */
   List<LaggingSwitch> spoiling(AwaitedChange change) {
     if (known.isEmpty()) {
@@ -153,8 +169,8 @@ final class SpoiledTables {
     for (int tenant : change.tenants()) {
       if (tenant != AwaitedChange.SYSTEM_TENANT) {
         for (int key : byTenant.getOrDefault(tenant, IntSet.of())) {
-          if (change.reachesBackTo(
-              leftAt.getOrDefault(key, Map.of()).getOrDefault(tenant, Lack.OPEN))) {
+          if (change.reachesBackTo(frozenAt.getOrDefault(key, Lack.OPEN))
+              && known.get(key).spoils(tenant, change)) {
             found.add(known.get(key));
           }
         }

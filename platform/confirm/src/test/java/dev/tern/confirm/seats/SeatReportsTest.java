@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.confirm.log.UpLog;
 import dev.tern.confirm.report.LaggingSwitch.Sight;
 import dev.tern.confirm.report.SeatReport;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Shard;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -65,6 +67,22 @@ class SeatReportsTest {
     stale.say(true, C);
     settle();
     assertThat(recorded).containsExactly(A, B, A);
+  }
+
+  /** Both drive the switch for a moment, and one hears it late: a device came, and went again. */
+  @Test
+  @KnownBug("lossy-replica-sets-up-back")
+  void aDriverThatHearsItsSwitchLateUndoesNoNewerRecord() {
+    var lossy = new Link(leader).say(true, NONE);
+    var sound = new Link(leader).say(true, A);
+    settle();
+    sound.say(true, NONE);
+    settle();
+    assertThat(recorded).containsExactly(A, NONE);
+
+    lossy.say(true, A);
+    settle();
+    KnownBugs.demand(() -> assertThat(recorded).containsExactly(A, NONE));
   }
 
   @Test

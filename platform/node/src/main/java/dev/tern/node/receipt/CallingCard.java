@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param removed the input controllers that were members, and are none now, each with the second in
  *     which its certificate expires
  */
-public record CallingCard(Member caller, boolean leads, Map<String, Long> removed) {
+public record CallingCard(long cluster, Member caller, boolean leads, Map<String, Long> removed) {
   void write(ByteBuf out) {
-    caller.write(out);
+    caller.write(out.writeLong(cluster));
     Wire.writeNumbersByName(out.writeBoolean(leads), removed);
   }
 
@@ -27,6 +27,7 @@ public record CallingCard(Member caller, boolean leads, Map<String, Long> remove
   }
 
   static CallingCard read(ByteBuf in) {
-    return new CallingCard(Member.read(in), in.readBoolean(), Wire.readNumbersByName(in));
+    return new CallingCard(
+        in.readLong(), Member.read(in), in.readBoolean(), Wire.readNumbersByName(in));
   }
 }

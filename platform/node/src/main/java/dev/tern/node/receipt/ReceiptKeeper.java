@@ -34,6 +34,7 @@ public final class ReceiptKeeper {
 
   private final Loop loop;
   private final Receipts kept = new Receipts();
+  private final List<Member> filed;
   private final List<String> inputs;
   private final @Nullable ReceiptFile file;
   private final Consumer<Member> leaders;
@@ -41,11 +42,15 @@ public final class ReceiptKeeper {
   private @Nullable CallingCard lastCard;
   private long lastCardNanos;
 
+  /** The id that one of the file's input controllers showed last, or 0. */
+  private long ownCluster;
+
   private ReceiptKeeper(
       Loop loop, ClusterFile cluster, @Nullable Path folder, Consumer<Member> leaders) {
     this.loop = loop;
     this.leaders = leaders;
-    inputs = cluster.inputs().stream().map(Member::name).toList();
+    filed = cluster.inputs();
+    inputs = filed.stream().map(Member::name).toList();
     file = folder == null ? null : new ReceiptFile(folder, kept);
   }
 
@@ -53,7 +58,7 @@ public final class ReceiptKeeper {
    * Listens until the host stops.
    *
    * @param folder null to keep receipts in memory only
-   * @param leaders is told of each input controller that calls as the leader
+   * @param leaders is told of each input controller that calls as the leader of this node's cluster
    */
   public static void start(
       Host host,
@@ -73,13 +78,29 @@ public final class ReceiptKeeper {
   /** Until it knows who was removed, it takes only the word of one that its file lists. */
   private void take(CallingCard card, @Nullable Identity holder) {
     String name = card.caller().name();
-    if (lastCard == null ? inputs.contains(name) : !lastCard.disowns(name, holder)) {
+    if (lastCard == null ? !inputs.contains(name) : lastCard.disowns(name, holder)) {
+      return;
+    }
+    if (isFiled(card.caller())) {
+      ownCluster = card.cluster();
+    }
+    if (ownCluster == 0 || ownCluster == card.cluster()) {
       lastCard = card;
       lastCardNanos = loop.nanoTime();
-      if (card.leads()) {
-        leaders.accept(card.caller());
-      }
     }
+    if (card.leads() && ownCluster == card.cluster()) {
+      leaders.accept(card.caller());
+    }
+  }
+
+  /** After a restore onto other machines, the former cluster still calls, maybe by these names. */
+  private boolean isFiled(Member caller) {
+    return filed.stream()
+        .anyMatch(
+            it ->
+                it.name().equals(caller.name())
+                    && it.host().equals(caller.host())
+                    && it.port() == caller.port());
   }
 
   /** An old card proves nothing: the member may have been added again since. */

@@ -202,6 +202,42 @@ class WitnessLinksTest {
   }
 
   @Test
+  void theClusterFromBeforeARestoreIsNotCalledBack() {
+    present("a", false, Map.of());
+    present(new CallingCard(2, layer("former").getFirst(), true, Map.of("new", 1L)));
+    present("new", true, Map.of());
+    assertThat(leaders).containsExactly("new");
+  }
+
+  @Test
+  void norIsItIfOneOfItsMachinesHasAListedName() {
+    for (int round = 0; round < 2; round++) {
+      present(new CallingCard(2, new Member("a", "elsewhere", 100), false, Map.of()));
+      present(new CallingCard(2, layer("former").getFirst(), true, Map.of()));
+      present("a", true, Map.of());
+    }
+    assertThat(leaders).containsExactly("a");
+  }
+
+  @Test
+  @KnownBug("respelled-address-stops-the-call-back")
+  void aClusterWhoseAddressTheFileSpellsOtherwiseIsCalledBack() {
+    present(
+        new CallingCard(1, new Member("a", "alias", CLUSTER.member("a").port()), false, Map.of()));
+    present("new", true, Map.of());
+    KnownBugs.demand(() -> assertThat(leaders).containsExactly("new"));
+  }
+
+  @Test
+  void aClusterThatIsRestoredOnTheListedMachinesIsCalledBack() {
+    present("a", false, Map.of());
+    present(new CallingCard(2, CLUSTER.member("a"), false, Map.of()));
+    present("former", true, Map.of());
+    present(new CallingCard(2, layer("new").getFirst(), true, Map.of()));
+    assertThat(leaders).containsExactly("new");
+  }
+
+  @Test
   void aRemovedMembersReceiptIsKeptWholeOnlyOnceItMayHaveBeenAddedAgain() {
     assertThat(giver.hearsWithin(SOON)).isTrue();
     present("a", true, Map.of("b", 1L));
@@ -237,22 +273,40 @@ class WitnessLinksTest {
     KnownBugs.demand(() -> assertThat(leaders).contains("b"));
   }
 
+  /** The witness hears just what it does if the member has returned. */
+  @Test
+  void aWitnessThatWasPausedFollowsNoRemovedKeyWhileTheMembersAreDown() {
+    present("a", true, Map.of("b", 1L));
+    logical.pause();
+    world.run(Duration.ofSeconds(5));
+    giver.host.kill();
+    asker.links.present(new CallingCard(1, layer("b").getFirst(), true, Map.of("a", 1L)));
+    logical.resume();
+    world.run(Duration.ofMinutes(1));
+    assertThat(asker.links.answering()).isEqualTo(2);
+    assertThat(leaders).doesNotContain("b");
+  }
+
   private void removedMemberReturnsAndLeadsAlone() {
     world.run(Duration.ofSeconds(5));
     present("a", true, Map.of());
     giver.host.kill();
-    asker.links.present(new CallingCard(layer("b").getFirst(), true, Map.of("a", 1L)));
+    asker.links.present(new CallingCard(1, layer("b").getFirst(), true, Map.of("a", 1L)));
     world.run(Duration.ofSeconds(1));
   }
 
   private void present(String name, boolean leads, Map<String, Long> removed) {
-    giver.links.present(new CallingCard(layer(name).getFirst(), leads, removed));
+    present(new CallingCard(1, layer(name).getFirst(), leads, removed));
+  }
+
+  private void present(CallingCard card) {
+    giver.links.present(card);
     world.run(Duration.ofMillis(200));
   }
 
   @Test
   void aRemovedNameIsWelcomeWithALaterCertificate() {
-    var card = new CallingCard(CLUSTER.member("a"), true, Map.of("b", 7L));
+    var card = new CallingCard(1, CLUSTER.member("a"), true, Map.of("b", 7L));
     assertThat(card.disowns("b", new Identity("b", true, Instant.ofEpochSecond(7)))).isTrue();
     assertThat(card.disowns("b", new Identity("b", true, Instant.ofEpochSecond(8)))).isFalse();
   }

@@ -297,14 +297,37 @@ final class Conversation {
       if (made.isPresent()) {
         List<Way> ways =
             made.get().equals(plain) ? plainWays : Way.of(world, sender, made.get(), asker, first);
-        Optional<String> fault =
-            KnownFaults.met(ways, reply, dialogue, memory, verdicts.pickedUp());
-        fault.ifPresent(name -> world.note("ended before " + name));
-        over = fault.isPresent();
+        over = meetsAKnownFault(ways, reply) || (reply && tellsAnUnknownMember(ways));
         return over ? Optional.empty() : Optional.of(turn(sender, made.get(), ways, reply, move));
       }
     }
     return Optional.empty();
+  }
+
+  /** A gateway's error follows the draw, which is not known while no request has arrived. */
+  private boolean tellsAnUnknownMember(List<Way> ways) {
+    return !established
+        && ways.stream()
+            .filter(way -> way.balanced() && way.translated() && way.bounces())
+            .anyMatch(way -> way.stations.stream().anyMatch(memory::mayKnow));
+  }
+
+  private boolean meetsAKnownFault(List<Way> ways, boolean reply) {
+    Optional<String> fault =
+        KnownFaults.met(
+            ways.stream()
+                .map(
+                    way ->
+                        new KnownFaults.Case(
+                            way,
+                            reply,
+                            () -> verdict(way, reply) == Verdict.REQUIRED,
+                            memory,
+                            dialogue,
+                            verdicts))
+                .toList());
+    fault.ifPresent(name -> world.note("ended before " + name));
+    return fault.isPresent();
   }
 
   /** A member answers from the port at which it was called. */

@@ -40,8 +40,7 @@ public final class Fate {
 
   private void expect(Way way) {
     arrivals.addAll(Arrival.remnants(way));
-    // However many copies it would have had, it is measured once.
-    if (way.bounces() && arrivals.stream().anyMatch(each -> each.plug().equals(way.entry))) {
+    if (way.bounces() && wasMeasured(way)) {
       return;
     }
     boolean required = verdicts.get(way) == Verdict.REQUIRED;
@@ -59,6 +58,16 @@ public final class Fate {
     if (required && !own.isEmpty()) {
       due.add(way);
     }
+  }
+
+  /**
+   * However many copies it would have had, it is measured once. Only an answer that is sent both
+   * ways comes to a gateway as two packets.
+   */
+  private boolean wasMeasured(Way way) {
+    return (way.bare && way.translated())
+        ? byWay.keySet().stream().anyMatch(other -> other.bare && other.bounces())
+        : arrivals.stream().anyMatch(each -> each.plug().equals(way.entry));
   }
 
   private boolean certain(Way drawn) {

@@ -143,9 +143,16 @@ public final class Intent {
       return pairs(family).stream().anyMatch(pair -> Range.within(address, pair));
     }
 
-    /** It changes when a guest comes to an address pair. */
-    String tenure() {
-      return label() + instance() + text(port, "subnet") + pairs();
+    /** Whether the address lies behind it, in a range among its pairs. */
+    boolean forwardsTo(Family family, String address) {
+      return !address.equals(address(family))
+          && pairs(family).stream()
+              .anyMatch(pair -> !Range.single(pair) && Range.within(address, pair));
+    }
+
+    /** One for each of its pairs. It lasts while this guest keeps that pair. */
+    Stream<Tenure> tenures() {
+      return pairs().stream().map(pair -> new Tenure(label(), instance(), network(), pair));
     }
 
     @Override

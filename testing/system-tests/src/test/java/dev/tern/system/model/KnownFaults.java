@@ -5,6 +5,7 @@ import dev.tern.system.model.Feature.Dialogue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -15,8 +16,18 @@ import java.util.function.Predicate;
 final class KnownFaults {
   private static final boolean DRAWN = Boolean.getBoolean("tern.known.faults");
 
-  /** A packet that is about to be sent. */
-  record Case(Way way, boolean reply, Dialogue dialogue, Memory memory, boolean pickedUp) {}
+  /**
+   * A packet that is about to be sent.
+   *
+   * @param required whether it must arrive. A bug that only loses it spares no other packet
+   */
+  record Case(
+      Way way,
+      boolean reply,
+      BooleanSupplier required,
+      Memory memory,
+      Dialogue dialogue,
+      Verdicts verdicts) {}
 
   private static final Map<String, Predicate<Case>> FAULTS =
       Map.of(
@@ -26,30 +37,42 @@ final class KnownFaults {
           KnownFaults::onlyALateGatewayKnows,
           "connection-stalls-when-both-ends-forget",
           packet ->
-              packet.pickedUp
+              packet.verdicts.pickedUp()
                   && packet.reply
                   && packet.way.fromATarget
                   && !packet.way.balanced()
                   && !packet.memory.serverIsSure()
-                  && Groups.allow(packet.way, true, packet.dialogue.service(false)),
+                  && packet.required.getAsBoolean(),
+          "stale-pin-refuses-the-next-member",
+          packet ->
+              packet.reply
+                  && packet.way.balanced()
+                  && packet.memory.pinnedToAnother()
+                  && !packet.memory.serverHolds()
+                  && packet.required.getAsBoolean(),
+          "call-through-a-migrating-appliance-is-contested",
+          packet -> packet.verdicts.pickedUpByAnAppliance() && lacksItsReverse(packet),
+          "unproven-echo-reply-contests-a-ping",
+          packet -> packet.verdicts.echoedUnproven() && lacksItsReverse(packet),
           "filtering-stalls-tcp-that-had-fragments",
           packet -> Rack.KERNEL && packet.memory.filtersAstray());
 
   private KnownFaults() {}
 
-  static Optional<String> met(
-      List<Way> ways, boolean reply, Dialogue dialogue, Memory memory, boolean pickedUp) {
+  static Optional<String> met(List<Case> ways) {
     return FAULTS.keySet().stream()
-        .filter(_ -> !DRAWN)
-        .filter(
-            name ->
-                ways.stream()
-                    .anyMatch(
-                        way ->
-                            FAULTS
-                                .get(name)
-                                .test(new Case(way, reply, dialogue, memory, pickedUp))))
+        .filter(name -> !DRAWN && ways.stream().anyMatch(FAULTS.get(name)))
         .findAny();
+  }
+
+  /** No conversation can end before {@code appliance-is-nudged-for-a-contested-call}. */
+  static boolean excusesANudge(Intent.Machine receiver, Family family, String source) {
+    return !DRAWN && receiver.forwardsTo(family, source);
+  }
+
+  private static boolean lacksItsReverse(Case packet) {
+    return !Groups.allow(packet.way, !packet.reply, packet.dialogue.service(true))
+        && packet.required.getAsBoolean();
   }
 
   private static boolean onlyALateGatewayKnows(Case packet) {
@@ -57,7 +80,8 @@ final class KnownFaults {
         && packet.memory.restsOnALatecomer()
         && (packet.way.balanced()
             || packet.way.fromATarget
-            || !Groups.letOut(packet.way, false, packet.dialogue.service(true)));
+            || !Groups.letOut(packet.way, false, packet.dialogue.service(true)))
+        && packet.required.getAsBoolean();
   }
 
   private static boolean fragmentsCorrectAGateway(Case packet) {

@@ -6,6 +6,7 @@ import dev.tern.system.Fabric.Frame;
 import dev.tern.system.Fabric.Plug;
 import dev.tern.system.Rack;
 import dev.tern.system.stacks.Site;
+import io.netty.util.NetUtil;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,24 +85,28 @@ public final class Ledger {
         && numbered.get(serial).frames.stream().anyMatch(frame -> frame.plug().equals(plug));
   }
 
-  /** Whether this TCP segment answers one that its receiver has sent or got, in IPv4. */
+  /** Whether this TCP segment answers one that its receiver has sent in IPv4. */
   public boolean answersItsReceiver(Frame frame) {
     return ends(frame, true)
-        .filter(
-            ends -> names(frame.plug()).anyMatch(name -> segments.contains(List.of(name, ends))))
+        .map(ends -> segments.contains(List.of(guest(frame), ends)))
+        .orElse(false);
+  }
+
+  public boolean isAKnownStray(Frame nudge, Family family) {
+    String source = NetUtil.bytesToIpAddress(nudge.bytes(), 26, 4);
+    return Optional.ofNullable(world.lastSeen(guest(nudge)))
+        .filter(port -> KnownFaults.excusesANudge(port, family, source))
         .isPresent();
   }
 
   private void noteSegment(Frame frame) {
-    ends(frame, false)
-        .ifPresent(ends -> names(frame.plug()).forEach(name -> segments.add(List.of(name, ends))));
+    ends(frame, false).ifPresent(ends -> segments.add(List.of(guest(frame), ends)));
   }
 
-  /** A port may be plugged in anew before a frame for it is read. */
-  private Stream<Object> names(Plug plug) {
-    Optional<String> label = world.plugging().label(plug);
-    Optional<String> port = label.flatMap(world.intent()::labelled).map(Object::toString);
-    return Stream.concat(Stream.of(plug), Stream.concat(label.stream(), port.stream()));
+  /** An interface may be gone before a frame for it is read. */
+  private String guest(Frame frame) {
+    Plugging plugging = world.plugging();
+    return plugging.label(frame.plug()).orElseGet(() -> plugging.pose(frame.plug()).label());
   }
 
   private static Optional<List<Number>> ends(Frame frame, boolean swapped) {
@@ -191,7 +196,6 @@ public final class Ledger {
     frames.forEach(this::noteSegment);
     var answers = new ArrayList<Frame>();
     for (Frame frame : fabric.send(frames)) {
-      noteSegment(frame);
       Optional<Entry> entry =
           world
               .features(Family.class)

@@ -63,6 +63,13 @@ final class Memory {
   private final Set<Key> latecomers = new HashSet<>();
 
   private final Set<Station> touched = new HashSet<>();
+
+  /** The labels and instances to which a packet of the client's has been led. */
+  private final Set<String> asked = new HashSet<>();
+
+  /** The label of the member whose vouched answer came last. */
+  private Optional<String> pin = Optional.empty();
+
   private boolean touchedUnknown;
   private boolean greetedInPieces;
 
@@ -97,7 +104,10 @@ final class Memory {
     drop(key -> !keys.contains(key));
   }
 
-  /** A partner cannot tell who asked, once another guest has come to an address pair. */
+  /**
+   * A partner forgets when a guest comes to the pair. That is an open bug, {@code
+   * peers-forget-when-a-pairs-holders-change}, and the conversation goes on to look for leaks.
+   */
   private String lastHolder(Way way, int end) {
     Optional<Intent.Machine> port =
         end == 0 ? way.sender : way.receiver.filter(_ -> end == stations.size() - 1);
@@ -146,7 +156,11 @@ final class Memory {
   }
 
   /** Notes where a packet may have left a trace. One with no way may have done so anywhere. */
-  void touch(List<Way> ways) {
+  void touch(List<Way> ways, boolean reply) {
+    if (!reply) {
+      ways.forEach(
+          way -> way.receiver.ifPresent(port -> asked.add(port.label() + port.instance())));
+    }
     ways.forEach(way -> touched.addAll(way.stations));
     touchedUnknown |= ways.isEmpty();
   }
@@ -165,6 +179,10 @@ final class Memory {
   boolean mayKnow(Station station) {
     return touchedUnknown
         || touched.stream().anyMatch(each -> each.place().equals(station.place()));
+  }
+
+  boolean mayHaveBeenAsked(Intent.Machine port) {
+    return touchedUnknown || asked.contains(port.label() + port.instance());
   }
 
   /** Whether a way is the opener's, from its other end. */
@@ -191,6 +209,20 @@ final class Memory {
 
   boolean pinned() {
     return callerHolds() && answered.contains(keys.get(keys.size() - 2));
+  }
+
+  /** Whether the station before the server may still hold it to a member that is gone. */
+  boolean pinnedToAnother() {
+    return !keys.isEmpty() && pin.filter(label -> !label.equals(keys.getLast().name)).isPresent();
+  }
+
+  /** Whether only the client's own SYN tells who opened it, and the server has spoken since. */
+  boolean restsOnASyn() {
+    return keys.size() == 2
+        && sure(0)
+        && !answered.contains(keys.get(0))
+        && !sure(1)
+        && spoken.contains(keys.get(1));
   }
 
   boolean serverIsSure() {
@@ -258,6 +290,7 @@ final class Memory {
     if (body.starts()) {
       drop(_ -> true);
       witnesses.addAll(keys);
+      pin = Optional.empty();
     }
     for (int i = 0; i < keys.size(); i++) {
       Key key = keys.get(i);
@@ -300,6 +333,9 @@ final class Memory {
       if (!inPieces && holds(i) && !is(i, Kind.UNFILTERED)) {
         passed.get(reply).add(key);
       }
+    }
+    if (pinned()) {
+      pin = Optional.of(keys.getLast().name);
     }
   }
 

@@ -54,6 +54,12 @@ final class Verdicts {
    */
   private boolean pickedUp;
 
+  /** An appliance has met a sequence in its middle, and the rules allowed either part. */
+  private boolean pickedUpByAnAppliance;
+
+  /** An echo reply that nobody vouched for has come to a client whose switch had only sent. */
+  private boolean echoedUnproven;
+
   /** An end, an address or a translation has changed, so the two ends may know different flows. */
   private boolean inherited;
 
@@ -77,6 +83,14 @@ final class Verdicts {
 
   boolean pickedUp() {
     return pickedUp;
+  }
+
+  boolean pickedUpByAnAppliance() {
+    return pickedUpByAnAppliance;
+  }
+
+  boolean echoedUnproven() {
+    return echoedUnproven;
   }
 
   boolean inDoubt() {
@@ -189,7 +203,7 @@ final class Verdicts {
       // The address that it calls has passed to a router, through which the server may have called.
       return Verdict.of(guessed && enters(way, false, true), false);
     }
-    if (reply && !passesRouters(way)) {
+    if (reply && (!passesRouters(way) || byAnotherListener(way) || unaskedAtAGateway(way))) {
       return Verdict.FORBIDDEN;
     }
     boolean straight = leaves(way, reply, false) && enters(way, reply, false);
@@ -237,6 +251,31 @@ final class Verdicts {
             && !misleads(way));
   }
 
+  /** A member's answer leaves by today's listener, which its client may never have called. */
+  private boolean byAnotherListener(Way back) {
+    return !muddled
+        && back.draw.isEmpty()
+        && !back.sent.body().isError()
+        && back.receivedAs
+            .filter(listener -> !listener.equals(dialogue.service(false)))
+            .isPresent();
+  }
+
+  /**
+   * A guest that has come to a server's own address needs its egress rules to reach the outside.
+   */
+  private boolean unaskedAtAGateway(Way back) {
+    return !muddled
+        && !back.balanced()
+        && back.stations.size() > 1
+        && back.stations.get(1).kind() == Kind.ENTRANCE
+        && back.sender
+            .filter(port -> port.address(back.family()).equals(back.sent.from().address()))
+            .filter(port -> !memory.mayHaveBeenAsked(port))
+            .isPresent()
+        && !leaves(back, true, true);
+  }
+
   /** For a reply that is not for the client. An appliance may be on its way back instead. */
   private static boolean reachesAnHeir(Way back) {
     return back.stations.size() <= 2
@@ -247,11 +286,10 @@ final class Verdicts {
   /** Whether the stations know enough to pass a packet that the rules allow. */
   private boolean carried(Way way, boolean reply) {
     Body body = way.sent.body();
-    // A flow may still be pinned to a removed member, until an answer that is vouched for.
     if (reply
         && way.balanced()
         && !memory.serverHolds()
-        && (way.inPieces() || !memory.callerHolds() || (inherited && !memory.pinned()))) {
+        && (way.inPieces() || !memory.callerHolds())) {
       return false;
     }
     if (body.isError()) {
@@ -315,7 +353,7 @@ final class Verdicts {
   void after(List<Way> ways, boolean reply, Body body, List<Way> due, boolean mayHaveArrived) {
     boolean unknown =
         ways.stream().flatMap(way -> way.stations.stream()).noneMatch(memory::mayKnow);
-    memory.touch(ways);
+    memory.touch(ways, reply);
     if (body.isError()) {
       return;
     }
@@ -325,6 +363,14 @@ final class Verdicts {
     if (due.isEmpty() && mayHaveArrived) {
       memory.mayHaveMissed();
     }
+    echoedUnproven |=
+        reply
+            && !body.opens()
+            && !dialogue.sequenced()
+            && mayHaveArrived
+            && twoWay
+            && memory.holds(0)
+            && !memory.rolesKnown();
     // An heir that has tracked nothing vouches for nothing, so even its answer may open a flow.
     turned |=
         reply
@@ -358,7 +404,10 @@ final class Verdicts {
       if (!reply && !memory.holds(0)) {
         twoWay = !inPieces && leaves(due.getFirst(), false, true);
       }
-      pickedUp &= !(body.starts() && dialogue.owed().isPresent());
+      boolean afresh = body.starts() && dialogue.owed().isPresent();
+      pickedUp &= !afresh;
+      pickedUpByAnAppliance =
+          !afresh && (pickedUpByAnAppliance || (!reply && teachesAnAppliance(due.getFirst())));
       memory.learn(reply, body, inPieces, dialogue.sequenced());
       guessed &= reply || inPieces || !memory.serverIsSure();
     }
@@ -372,6 +421,16 @@ final class Verdicts {
         && !back.inPieces()
         && !dialogue.symmetric()
         && reversed(back, true);
+  }
+
+  private boolean teachesAnAppliance(Way forth) {
+    return inTheMiddle(forth)
+        && memory.restsOnASyn()
+        && forth
+            .receiver
+            .filter(port -> port.forwardsTo(forth.family(), forth.packet.to().address()))
+            .isPresent()
+        && fitsBothParts(forth, false);
   }
 
   private boolean inTheMiddle(Way way) {

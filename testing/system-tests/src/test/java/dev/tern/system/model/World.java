@@ -74,8 +74,8 @@ public final class World {
   private final Map<String, Machine> lastSeen = new HashMap<>();
   private final Map<Object, Object> claims = new HashMap<>();
 
-  /** The ports with address pairs, in the order in which their guests came to those. */
-  private final List<String> tenures = new ArrayList<>();
+  /** In the order in which they began. */
+  private final List<Tenure> tenures = new ArrayList<>();
 
   private JsonNode lastGroup = Json.MAPPER.valueToTree(1);
   private Intent intent;
@@ -238,11 +238,7 @@ public final class World {
     story.add(new Event(round, brief(ops), tenants.contains("") ? List.of() : tenants));
     intent = intent.after(site.client(), name -> tenants.contains(name) || tenants.contains(""));
     intent.machines().forEach(port -> lastSeen.put(port.label(), port));
-    List<String> now =
-        intent.machines().stream()
-            .filter(port -> !port.pairs().isEmpty())
-            .map(Machine::tenure)
-            .toList();
+    List<Tenure> now = intent.machines().stream().flatMap(Machine::tenures).toList();
     tenures.retainAll(now);
     now.stream().filter(each -> !tenures.contains(each)).forEach(tenures::add);
     features.forEach(feature -> feature.saved(this));
@@ -307,9 +303,11 @@ public final class World {
   String lastHolder(Machine port, Family family, String address) {
     return intent
         .live(port.tenant(), port.network())
-        .filter(each -> each.lists(family, address) && !address.equals(port.address(family)))
-        .map(Machine::tenure)
+        .filter(_ -> !address.equals(port.address(family)))
+        .flatMap(Machine::tenures)
+        .filter(each -> family.has(each.pair()) && Range.within(address, each.pair()))
         .max(Comparator.comparingInt(tenures::indexOf))
+        .map(Tenure::toString)
         .orElse("");
   }
 

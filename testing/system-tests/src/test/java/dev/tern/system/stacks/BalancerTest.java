@@ -411,6 +411,24 @@ class BalancerTest extends AtAGateway {
     KnownBugs.demand(() -> assertThat(answers.passes()).isTrue());
   }
 
+  @Test
+  @KnownBug("stale-pin-refuses-the-next-member")
+  void theMemberThatTakesOverAFlowAnswersAfterItsSwitchHasForgotten() {
+    silenced(client);
+    members.forEach(BalancerTest::silenced);
+    patch("'members':['m0']");
+    Talk former = udp(client, 5000, 80, members.getFirst());
+    assertThat(List.of(former.asks(), former.answers())).allMatch(way -> way.arrives(1));
+
+    patch("'members':['m1']");
+    Talk pinned = udp(client, 5000, 80, members.getLast());
+    Talk fresh = udp(client, 5001, 80, members.getLast());
+    assertThat(List.of(pinned, fresh)).allMatch(talk -> talk.asks().arrives(1));
+    forget("hv-2");
+    assertThat(fresh.answers().arrives(1)).isTrue();
+    KnownBugs.demand(() -> assertThat(pinned.answers().passes()).isTrue());
+  }
+
   /** A member that holds the ports in TIME_WAIT answers a SYN with the old connection's ACK. */
   @Test
   void aClientOutsideResetsWhatItsMemberHasLeftOfAnEarlierConnection() {

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
 
 /** A gateway that no controller reaches, while its uplink and its tunnels work. */
 @RealStacks
@@ -36,6 +35,18 @@ class CutOffGatewayTest extends AtAGateway {
 
   private static final String NOTICE_FOR_THE_PREFIX =
       "ffffffffffff 1a74cb007163 0806 0001080006040019 000000000000 20010db8 000000000007 0100000a";
+
+  /** These two are the notices in their plain forms. */
+  private static final String PROBE_FOR_THE_FLOATING_IP =
+      "ffffffffffff 1a74cb00711e 0806 0001080006040001 1a74cb00711e 00000000 800000000007 cb00711e";
+
+  private static final String PROBE_IN_THE_PREFIX =
+      "ffffffffffff 1a74cb007163 86dd 60000000 0018 3aff"
+          + "00".repeat(16)
+          + "ff020000000000000000 0001ff000007 8700cbd600000000 20010db80100000a 0000800000000007";
+
+  private static final String OPEN_WHAT_NOTICES_SHUT =
+      "ovs-ofctl dump-flows br-int table=247 | grep -o ' priority=2,[^ ]*' | sed 's/^/table=247,/' | ovs-ofctl --strict del-flows br-int -";
 
   private static final String UPSTREAM6 = "2001:db8:ff::1";
   private static final String PREFIX = "2001:db8:100:a::";
@@ -102,7 +113,7 @@ class CutOffGatewayTest extends AtAGateway {
   void withoutItsAgentItYieldsToARestoredClusterUntilTheAgentFindsThatGone() {
     RawFlow call = RawFlow.inward(17, outside, 9, floating(ALL_IN, ALL_OUT), FLOATING_AT_ALL);
     assertThat(call.arrives(1)).isTrue();
-    awaitTheRuleForNotices();
+    outside.awaitRulesForNotices("hv-1");
 
     site.withoutAgent(
         "hv-1",
@@ -111,6 +122,7 @@ class CutOffGatewayTest extends AtAGateway {
           send(NOTICE_FOR_THE_FLOATING_IP);
           Site.await("it is shut", () -> !call.passes());
           assertThat(arpAnswers()).isZero();
+          assertThat(answersAPlainNotice()).isFalse();
         });
 
     Site.await("it serves again", call::passes);
@@ -124,7 +136,7 @@ class CutOffGatewayTest extends AtAGateway {
     site.install(only.formatted("hv-2"));
     site.withoutAgent(
         "hv-1", () -> site.shell("hv-1", "ovs-ofctl del-flows br-int table=247,arp,arp_op=25"));
-    awaitTheRuleForNotices();
+    outside.awaitRulesForNotices("hv-1");
     site.withoutAgent(
         "hv-1",
         () -> {
@@ -141,7 +153,7 @@ class CutOffGatewayTest extends AtAGateway {
   void itYieldsAnAddressThoughItMissesTheNotice() {
     RawFlow call = RawFlow.inward(17, outside, 9, floating(ALL_IN, ALL_OUT), FLOATING_AT_ALL);
     assertThat(call.arrives(1)).isTrue();
-    awaitTheRuleForNotices();
+    outside.awaitRulesForNotices("hv-1");
     site.withoutAgent(
         "hv-1",
         () -> {
@@ -160,6 +172,7 @@ class CutOffGatewayTest extends AtAGateway {
       giveKeys("hv-2", folder, "foreign");
       awaitASignatureOf("ours");
       send(NOTICE_FOR_THE_FLOATING_IP);
+      assertThat(answersAPlainNotice()).isFalse();
       assertThat(call.passes()).as("after a forged notice").isTrue();
 
       site.rack().call("hold_controllers", "hv-1", true);
@@ -179,7 +192,9 @@ class CutOffGatewayTest extends AtAGateway {
 
   private static void awaitASignatureOf(String authority) {
     String issuer = hex(authority.getBytes(US_ASCII));
-    Site.await("a gateway signs", () -> heardOutside().anyMatch(frame -> frame.contains(issuer)));
+    Site.await(
+        "a gateway signs",
+        () -> outside.frames().stream().anyMatch(frame -> frame.contains(issuer)));
   }
 
   /** The controllers stay with their plain listener. The agent sees another beside it. */
@@ -212,14 +227,15 @@ class CutOffGatewayTest extends AtAGateway {
     awaitService(vm, PREFIX + 9);
   }
 
-  @Test
-  void itYieldsToARestoredClusterThatHasOnlyItsPrefix() {
+  @ParameterizedTest(name = "in ARP with operation {0}")
+  @ValueSource(strings = {"0018", "0001"})
+  void itYieldsToARestoredClusterThatHasOnlyItsPrefix(String operation) {
     Vm vm = publicGuest();
     String ip = vm.port().ip6();
     Site.await(
         "it is shut",
         () -> {
-          send(RESTORED_CLAIM_OF_THE_PREFIX);
+          send(RESTORED_CLAIM_OF_THE_PREFIX.replace("06040018", "0604" + operation));
           return !enters(vm, ip) && !leaves(vm, ip);
         });
 
@@ -227,26 +243,35 @@ class CutOffGatewayTest extends AtAGateway {
     awaitService(vm, PREFIX + 9);
     Site.await(
         "it claims the prefix itself",
-        () -> heardOutside().anyMatch(frame -> frame.endsWith(END_OF_A_CLAIM_OF_THE_PREFIX)));
+        () ->
+            outside.frames().stream()
+                .anyMatch(frame -> frame.endsWith(END_OF_A_CLAIM_OF_THE_PREFIX)));
   }
 
   @Test
   void itYieldsThatPrefixWithoutItsAgentToo() {
     Vm vm = publicGuest();
     String ip = vm.port().ip6();
-    awaitTheRuleForNotices();
+    outside.awaitRulesForNotices("hv-1");
     site.withoutAgent(
         "hv-1",
         () -> {
-          send(NOTICE_FOR_THE_PREFIX.replace("20010db8", "20010db9"));
-          send(NOTICE_FOR_THE_PREFIX.replace("0100000a", "0100000b"));
-          vm.overheard();
-          awaitService(vm, ip);
-          send(NOTICE_FOR_THE_PREFIX);
-          Site.await("it is shut", () -> !enters(vm, ip) && !leaves(vm, ip));
+          assertShutOnlyBy(NOTICE_FOR_THE_PREFIX, vm);
+          site.shell("hv-1", OPEN_WHAT_NOTICES_SHUT);
+          assertShutOnlyBy(PROBE_IN_THE_PREFIX, vm);
         });
 
     awaitService(vm, ip);
+  }
+
+  private static void assertShutOnlyBy(String notice, Vm vm) {
+    String ip = vm.port().ip6();
+    send(notice.replace("20010db8", "20010db9"));
+    send(notice.replace("0100000a", "0100000b"));
+    vm.overheard();
+    awaitService(vm, ip);
+    send(notice);
+    Site.await("it is shut", () -> !enters(vm, ip) && !leaves(vm, ip));
   }
 
   /** A guest on the gateway itself, in a public prefix. Its own stack has no IPv6. */
@@ -270,13 +295,6 @@ class CutOffGatewayTest extends AtAGateway {
     Site.await("packets leave", () -> leaves(vm, ip));
   }
 
-  private static void awaitTheRuleForNotices() {
-    Site.await(
-        "the agent has prepared the switch",
-        () ->
-            site.rack().appctl("hv-1", "bridge/dump-flows", "br-int").contains("learn(table=247"));
-  }
-
   private static void send(String frame) {
     outside.inject(HexFormat.of().parseHex(frame.replace(" ", "")));
   }
@@ -293,17 +311,20 @@ class CutOffGatewayTest extends AtAGateway {
     vm.inject(
         new Frames6(vm.port().mac(), ip, GATEWAY_MAC, UPSTREAM6)
             .plain(17, "000a0035000cSSSS" + SIGN));
-    return heardOutside().anyMatch(frame -> frame.matches(".{108}000a0035.*" + SIGN));
+    return outside.frames().stream().anyMatch(frame -> frame.matches(".{108}000a0035.*" + SIGN));
   }
 
-  private static Stream<String> heardOutside() {
-    return site.rack().call("overheard", Outside.MACHINE).valueStream().map(JsonNode::asString);
+  /** An answer would draw the address's MAC to it. */
+  private static boolean answersAPlainNotice() {
+    outside.frames();
+    send(PROBE_FOR_THE_FLOATING_IP);
+    return outside.frames().stream().anyMatch(frame -> frame.startsWith("1a74cb00711e"));
   }
 
   private static long arpAnswers() {
     outside.overheard();
     send(WHO_HAS_THE_FLOATING_IP);
-    return heardOutside()
+    return outside.frames().stream()
         .filter(frame -> frame.startsWith("525400ff00010a74cb00711e08060001080006040002"))
         .count();
   }

@@ -309,7 +309,12 @@ class GatewayMemoryTest extends AtAGateway {
   @Test
   void aServerReachesItsIdleTcpClientThroughARoutersAddressAfterAFailover() {
     Vm vm = reachingOut("hv-0", ALL_OUT);
-    Connection idle = outside.from(vm, "tcp", ROUTER);
+    // If the server still had another test's connection from this port, it would get another one.
+    Connection idle =
+        outside
+            .connection(
+                "tcp", vm.device(), ROUTER, 41_000, Outside.MACHINE, FAR, 443, PATIENCE_SECONDS)
+            .orElseThrow();
     assertThat(idle.ways()).allMatch(way -> way.carries(100));
     site.shell("hv-0", "sleep 1"); // No delayed acknowledgement may follow the failover.
     outside.open("['hv-2']");

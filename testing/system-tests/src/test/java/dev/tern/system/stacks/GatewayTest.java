@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -146,18 +145,16 @@ class GatewayTest extends AtAGateway {
   }
 
   @Test
+  @KnownBug("shared-portless-flow-stays-shut")
   void aTunnelGoesOnOnceTheGuestThatSharedItIsGone() {
     Vm first = reachingOut("hv-0", ALL_OUT);
     Vm second = silent("second", "10.0.1.3", "hv-1", ALL_OUT);
     assertThat(RawFlow.outward(50, first, 1, outside, 1).arrives(1)).isTrue();
     assertThat(RawFlow.outward(50, second, 2, outside, 2).passes()).isFalse();
     second.port().delete();
-    Site.await(
-        "the first guest is answered",
-        () -> {
-          var _ = RawFlow.outward(50, first, 1, outside, 1).passes();
-          return RawFlow.inward(50, outside, 1, first, Outside.router(1)).passes();
-        });
+    assertThat(RawFlow.outward(50, first, 1, outside, 1).arrives(1)).isTrue();
+    boolean answered = RawFlow.inward(50, outside, 1, first, Outside.router(1)).passes();
+    KnownBugs.demand(() -> assertThat(answered).isTrue());
   }
 
   @Test
@@ -430,21 +427,31 @@ class GatewayTest extends AtAGateway {
   void fragmentsFromOutsideCountAgainstTheOutsideAddress() {
     site.vm("red", "vm", "10.0.1.2", "hv-1");
     outside.floatTo("vm");
-    byte[][] flood =
+    byte[][] fragments =
         Frames.fragments(packet(Kind.UDP, Outside.as(FAR, 9), Outside.floating(9)), 2, 800);
     String zone =
         find("table_id=60,.*reg8=0xcb00711e.*?set_field:0x\\w*(\\w{4})\\w{4}->xreg1").orElseThrow();
-    var hushed = new ArrayList<String>();
-    site.rack()
-        .call("start_flood", Outside.MACHINE, Stream.of(flood).map(GatewayTest::hex).toList());
+    // Each question for the agent passes this table, with the asker whose allowance it is to use.
+    String count =
+        "ovs-ofctl add-flow br-int priority=%d,table=245,reg9=0x400/0xf00,%sactions=drop";
+    site.shell("hv-1", count.formatted(8, ""));
+    site.shell("hv-1", count.formatted(9, "reg3=0x" + zone + "0000/0xffff0000,"));
     try {
+      site.forgetCachedVerdicts();
+      Stream.of(fragments).forEach(outside::inject);
       Site.await(
-          "somebody is shut out",
-          () -> find("table_id=245,.*reg3=0x(\\w{4})").map(hushed::add).isPresent());
+          "each has asked as it entered, and for the port",
+          () -> questionsAt(8) + questionsAt(9) >= 2 * fragments.length);
+      assertThat(questionsAt(8)).as("in another's name").isZero();
     } finally {
-      site.rack().call("stop_flood", Outside.MACHINE);
+      site.shell("hv-1", "ovs-ofctl del-flows br-int table=245,reg9=0x400/0xf00");
     }
-    assertThat(hushed).containsExactly(zone);
+  }
+
+  private static int questionsAt(int priority) {
+    site.forgetCachedVerdicts();
+    String rule = "table_id=245,.*n_packets=(\\d+),.* priority=" + priority + ",";
+    return Integer.parseInt(find(rule).orElseThrow());
   }
 
   private static Optional<String> find(String pattern) {

@@ -264,6 +264,21 @@ class GuestsTest {
     System.out.println("the shared address was out of reach for " + pings.get("gap") + " s");
   }
 
+  /** A device with a virtual MAC would hear no other. */
+  @Test
+  void vrrpArrivesAsAMulticast() {
+    Vm master = sharer("master", "10.0.1.3", "hv-1");
+    Vm backup = sharer("backup", "10.0.1.4", "hv-2");
+    End routers = new End("01:00:5e:00:00:12", "224.0.0.18", 1);
+    master.inject(
+        Frames.as(112, new Datagram(Kind.UDP, master.port().end(1), routers, Datagram.TTL), 20, 1));
+    assertThat(backup.overheard())
+        .filteredOn(frame -> Frames.hasProtocol(frame, 112))
+        .singleElement()
+        .asString()
+        .startsWith("01005e000012");
+  }
+
   @Test
   void aNeighbourReachesAnAddressThatHasPassedToAnotherPort() {
     Vm neighbour = site.vm("red", "neighbour", "10.0.1.2", "hv-0", ALL_OUT);

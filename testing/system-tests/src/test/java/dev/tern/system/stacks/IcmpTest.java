@@ -115,6 +115,26 @@ class IcmpTest extends AtAGateway {
     Site.await("errors still pass", bothAreTold);
   }
 
+  @ParameterizedTest(name = "from the client: {0}")
+  @ValueSource(booleans = {false, true})
+  void errorsOfAContestedFlowEndWithItsServersRule(boolean fromClient) {
+    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+    Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN, ALL_OUT);
+    Talk talk = Talk.between(17, client, 9, server);
+    assertThat(talk.asks().arrives(1)).isTrue();
+    forget("hv-2");
+    assertThat(talk.answers().arrives(1)).isTrue();
+    byte[] error = (fromClient ? talk.answers() : talk.asks()).datagram().refusal();
+    Vm sender = fromClient ? client : server;
+    Vm receiver = fromClient ? server : client;
+    sender.inject(error);
+    assertThat(Frames.hasProtocol(awaitIp(receiver::overheard), 1)).isTrue();
+
+    server.port().allow(ALL_OUT);
+    sender.inject(error);
+    assertThat(receiver.overheard()).noneMatch(Frames::isIp);
+  }
+
   private static Connection.Way answersWithTooMuch(String rule, int service) {
     outside.open("['hv-1'],'mtu':1300");
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", rule);

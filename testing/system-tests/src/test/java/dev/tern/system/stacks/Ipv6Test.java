@@ -388,6 +388,8 @@ class Ipv6Test extends AtAGateway {
         "{'op':'patch','kind':'router','tenant':'red','name':'r','routes':[{'destination':'%s','nexthop':'%s'}]}"
             .formatted(range, ip(box)));
     box.run("ip address add %s dev eth0 nodad".formatted(behind));
+    box.run("ip route add %s via fe80::1 dev eth0 src %s".formatted(FAR6, behind));
+    assertThat(box.pings(FAR6, 56)).isTrue();
     assertThat(outside.pings(behind, 56, Site.PATIENCE_SECONDS)).isTrue();
   }
 

@@ -10,6 +10,7 @@ import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.stacks.RawFlow.Wire;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Who counts as the opener of a flow that has no handshake, and so whose rules it needs. */
 @RealStacks
 class OpenersTest extends AtAGateway {
+  private static final int ICMP = 1;
   private static final int TCP = 6;
   private static final int UDP = 17;
   private static final int ESP = 50;
@@ -256,6 +258,28 @@ class OpenersTest extends AtAGateway {
     KnownBugs.demand(talk::isShut);
   }
 
+  @Test
+  void aGuestOpensAFlowToAnotherWhosePacketItHasRefused() {
+    Vm first = silent("first", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+    Vm second = silent("second", "10.0.1.3", "hv-2", ALL_OUT);
+    Talk talk = Talk.between(UDP, first, 9, second);
+    assertThat(talk.asks().passes()).isFalse();
+    talk.reversed().isOpen();
+  }
+
+  /** Both switches hold just what they do in the test above. */
+  @Test
+  @KnownBug("revocation-goes-by-a-guess")
+  void anUnansweredFlowThatItsServerHasForgottenEndsWithItsRule() {
+    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+    Vm server = silent("server", "10.0.1.3", "hv-2", ALL_IN, ALL_OUT);
+    Talk talk = Talk.between(UDP, client, 9, server);
+    assertThat(talk.asks().arrives(1)).isTrue();
+    forget("hv-2");
+    server.port().allow(ALL_OUT);
+    KnownBugs.demand(talk::isShut);
+  }
+
   @ParameterizedTest(name = "the {0} speaks first, in {1} pieces")
   @CsvSource({"client,1", "server,1", "client,3", "server,3"})
   void tcpThatBothEndsHaveForgottenEndsWithItsRuleWhateverItsPorts(String speaker, int fragments) {
@@ -298,6 +322,60 @@ class OpenersTest extends AtAGateway {
     server.port().allow(ALL_IN, ALL_OUT);
     forget("hv-1");
     assertThat(List.of(first, second, first, second)).allMatch(hop -> hop.arrives(1));
+  }
+
+  @Test
+  @KnownBug("call-through-a-migrating-appliance-is-contested")
+  void aCallThroughAMigratingApplianceNeedsNoRuleForItsReverse() {
+    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+    Vm box = silent("box", "10.0.1.9", "hv-1", ALL_IN, ALL_OUT);
+    box.port().patch("'allowed_address_pairs':[{'ip':'172.16.0.0/12'}]");
+    box.port().patch("'migrating_to':'hv-2'");
+    box.moveTo("hv-2");
+    Site.await("it is mapped there", () -> box.mappedAs(box.port().label()));
+    Talk direct = opened(client, box, box.port().ip());
+    Talk behind = opened(client, box, "172.16.0.5");
+
+    box.port().bind("hv-2");
+    box.port().allow(ALL_IN);
+    assertThat(direct.answers().arrives(1)).isTrue();
+    KnownBugs.demand(() -> assertThat(behind.answers().passes()).isTrue());
+  }
+
+  @Test
+  @KnownBug("unproven-echo-reply-contests-a-ping")
+  void aPingNeedsNoIngressRuleAfterItsServersSwitchHasForgottenIt() {
+    Vm client = silent("client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+    Vm server = silent("server", "10.0.1.3", "hv-2");
+    server.port().patch("'filtered':false");
+    End near = client.port().end(9);
+    End far = server.port().end(9);
+    var ping = new RawFlow(ICMP, packet(Kind.PING, near, far), Wire.of(client), Wire.of(server));
+    var pong = new RawFlow(ICMP, packet(Kind.PONG, far, near), Wire.of(server), Wire.of(client));
+    Predicate<RawFlow> arrives = way -> way.arrive(new byte[][] {way.datagram().bytes()});
+    assertThat(ping).matches(arrives);
+    forget("hv-2");
+    assertThat(List.of(pong, ping)).allMatch(arrives);
+
+    client.port().allow(ALL_OUT);
+    var _ = client.overheard();
+    server.inject(pong.datagram().bytes());
+    KnownBugs.demand(
+        () -> assertThat(client.overheard()).anyMatch(frame -> Frames.hasProtocol(frame, ICMP)));
+  }
+
+  private static Talk opened(Vm client, Vm server, String address) {
+    End near = client.port().end(45000);
+    var far = new End(server.port().mac(), address, 80);
+    var asks = new RawFlow(TCP, packet(Kind.UDP, near, far), Wire.of(client), Wire.of(server));
+    var answers = new RawFlow(TCP, packet(Kind.UDP, far, near), Wire.of(server), Wire.of(client));
+    assertThat(asks.arrive(Frames.segment(asks.datagram(), Frames.SYN, 0, 0, 20, 1))).isTrue();
+    assertThat(
+            answers.arrive(
+                Frames.segment(answers.datagram(), Frames.SYN | Frames.ACK, 0, 1, 20, 1)))
+        .isTrue();
+    assertThat(List.of(asks, answers, asks)).allMatch(way -> way.arrives(1));
+    return new Talk(asks, answers);
   }
 
   @Test

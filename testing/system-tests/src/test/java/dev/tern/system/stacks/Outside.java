@@ -112,12 +112,25 @@ record Outside(Site site) {
 
   /** The IP frames that have reached the machine since the last call, in hex. */
   List<String> overheard() {
-    return site.rack()
-        .call("overheard", MACHINE)
-        .valueStream()
-        .map(JsonNode::asString)
-        .filter(Frames::isIp)
-        .toList();
+    return frames().stream().filter(Frames::isIp).toList();
+  }
+
+  /** The same for frames of any kind. */
+  List<String> frames() {
+    return site.rack().call("overheard", MACHINE).valueStream().map(JsonNode::asString).toList();
+  }
+
+  /** Until the switch has a rule for each form of a restored cluster's notice. */
+  void awaitRulesForNotices(String switchName) {
+    Site.await(
+        "the agent has prepared the switch",
+        () ->
+            site.rack()
+                    .appctl(switchName, "bridge/dump-flows", "br-int")
+                    .lines()
+                    .filter(rule -> rule.contains("learn(table=247"))
+                    .count()
+                == 3);
   }
 
   String run(String command) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A flow of an address pair belongs to the guests that had the pair, and to no later one. */
@@ -75,17 +76,75 @@ class PairHeirsTest extends AtAGateway {
   }
 
   @Test
-  @KnownBug("next-hop-without-the-pair-gets-its-flows")
   void anHeirWithoutThePairGetsNoAnswers() {
-    Vm peer = silent("routed", "10.0.2.3", "hv-2", ALL_IN);
+    List<Vm> peers = estate();
     Vm vm = holder("vm", "10.0.1.2", "hv-0", ALL_OUT);
     holder("spare", "10.0.1.4", "hv-2", ALL_OUT);
+    calls(vm, peers, 9).forEach(Talk::isOpen);
+    vm.port().patch("'instance_id':'next','allowed_address_pairs':[]").awaitUp();
+    Talk own = Talk.between(UDP, vm, 9, peers.getFirst());
+    own.isOpen();
+    assertThat(calls(vm, peers, 9)).noneMatch(talk -> talk.answers().passes());
+  }
+
+  @Test
+  void idleFlowsGoOnWhenAnotherGuestComesToThePairAndWhenItLeaves() {
+    List<Vm> peers = estate();
+    Vm vm = holder("vm", "10.0.1.2", "hv-0", ALL_OUT);
+    calls(vm, peers, 9).forEach(Talk::isOpen);
+    Vm spare = holder("spare", "10.0.1.4", "hv-1", ALL_OUT);
+    assertThat(calls(vm, peers, 9)).allMatch(talk -> talk.answers().arrives(1));
+    assertThat(calls(spare, peers, 9)).noneMatch(talk -> talk.answers().passes());
+    calls(vm, peers, 9).forEach(Talk::isOpen);
+    spare.port().delete();
+    assertThat(calls(vm, peers, 9)).allMatch(talk -> talk.answers().arrives(1));
+  }
+
+  @Test
+  @KnownBug("peers-forget-when-a-pairs-holders-change")
+  void anIdleFlowGoesOnWhenAnotherGuestComesToThePairAndItsOwnSwitchForgets() {
+    Vm peer = silent("routed", "10.0.2.3", "hv-2", ALL_IN);
+    Vm vm = holder("vm", "10.0.1.2", "hv-0", ALL_OUT);
     routeTo("10.0.1.2");
     Talk talk = call(vm, BEHIND, 9, peer);
     talk.isOpen();
-    vm.port().patch("'instance_id':'next','allowed_address_pairs':[]").awaitUp();
-    boolean strayed = talk.answers().arrives(1);
-    KnownBugs.demand(() -> assertThat(strayed).isFalse());
+    holder("spare", "10.0.1.4", "hv-2", ALL_OUT);
+    forget("hv-0");
+    boolean answered = talk.answers().passes();
+    KnownBugs.demand(() -> assertThat(answered).isTrue());
+  }
+
+  @ParameterizedTest(name = "from {0}, back through {1}")
+  @CsvSource({"10.0.1.2, 10.0.2.2", "10.0.2.2, 10.0.1.2"})
+  void answersReturnThroughAnotherNetworkButNotToAnHeirThere(String there, String back) {
+    Vm peer = silent("peer", "10.0.2.3", "hv-2", ALL_IN);
+    Vm first = holder("first", there, "hv-0", ALL_OUT);
+    Vm second = holder("second", back, "hv-1", ALL_OUT);
+    routeTo(back);
+    RawFlow asks = call(first, BEHIND, 9, peer).asks();
+    RawFlow answers = routedBack(peer, 9, second);
+    new Talk(asks, answers).isOpen();
+    second.port().patch("'instance_id':'next'").awaitUp();
+    new Talk(call(first, BEHIND, 19, peer).asks(), routedBack(peer, 19, second)).isOpen();
+    assertThat(answers.passes()).isFalse();
+    new Talk(asks, answers).isOpen();
+  }
+
+  @Test
+  @KnownBug("answers-need-a-rule-on-an-unforeseen-network")
+  void answersFollowARouteToAHolderOnAnotherNetwork() {
+    Vm peer = silent("peer", "10.0.2.3", "hv-2", ALL_IN);
+    Vm first = holder("first", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm second = holder("second", "10.0.2.2", "hv-1", ALL_OUT);
+    routeTo("10.0.1.2");
+    call(first, BEHIND, 9, peer).isOpen();
+    routeTo("10.0.2.2");
+    boolean answered = routedBack(peer, 9, second).passes();
+    KnownBugs.demand(() -> assertThat(answered).isTrue());
+  }
+
+  private static RawFlow routedBack(Vm peer, int source, Vm holder) {
+    return flow(peer.port().end(53), new End(GATEWAY_MAC, BEHIND, source), peer, Wire.of(holder));
   }
 
   /** Returns a neighbour and a routed peer. An older holder stays in the first slots. */

@@ -4,9 +4,6 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.launcher.Deployment;
-import dev.tern.launcher.Folders;
-import dev.tern.system.Cli;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,7 +23,7 @@ class RestoreTest {
     Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
     Vm server = site.vm("red", "server", "10.0.1.3", "hv-1", ALL_IN, ALL_OUT);
     assertThat(client.pings(server)).isTrue();
-    restore(backup);
+    site.restore(backup);
 
     // Blue repeats what red did, MACs and all, while red's client is on a switch with the old
     // rules.
@@ -49,23 +46,5 @@ class RestoreTest {
     assertThat(rightful.pings(blueServer)).isTrue();
     assertThat(client.overheard()).isEmpty();
     assertThat(server.overheard()).isEmpty();
-  }
-
-  private static void restore(String backup) {
-    site.killControllers();
-    var local = site.cluster().local();
-    String data = local.node("input-0").data();
-    Folders.delete(Path.of(data));
-    Cli.run(
-            "restore",
-            backup,
-            "--cluster=" + local.dir().resolve(Deployment.FILE),
-            "--name=input-0",
-            "--data=" + data)
-        .ok();
-    site.startControllers();
-    Site.await(
-        "the switches are seen to be another cluster's",
-        () -> site.client().get("/v1/status").findValues("foreign_cluster").size() == 3);
   }
 }

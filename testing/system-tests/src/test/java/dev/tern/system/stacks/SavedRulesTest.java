@@ -41,7 +41,11 @@ class SavedRulesTest {
   private void revoke() {
     server.port().allow(ALL_OUT);
     site.killControllers();
-    site.shell("hv-1", "sleep 1"); // Meanwhile ovs-ctl restarts the database.
+  }
+
+  private void revokeInTheAgentsSight() {
+    revoke();
+    site.awaitTheAgentsReading("hv-1");
   }
 
   private void restart() {
@@ -109,7 +113,7 @@ class SavedRulesTest {
 
   @Test
   void guestsWaitForAControllerAndWhatWasRevokedDoesNotPass() {
-    revoke();
+    revokeInTheAgentsSight();
     restart();
     assertThat(reached(server)).isZero();
     assertGuestsWaitForAController();
@@ -117,7 +121,7 @@ class SavedRulesTest {
 
   @Test
   void whatWasRevokedPassesNeitherWithoutAnAgentNorUnderTheNext() {
-    revoke();
+    revokeInTheAgentsSight();
     site.withoutAgent(
         "hv-1",
         () -> {
@@ -129,7 +133,7 @@ class SavedRulesTest {
 
   @Test
   void guestsGoOnWaitingUnderANewAgent() {
-    revoke();
+    revokeInTheAgentsSight();
     restart();
     Site.await("the guests wait", () -> !server.mappedAs(server.port().label()));
     site.withoutAgent("hv-1", () -> site.shell("hv-1", "ovs-ofctl del-flows br-int table=242"));
@@ -144,7 +148,7 @@ class SavedRulesTest {
     server.port().allow(ALL_OUT);
     site.rack().call("hold_controllers", "hv-1", true);
     try {
-      site.shell("hv-1", "sleep 1");
+      site.awaitTheAgentsReading("hv-1");
       restart();
       Site.await("the guests wait", () -> !server.mappedAs(server.port().label()));
       server.port().saveRules(ALL_IN);
@@ -199,7 +203,7 @@ class SavedRulesTest {
     server.unplug();
     stranger.plugWith(at(number));
     Site.await("the agent has caught up", () -> !stranger.mappedAs(server.port().label()));
-    site.shell("hv-1", "sleep 1"); // Meanwhile ovs-ctl restarts the database.
+    site.awaitTheAgentsReading("hv-1");
     restart();
     assertThat(reached(stranger)).isZero();
     near.connect("tcp", bystander, 22);
@@ -253,7 +257,7 @@ class SavedRulesTest {
   @Test
   @KnownBug("saved-flows-go-back")
   void theTableDoesNotGoBack() {
-    revoke();
+    revokeInTheAgentsSight();
     String newest = version();
     restart();
     String now = version();

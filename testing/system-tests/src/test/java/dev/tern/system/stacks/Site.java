@@ -3,10 +3,12 @@ package dev.tern.system.stacks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.client.TernClient;
+import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Folders;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
+import dev.tern.system.Cli;
 import dev.tern.system.Rack;
 import dev.tern.system.TestCluster;
 import java.io.IOException;
@@ -221,6 +223,16 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
     return client().get("/v1/status").path("lagging_switches").toString();
   }
 
+  /** It has time for that while ovs-ctl restarts the database. */
+  void awaitTheAgentsReading(String switchName) {
+    String version = "ovs-ofctl -O OpenFlow15 --no-stats dump-flows br-int table=250";
+    String noted =
+        "cut -d' ' -f2 \"$OVS_RUNDIR/tern-agent-br-int.version\" | xargs printf 'metadata=0x%x'";
+    await(
+        "the agent has read the last version",
+        () -> shell(switchName, version).contains(shell(switchName, noted) + " "));
+  }
+
   void killControllers() {
     cluster.chaos().inflict(Fault.KILL, cluster.local().controllers());
   }
@@ -228,6 +240,25 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
   void startControllers() {
     cluster.chaos().mend(cluster.local().controllers());
     cluster.local().awaitReady(cluster.local().controllers());
+  }
+
+  /** Puts a new cluster, made from the backup, in this one's place. It has adopted no switch. */
+  void restore(String backup) {
+    killControllers();
+    var local = cluster.local();
+    String data = local.node("input-0").data();
+    Folders.delete(Path.of(data));
+    Cli.run(
+            "restore",
+            backup,
+            "--cluster=" + local.dir().resolve(Deployment.FILE),
+            "--name=input-0",
+            "--data=" + data)
+        .ok();
+    startControllers();
+    Site.await(
+        "the switches are seen to be another cluster's",
+        () -> client().get("/v1/status").findValues("foreign_cluster").size() == 3);
   }
 
   public static void await(String what, BooleanSupplier condition) {

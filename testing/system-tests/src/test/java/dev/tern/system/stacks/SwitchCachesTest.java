@@ -256,6 +256,25 @@ class SwitchCachesTest {
     assertThat(server.overheard()).isEmpty();
   }
 
+  /**
+   * Of 70, 38 are left for the next packet's visits, and get its registers. They come from a pair's
+   * address, or the receiver's tracker would hold them back.
+   */
+  @Test
+  void fragmentsThatAreLeftOverDoNotFollowAnAllowedPacket() {
+    client.port().patch("'allowed_address_pairs':[{'ip':'172.16.0.0/12'}]");
+    client.port().allow(Rules.out("tcp", 80));
+    server.port().patch("'filtered':false");
+    var behind = new Datagram.End(client.port().mac(), "172.16.0.5", 9);
+    var refused = new Datagram(Kind.UDP, behind, server.port().end(53), Datagram.TTL);
+    byte[] syn = new Datagram(Kind.SYN, behind, server.port().end(80), Datagram.TTL).bytes();
+
+    client.inject(Frames.fragments(refused, 70, 400));
+    client.inject(syn);
+
+    assertThat(server.overheard()).containsExactly(HexFormat.of().formatHex(syn));
+  }
+
   /** Its new sequence numbers are outside the window that the tracker remembers. */
   @Test
   void aCrashedClientsSynFromTheSamePortIsJudgedLikeAnyOther() {

@@ -38,6 +38,7 @@ class UpkeepTest {
   void savedRulesForwardAfterARestartWithNoController() {
     site.killControllers();
     String restore = shell("/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
+    site.awaitTheAgentsReading("hv-0");
     site.rack().restart("hv-0");
     shell(restore);
 

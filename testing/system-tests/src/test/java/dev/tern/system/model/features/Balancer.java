@@ -117,10 +117,15 @@ final class Balancer implements Feature {
                   link.member.name()));
       List<Way> onward =
           drawn.deliver(link.member).stream()
-              .filter(each -> each.receiver.isPresent() && arrives(each, link))
+              .filter(each -> each.receiver.isPresent())
+              .filter(each -> arrives(each, link) || way.packet.body().isError())
               .toList();
-      onward.forEach(each -> translate(each, link));
-      allLeadOn &= ways.addAll(onward);
+      allLeadOn &= onward.stream().anyMatch(each -> arrives(each, link));
+      for (Way each : onward) {
+        each.promised &= arrives(each, link);
+        translate(each, link);
+      }
+      ways.addAll(onward);
     }
     for (Way each : ways) {
       each.promised &= allLeadOn;
@@ -128,7 +133,7 @@ final class Balancer implements Feature {
     return ways.isEmpty() ? way.dropped("nobody listens") : ways;
   }
 
-  /** The member's own switch must know the target too. */
+  /** The member's own switch must know the target too. An error needs only its connection there. */
   private static boolean arrives(Way way, Link link) {
     return links(way)
         .filter(known -> known.target.equals(link.target))

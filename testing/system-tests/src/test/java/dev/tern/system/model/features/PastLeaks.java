@@ -34,6 +34,10 @@ public final class PastLeaks implements Feature.Upheaval {
       stage.play();
       forgetful.forEach(name -> Forgetting.forget(world, name));
       stage.play();
+      world.dictate("C", "CS");
+      allow(world, port -> port.name().equals(guest.name()) ? OUT : BOTH);
+      stage.play();
+      world.dictate("C", "S");
       allow(world, _ -> OUT);
       stage.play();
     }
@@ -77,14 +81,14 @@ public final class PastLeaks implements Feature.Upheaval {
   }
 
   /**
-   * A datagram has more fragments than a tracker hands on at once. Only its sender's switch tracks
-   * them, since they are for an unfiltered port on a narrower network.
+   * A datagram has more fragments than a tracker hands on at once. A second tracker would hold back
+   * those that escape. An unfiltered port has none for a sender in no group.
    */
   private static void leaveFragmentsOver(World world, String tenant) {
-    Machine sender = world.intent().named(tenant, "a2").orElseThrow();
-    Machine receiver = world.intent().named(tenant, "b1").orElseThrow();
+    Machine sender = world.intent().named(tenant, "c1").orElseThrow();
+    Machine receiver = world.intent().named(tenant, "witness").orElseThrow();
     Family family = world.feature(Ipv4.class);
-    world.patch(receiver, "'filtered':false");
+    world.patch(sender, "'security_groups':[]");
     world
         .feature(Bursts.class)
         .send(world, Opening.of(world, sender, family, receiver.address(family)), 1, 40_000);

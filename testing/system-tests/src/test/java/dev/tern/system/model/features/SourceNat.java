@@ -168,7 +168,8 @@ final class SourceNat implements Feature.Path {
     String nudge = ".{12}027472000000" + "080045000028000000004006.{28}0{16}5010ffff.{4}0+";
     return HexFormat.of().formatHex(frame.bytes()).matches(nudge)
             && !world.plugging().uplinks().contains(frame.plug())
-            && world.ledger().answersItsReceiver(frame)
+            && (world.ledger().answersItsReceiver(frame)
+                || world.ledger().isAKnownStray(frame, world.feature(Ipv4.class)))
         ? Optional.of(List.of())
         : Optional.empty();
   }

@@ -1,6 +1,6 @@
-package dev.tern.agent.answer;
+package dev.tern.universal;
 
-import dev.tern.agent.ovs.Bridge;
+import dev.tern.node.Tls;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufUtil;
@@ -28,11 +28,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Signs the claims of {@link Rivals} with the switch's key for TLS, since any host of an external
+ * Signs the claims of a {@link Claimant} with the key for TLS, since any host of an external
  * network can send one. A signed claim is the claim, the signature and the certificate. To repeat
  * one does no harm: it stays true of its group. A switch with no keys believes unsigned claims.
  */
-final class ClaimSignatures {
+public final class ClaimSignatures {
   private static final Logger LOG = LoggerFactory.getLogger(ClaimSignatures.class);
 
   /** A signed claim begins as an unsigned one of no cluster, no group and no entries. */
@@ -41,21 +41,21 @@ final class ClaimSignatures {
   /** After a forgery none is checked for so long, or a flood would take all of the thread. */
   private static final long PAUSE_MILLIS = 100;
 
-  private final Supplier<Bridge.@Nullable Keys> keys;
+  private final Supplier<@Nullable Tls> keys;
   private long pausedUntil = Long.MIN_VALUE;
   private boolean complained;
 
-  ClaimSignatures(Supplier<Bridge.@Nullable Keys> keys) {
+  public ClaimSignatures(Supplier<@Nullable Tls> keys) {
     this.keys = keys;
   }
 
-  boolean demanded() {
+  public boolean demanded() {
     return keys.get() != null;
   }
 
   /** The claim in its signed form, which holds only on uplinks with this mark. */
-  Optional<ByteBuf> sign(long mark, ByteBuf claim) {
-    Bridge.Keys own = keys.get();
+  public Optional<ByteBuf> sign(long mark, ByteBuf claim) {
+    Tls own = keys.get();
     if (own == null) {
       return Optional.empty();
     }
@@ -87,8 +87,8 @@ final class ClaimSignatures {
   }
 
   /** The claim in what was heard, if it matters and is to be believed. Only then is it checked. */
-  Optional<ByteBuf> open(long mark, ByteBuf heard, Predicate<ByteBuf> matters, long now) {
-    Bridge.Keys own = keys.get();
+  public Optional<ByteBuf> open(long mark, ByteBuf heard, Predicate<ByteBuf> matters, long now) {
+    Tls own = keys.get();
     boolean signed = heard.getByte(heard.readerIndex() + BLANK_BYTES - 1) == 0;
     if (own == null) {
       return Optional.of(heard).filter(claim -> !signed && matters.test(claim.slice()));
@@ -117,11 +117,11 @@ final class ClaimSignatures {
     return Optional.empty();
   }
 
-  private static void demandTrust(List<X509Certificate> chain, Bridge.Keys own)
+  private static void demandTrust(List<X509Certificate> chain, Tls own)
       throws IOException, GeneralSecurityException {
     var trusted =
         new PKIXParameters(
-            certificates(Files.newInputStream(own.authorities())).stream()
+            certificates(Files.newInputStream(own.authority())).stream()
                 .map(each -> new TrustAnchor(each, null))
                 .collect(Collectors.toSet()));
     trusted.setRevocationEnabled(false);

@@ -1,0 +1,74 @@
+package dev.tern.input.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.command.Command;
+import dev.tern.confirm.log.InstalledSpan;
+import dev.tern.input.Groups;
+import dev.tern.input.admission.Meter;
+import dev.tern.input.history.GroupHistory;
+import dev.tern.input.history.InstallDates;
+import dev.tern.input.history.Reach;
+import dev.tern.input.history.RecentGroups;
+import dev.tern.input.publish.GroupPublisher;
+import dev.tern.node.Endpoint;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.Tuning;
+import dev.tern.node.sim.SimWorld;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AppliedStateTest {
+  @SuppressWarnings("NullAway") // What is left out has no part in applying.
+  private static AppliedState founded(Path dir) {
+    var machine = new ConfigMachine();
+    var history = new GroupHistory(1 << 20, () -> 0);
+    var publisher =
+        new GroupPublisher(
+            new SimWorld(1).host("input").newLoop("never run"),
+            new Endpoint("input", 1, false),
+            Tuning.DEFAULTS,
+            machine,
+            Runnable::run,
+            Runnable::run,
+            () -> true);
+    var recent = new RecentGroups(dir, history, machine::upPorts);
+    var meter = new Meter(null, () -> false);
+    var state =
+        new AppliedState(
+            machine,
+            publisher,
+            () -> true,
+            history,
+            recent,
+            null,
+            _ -> {},
+            () -> {},
+            meter,
+            () -> 0,
+            null,
+            null);
+    state.found(1);
+    state.begin(FeatureLevel.TOP);
+    return state;
+  }
+
+  @Test
+  void aMemberThatNobodyAskedHasTheDatesOfALongHoldUp(@TempDir Path dir) {
+    AppliedState state = founded(dir);
+    state.enters(10);
+    state.apply(0, IntStream.range(0, 5000).mapToObj(n -> Groups.command("t" + n, "")).toList());
+    long group = state.group();
+    assertThat(state.installDates().since()).isEqualTo(InstallDates.NONE);
+
+    state.enters(12);
+    var installed = new Command.Installed(0, List.of(new InstalledSpan(7, group, group)));
+    state.apply(2000, List.of(installed.encode()));
+    assertThat(state.installDates().since()).isEqualTo(10);
+    assertThat(state.installDates().of(new Reach(group, List.of(7), List.of()))).isEqualTo(12);
+  }
+}
