@@ -51,7 +51,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "tern",
     description = "The control cluster of a virtual network.",
-    version = "tern 0.7.0",
+    version = "tern 0.8.0",
     synopsisSubcommandLabel = "COMMAND",
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {

@@ -50,7 +50,7 @@ class DualStackTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.REGION, FeatureLevel.SOUND})
+  @ValueSource(ints = {FeatureLevel.SOUND, FeatureLevel.STEADY})
   void aNewPrefixGivesNoResidentsAddressToANewcomer(int level) {
     Driver driver = Driver.atLevel(level).addTenants();
     driver.accept(
@@ -60,7 +60,7 @@ class DualStackTest {
         "put port acme/db {subnet: 'web', ip6: 'fd00:1::10'}",
         "put port acme/guest {subnet: 'far', ip6: 'fd00:9::10'}");
     String renumber = "patch subnet acme/web {cidr6: 'fd00:2::/64'}";
-    boolean sound = level >= FeatureLevel.SOUND;
+    boolean sound = level >= FeatureLevel.STEADY;
     if (sound) {
       assertThat(driver.refuse(renumber, "put port acme/new {subnet: 'web', ip6: 'fd00:2::10'}"))
           .startsWith("409");
@@ -90,11 +90,11 @@ class DualStackTest {
 
   @Test
   void aPrefixThatWasReleasedBeforeAnUpgradeStillWaits() {
-    Driver old = Driver.atLevel(FeatureLevel.REGION).addTenants().addWayOut();
+    Driver old = Driver.atLevel(FeatureLevel.SOUND).addTenants().addWayOut();
     old.accept("patch external_network public {cidr6: '2001:db8::/64', pool6: '2001:db8:1::/63'}");
     old.accept(TAKE.formatted("acme"));
     old.accept("patch subnet acme/web {cidr6: null}");
-    old.apply(new Command.RaiseLevel(FeatureLevel.SOUND));
+    old.apply(new Command.RaiseLevel(FeatureLevel.STEADY));
 
     assertThat(old.refuse(TAKE.formatted("bolt"))).contains("another tenant had");
     old.accept("patch subnet bolt/web {cidr6: 'auto'}");

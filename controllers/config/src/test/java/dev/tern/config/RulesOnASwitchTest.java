@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each balancer has 64 members on one switch, and puts 4,160 rules on that alone. */
 class RulesOnASwitchTest {
-  private Driver driver = Driver.atLevel(FeatureLevel.SOUND).addTenants();
+  private Driver driver = Driver.atLevel(FeatureLevel.STEADY).addTenants();
 
   @Test
   void aSwitchsOwnRulesCountTowardsItsLimit() {
@@ -31,11 +31,11 @@ class RulesOnASwitchTest {
 
   @Test
   void aTenantThatIsAboveItCanBeEditedAndMovedButCannotGrow() {
-    driver = Driver.atLevel(FeatureLevel.REGION).addTenants();
+    driver = Driver.atLevel(FeatureLevel.SOUND).addTenants();
     addBalancers("a", "hv-1", 64);
     addBalancers("b", "hv-1", 40);
     addBalancers("c", "hv-2", 1);
-    driver.apply(new Command.RaiseLevel(FeatureLevel.SOUND));
+    driver.apply(new Command.RaiseLevel(FeatureLevel.STEADY));
     assertThat(driver.refuse(balancer("b40", "b", 40))).startsWith("413");
     driver.accept("patch port acme/a0 {description: 'edited'}");
     driver.accept("patch port acme/c0 {migrating_to: 'hv-1'}");

@@ -27,8 +27,11 @@ public final class FeatureLevel {
   /** Release 0.7.0. The changelog lists what it judges or stores differently. */
   public static final int SOUND = 8;
 
+  /** Release 0.8.0. The changelog lists what it adds, and what it judges or stores differently. */
+  public static final int STEADY = 9;
+
   /** The highest level of this release, at which it founds a cluster. */
-  public static final int TOP = SOUND;
+  public static final int TOP = STEADY;
 
   private FeatureLevel() {}
 }

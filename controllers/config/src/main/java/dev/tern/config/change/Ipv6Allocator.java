@@ -44,7 +44,7 @@ record Ipv6Allocator(Draft draft, Subnet subnet, int level, Predicate<Claim> cla
   }
 
   private boolean staysInPlace(IpAddress ip, IpAddress carried) {
-    return level >= FeatureLevel.SOUND ? ip.low() == carried.low() : ip.equals(carried);
+    return level >= FeatureLevel.STEADY ? ip.low() == carried.low() : ip.equals(carried);
   }
 
   private void check(IpAddress ip) {

@@ -113,7 +113,7 @@ final class SizeCheck {
     if (onASwitch > mostOnASwitch) {
       throw tooManyRules(onASwitch + " rules on a switch, and the limit is " + mostOnASwitch);
     }
-    long distinct = level < FeatureLevel.SOUND ? estimate.perSwitch() : estimate.perSwitchAtRest();
+    long distinct = level < FeatureLevel.STEADY ? estimate.perSwitch() : estimate.perSwitchAtRest();
     if (distinct > Limits.DISTINCT_RULES_PER_TENANT) {
       throw tooManyRules(
           distinct + " distinct rules, and the limit is " + Limits.DISTINCT_RULES_PER_TENANT);
@@ -136,7 +136,7 @@ final class SizeCheck {
   }
 
   private void checkEachSwitch(int tenant, RuleEstimate estimate) {
-    if (level >= FeatureLevel.SOUND) {
+    if (level >= FeatureLevel.STEADY) {
       IntList full = estimate.switchesAbove(Limits.RULES_TO_JOIN_A_TENANT);
       if (!full.isEmpty() && full.intStream().anyMatch(new RuleGrowth(tenant, drafts)::addsTo)) {
         throw tooManyRules("more than " + Limits.RULES_TO_JOIN_A_TENANT + " rules on a switch");

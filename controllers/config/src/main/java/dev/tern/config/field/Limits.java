@@ -60,7 +60,7 @@ public final class Limits {
   public static final long RULES_PER_TENANT = 2_000_000_000;
 
   /**
-   * What a switch must take in one bundle when it gets the tenant's first port. From level 8 on it
+   * What a switch must take in one bundle when it gets the tenant's first port. From level 9 on it
    * also bounds those and the switch's own together.
    */
   public static final long RULES_TO_JOIN_A_TENANT = 400_000;

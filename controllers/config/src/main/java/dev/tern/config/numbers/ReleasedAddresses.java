@@ -53,18 +53,18 @@ public final class ReleasedAddresses implements Section {
 
   /**
    * An IPv6 prefix is guarded as this multicast address, which no host has. Two prefixes of one /36
-   * never share it. From level 8 each /36 is shifted by its own hash, so two others do so by a
+   * never share it. From level 9 each /36 is shifted by its own hash, so two others do so by a
    * chance of 1 in 2^28, and then wait for each other.
    */
   private static int standIn(Cidr prefix, int level) {
     long high = prefix.first().high();
-    long shift = level < FeatureLevel.SOUND ? 0 : Digests.HASH.hashLongToLong(high >>> 28);
+    long shift = level < FeatureLevel.STEADY ? 0 : Digests.HASH.hashLongToLong(high >>> 28);
     return STAND_INS.base() | ((int) (high + shift) & ~STAND_INS.mask());
   }
 
   /** Those under which the prefix may have been released, at this level or an earlier one. */
   public static IntStream standIns(Cidr prefix, int level) {
-    return IntStream.of(standIn(prefix, level), standIn(prefix, FeatureLevel.REGION));
+    return IntStream.of(standIn(prefix, level), standIn(prefix, FeatureLevel.SOUND));
   }
 
   public static boolean isStandIn(int ip) {

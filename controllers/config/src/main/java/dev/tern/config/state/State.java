@@ -140,9 +140,11 @@ public final class State {
       }
       numbers.addresses.settle(group, byDatapath);
       numbers.ranges.settle(group, byDatapath);
-      long everywhere = byDatapath.values().stream().reduce(group, Math::min);
-      numbers.settleKeys(everywhere);
-      moves.settle(everywhere);
+      if (lagging.isEmpty() || levels.current() >= FeatureLevel.STEADY) {
+        long everywhere = byDatapath.values().stream().reduce(group, Math::min);
+        numbers.settleKeys(everywhere);
+        moves.settle(everywhere);
+      }
     }
     tombstones.settle(group, lagging);
     successions.settle(reached);

@@ -40,7 +40,7 @@ class InstallRecorderTest {
 
   @Test
   void aClaimIsTriedAgainOnlyUntilItsWaitGivesUp() {
-    Driver driver = Driver.atLevel(FeatureLevel.SOUND);
+    Driver driver = Driver.atLevel(FeatureLevel.STEADY);
     Result.Accepted change = driver.accept("put tenant acme");
     ConfigMachine machine = driver.machine;
     Loop loop = world.host("input").newLoop("installs");

@@ -68,7 +68,7 @@ class RuleImpactTest {
 
   @Test
   void alsoThoseOfPortsThatAreBoundAgain() {
-    Driver driver = Driver.atLevel(FeatureLevel.SOUND).addTenants();
+    Driver driver = Driver.atLevel(FeatureLevel.STEADY).addTenants();
     driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1'}");
     driver.accept("put port acme/b {subnet: 'web', switch: 'hv-2'}");
     String[] change = {
