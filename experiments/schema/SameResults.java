@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Applies a log at feature levels 2 to 6, and prints digests of all its results: FILE. */
+/** Applies a log at feature levels 2 to 8, and prints digests of all its results: FILE. */
 public final class SameResults {
   private final MessageDigest digest = MessageDigest.getInstance("SHA-256");
   private final ConfigMachine machine = new ConfigMachine();
@@ -41,7 +41,7 @@ public final class SameResults {
           System.out.println(HexFormat.of().formatHex(digest.digest(image.toByteArray())));
         }
         switch (entries) {
-          case 400, 800, 1_200, 2_500 ->
+          case 400, 800, 1_200, 1_600, 2_200, 2_500 ->
               apply(now, new Command.RaiseLevel(machine.levels().current() + 1));
           case 2_000, 3_500 -> machine.startHistory(now, false);
           case 4_400 -> apply(now, new Command.LimitAnswers("small", machine.rememberedBytes() / 12));

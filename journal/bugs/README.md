@@ -110,6 +110,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [busy-replica-reports-old-status](busy-replica-reports-old-status.md): A busy chassis controller went on saying that it served switches that it had handed back
 - [busy-switch-settles-no-key](busy-switch-settles-no-key.md): While some switch was always a little behind, no internal key was freed
 - [busy-takeover-darkens-guests](busy-takeover-darkens-guests.md): Guests lost packets for a moment when a busy switch was taken over from 0.3.0
+- [calling-card-stops-the-upgrade](calling-card-stops-the-upgrade.md): A longer calling card stopped the upgrade from 0.7.0
 - [capital-ids-lose-rules](capital-ids-lose-rules.md): A rule that named its group in capitals never reached Tern
 - [certs-overwrites-authority-key](certs-overwrites-authority-key.md): `tern certs` overwrote the authority's key if `ca.pem` was missing
 - [certs-passes-void-certificate](certs-passes-void-certificate.md): `tern certs` said that a node had its certificate, though that was void

@@ -80,6 +80,19 @@ class ReleasedAddressesTest {
   }
 
   @Test
+  void atLevel8ThatWaitsUntilNoSwitchIsBehind() {
+    driver = Driver.atLevel(FeatureLevel.SOUND).addTenants().addWayOut();
+    driver.settle();
+    int behind = driver.saved("switch hv-1").key();
+    long released = driver.accept("patch switch hv-2 {tunnel_ip: '172.16.0.9'}").group();
+    driver.accept("put tenant other");
+    driver.apply(new Command.Settle(released + 1, List.of(behind), Map.of(behind, released)));
+    assertThat(driver.machine.awaitsSettling()).isTrue();
+    driver.settle();
+    assertThat(driver.machine.awaitsSettling()).isFalse();
+  }
+
+  @Test
   void itWaitsForAGatewayThatItLeftEarlier() {
     failOver();
     driver.accept("delete floating_ip acme/f");

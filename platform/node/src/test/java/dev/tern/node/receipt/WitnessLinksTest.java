@@ -9,8 +9,10 @@ import dev.tern.node.KnownBugs;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Tuning;
+import dev.tern.node.Wire;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -302,6 +304,21 @@ class WitnessLinksTest {
   private void present(CallingCard card) {
     giver.links.present(card);
     world.run(Duration.ofMillis(200));
+  }
+
+  @Test
+  void aCardBeginsAsThatOfRelease070AndOneOfThatReleaseIsRead() {
+    Member caller = CLUSTER.member("a");
+    byte[] released =
+        Wire.toBytes(
+            out -> {
+              caller.write(out);
+              Wire.writeNumbersByName(out.writeBoolean(true), Map.of("b", 7L));
+            });
+    assertThat(Wire.toBytes(new CallingCard(1, caller, true, Map.of("b", 7L))::write))
+        .startsWith(released);
+    assertThat(CallingCard.read(Unpooled.wrappedBuffer(released)))
+        .isEqualTo(new CallingCard(0, caller, true, Map.of("b", 7L)));
   }
 
   @Test
