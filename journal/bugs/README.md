@@ -691,6 +691,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [typed-names-mislead-commands](typed-names-mislead-commands.md): A name typed with a blank or a combining accent misled `drain` and `token`
 - [unanswered-flow-outlives-its-rule](unanswered-flow-outlives-its-rule.md): A flow that had no answer before a migration outlived its revocation
 - [unchanged-port-gets-revision](unchanged-port-gets-revision.md): An unchanged port got a revision and an event
+- [uncounted-vote-stops-elections](uncounted-vote-stops-elections.md): A vote that a candidate could not count left the members without a leader
 - [unescaped-label-matches-nothing](unescaped-label-matches-nothing.md): A filter with an accent, as curl sends it, silently matched nothing
 - [unfiltered-fragments-contest-a-flow](unfiltered-fragments-contest-a-flow.md): An unfiltered server's first answer in fragments makes its client need an ingress rule
 - [unfiltered-member-loses-large-datagrams](unfiltered-member-loses-large-datagrams.md): An unfiltered port lost its largest pings once it joined a balancer

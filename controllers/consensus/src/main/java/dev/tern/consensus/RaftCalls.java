@@ -93,6 +93,7 @@ final class RaftCalls {
     this.matching = matching;
   }
 
+  /** Every request ends, since the {@link VoteTimer} lets a candidacy last until then. */
   void send(String peer, Message request, long timeoutMillis, InvokeCallback done) {
     InvokeCallback callback =
         request instanceof RequestVoteRequest vote && !vote.getPreVote()
@@ -100,10 +101,10 @@ final class RaftCalls {
             : done;
     PeerLink link = peers.link(peer);
     if (link == null) {
-      callback.complete(null, new RemotingException("there is no link to " + peer));
+      fail(callback, "there is no link to " + peer);
     } else if (request instanceof RequestVoteRequest vote) {
       if (!gate.mayCampaign(logOf(vote))) {
-        callback.complete(null, new RemotingException("the restart gate is not open"));
+        fail(callback, "the restart gate is not open");
       } else if (vote.getPreVote()) {
         askPreVote(link, vote, timeoutMillis, ifCleared(link, callback));
       } else {
@@ -126,6 +127,10 @@ final class RaftCalls {
     }
   }
 
+  private static void fail(InvokeCallback call, String reason) {
+    call.complete(null, new RemotingException(reason));
+  }
+
   private InvokeCallback awaited(RequestVoteRequest vote, InvokeCallback done) {
     voteTimer.asked(vote.getTerm());
     return (reply, error) -> {
@@ -138,7 +143,7 @@ final class RaftCalls {
   private boolean mayLead(PeerLink link, long term, InvokeCallback refused) {
     boolean may = scrutiny.clears(link) && term == folder.promises().term();
     if (!may) {
-      refused.complete(null, new RemotingException("this member is not cleared to lead"));
+      fail(refused, "this member is not cleared to lead");
     }
     return may;
   }
@@ -149,12 +154,15 @@ final class RaftCalls {
       scrutiny.review();
       if (!granted(reply) || scrutiny.clears(voter)) {
         count.complete(reply, error);
+      } else {
+        fail(count, "this member is not cleared to lead");
       }
     };
   }
 
   private void askPreVote(PeerLink to, RequestVoteRequest vote, long millis, InvokeCallback done) {
     if (preVotes.yielding(vote.getTerm(), System.nanoTime())) {
+      fail(done, "another member stands first");
       return;
     }
     long askedNanos = System.nanoTime();
@@ -163,7 +171,9 @@ final class RaftCalls {
         vote,
         millis,
         (reply, error) -> {
-          if (!preVotes.ignores(vote.getTerm(), askedNanos, System.nanoTime())) {
+          if (preVotes.ignores(vote.getTerm(), askedNanos, System.nanoTime())) {
+            fail(done, "another member stands first");
+          } else {
             done.complete(reply, error);
           }
         });
@@ -172,21 +182,22 @@ final class RaftCalls {
   private void askVote(PeerLink to, RequestVoteRequest vote, long millis, InvokeCallback done) {
     to.expectVoting();
     Ballot.Voter voter =
-        task ->
-            to.call(
-                PING,
-                millis,
-                (_, error) -> {
-                  if (error == null) {
-                    task.run();
-                  }
-                });
+        running -> to.call(PING, millis, (_, error) -> running.accept(error == null));
     to.call(
         vote,
         millis,
         (reply, error) -> {
           if (granted(reply)) {
-            ballot.granted(vote.getTerm(), voter, () -> done.complete(reply, null));
+            ballot.granted(
+                vote.getTerm(),
+                voter,
+                counts -> {
+                  if (counts) {
+                    done.complete(reply, null);
+                  } else {
+                    fail(done, "the vote is late, or an earlier voter is gone");
+                  }
+                });
           } else {
             done.complete(reply, error);
           }

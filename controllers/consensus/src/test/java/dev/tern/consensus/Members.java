@@ -303,13 +303,38 @@ final class Members implements AutoCloseable {
 
   /** A field of a running member, for faults that no call brings about. */
   <T> T part(String name, String field, Class<T> type) {
-    try {
-      Field found = RaftMember.class.getDeclaredField(field);
-      found.setAccessible(true);
-      return type.cast(found.get(log(name)));
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("RaftMember has no " + field, e);
+    return fieldOf(name, type, field);
+  }
+
+  /** The same, by way of several fields. */
+  <T> T fieldOf(String name, Class<T> type, String... path) {
+    Object part = log(name);
+    for (String field : path) {
+      try {
+        Field found = part.getClass().getDeclaredField(field);
+        found.setAccessible(true);
+        part = found.get(part);
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("a member has no " + field, e);
+      }
     }
+    return type.cast(part);
+  }
+
+  /** No running member talks to a witness until the result is completed. */
+  CompletableFuture<Void> holdWitnessLinks() {
+    var freed = new CompletableFuture<Void>();
+    for (String name : running.keySet()) {
+      var held = new CompletableFuture<Void>();
+      fieldOf(name, WitnessLinks.class, "scrutiny", "witnesses")
+          .hear(
+              () -> {
+                held.complete(null);
+                freed.join();
+              });
+      held.join();
+    }
+    return freed;
   }
 
   String leader() {

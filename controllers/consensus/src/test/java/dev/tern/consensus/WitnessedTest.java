@@ -13,9 +13,7 @@ import dev.tern.node.Member.Service;
 import dev.tern.node.Pause;
 import dev.tern.node.receipt.Receipt;
 import dev.tern.node.receipt.ShownReceipts;
-import dev.tern.node.receipt.WitnessLinks;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -272,7 +270,7 @@ class WitnessedTest {
     members.save(leader, "meanwhile");
     long index = members.log(leader).status().lastIndex();
 
-    var freed = holdWitnessLinks();
+    var freed = members.holdWitnessLinks();
     try {
       members.start(follower);
       members.await("the link", () -> members.log(follower).voters().size() == 3);
@@ -289,7 +287,7 @@ class WitnessedTest {
     members = new Members(root, Map.of("election_timeout_ms", 1000L), "a", "b");
     members.startWitness("logical");
     String leader = members.found().leader();
-    var freed = holdWitnessLinks();
+    var freed = members.holdWitnessLinks();
     CompletableFuture<Void> changed;
     try {
       changed = members.log(leader).changeMembers(Set.of(leader));
@@ -300,24 +298,6 @@ class WitnessedTest {
       freed.complete(null);
     }
     changed.join();
-  }
-
-  /** No running member talks to a witness until the result is completed. */
-  private CompletableFuture<Void> holdWitnessLinks() throws ReflectiveOperationException {
-    var freed = new CompletableFuture<Void>();
-    for (String name : members.running.keySet()) {
-      Field links = Scrutiny.class.getDeclaredField("witnesses");
-      links.setAccessible(true);
-      var witnesses = (WitnessLinks) links.get(members.part(name, "scrutiny", Scrutiny.class));
-      var held = new CompletableFuture<Void>();
-      witnesses.hear(
-          () -> {
-            held.complete(null);
-            freed.join();
-          });
-      held.join();
-    }
-    return freed;
   }
 
   /** One refuses each dial, and the other takes it and says nothing. */

@@ -2,6 +2,7 @@ package dev.tern.consensus.gate;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Holds back each vote that a candidate gets until all earlier voters prove to be still running.
@@ -14,16 +15,17 @@ import java.util.List;
 public final class Ballot {
   /** The process that cast a vote. */
   public interface Voter {
-    /** Runs the task if that same process answers a message sent after this call. */
-    void ifStillRunning(Runnable task);
+    /** Tells, once, whether that same process answers a message sent after this call. */
+    void askIfRunning(Consumer<Boolean> running);
   }
 
   private final List<Voter> voters = new ArrayList<>();
   private long term;
 
-  /** Takes a vote for this member, and runs {@code count} if and when it may be counted. */
-  public void granted(long inTerm, Voter voter, Runnable count) {
+  /** Takes a vote for this member, and tells, once, whether it may be counted. */
+  public void granted(long inTerm, Voter voter, Consumer<Boolean> counts) {
     if (inTerm < term) {
+      counts.accept(false);
       return;
     }
     if (inTerm > term) {
@@ -32,14 +34,23 @@ public final class Ballot {
     }
     List<Voter> earlier = List.copyOf(voters);
     voters.add(voter);
-    confirm(earlier, count);
+    confirm(earlier, counts);
   }
 
-  private static void confirm(List<Voter> voters, Runnable then) {
+  private static void confirm(List<Voter> voters, Consumer<Boolean> allRunning) {
     if (voters.isEmpty()) {
-      then.run();
-    } else {
-      voters.getFirst().ifStillRunning(() -> confirm(voters.subList(1, voters.size()), then));
+      allRunning.accept(true);
+      return;
     }
+    voters
+        .getFirst()
+        .askIfRunning(
+            running -> {
+              if (running) {
+                confirm(voters.subList(1, voters.size()), allRunning);
+              } else {
+                allRunning.accept(false);
+              }
+            });
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -338,22 +339,21 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
             if (reply.granted && world.weakness == Weakness.COUNTS_VOTES_AT_ONCE) {
               count(peer, term);
             } else if (reply.granted && clears().test(voter)) {
-              ballot.granted(term, task -> echo(voter, task), () -> count(peer, term));
+              ballot.granted(
+                  term,
+                  running -> echo(voter, running),
+                  counts -> {
+                    if (counts) {
+                      count(peer, term);
+                    }
+                  });
             }
           });
     }
   }
 
-  private void echo(ModelMember voter, Runnable task) {
-    world.call(
-        this,
-        voter.name,
-        running -> running == voter,
-        (_, same) -> {
-          if (same) {
-            task.run();
-          }
-        });
+  private void echo(ModelMember voter, Consumer<Boolean> answered) {
+    world.call(this, voter.name, running -> running == voter, (_, same) -> answered.accept(same));
   }
 
   private boolean vote(String asker, long term, LogEnd theirs) {
