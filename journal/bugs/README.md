@@ -569,6 +569,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [revoked-token-hides-saved-change](revoked-token-hides-saved-change.md): A command called a saved change refused, if its token was revoked meanwhile
 - [revoked-token-issues-another](revoked-token-issues-another.md): A revoked operator token issued a new one, and took a backup, at a follower that had been paused
 - [rotate-leaves-old-tokens](rotate-leaves-old-tokens.md): One lost answer stopped `tern token rotate` with old tokens alive
+- [rules-8-read-as-another-cluster](rules-8-read-as-another-cluster.md): Rules 8 read as another cluster's rules 4
 - [running-port-deleted-without-force](running-port-deleted-without-force.md): Deleting or patching a running port by name cut its guest off, with only a warning
 - [same-ping-id-shut-out-by-source-nat](same-ping-id-shut-out-by-source-nat.md): Of two guests that pinged one host with one id, the second got no answer
 - [saved-rules-pass-packets](saved-rules-pass-packets.md): Rules that `ovs-ctl restart` put back passed revoked packets, and gave a guest another's

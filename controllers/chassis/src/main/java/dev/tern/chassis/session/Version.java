@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  * table=250,priority=1,metadata=GROUP,xreg0=DIGEST,xreg1=CLUSTER,xreg2=CREATED actions=drop
  * </pre>
  *
- * <p>The rules version, less one, stands in the top 16 bits of {@code xreg2}. It is also added to
- * {@code xreg1}, so release 0.2.0 takes later rules for another cluster's and leaves them alone.
+ * <p>The code of the rules version, less one, stands in the top 16 bits of {@code xreg2}. It is
+ * also added to {@code xreg1}.
  *
  * <p>Release 0.4.0, with rules 4, let a creating group of over 48 bits spill into those top bits.
- * Whatever has all the bits of rules 4 is therefore read as rules 4, and no release may have a
- * multiple of 4 for its own.
+ * Whatever has all the bits of rules 4 is therefore read as rules 4, by every later release. So the
+ * codes skip the other multiples of 4: rules 8 have the code 9.
  *
  * @param rules the rules version of the release that wrote it
  * @param digest the sum of the digests of all the other rules
@@ -90,11 +90,19 @@ public record Version(long cluster, int rules, long group, long digest, long cre
   }
 
   private long xreg1() {
-    return cluster + rules - 1;
+    return cluster + codeOf(rules) - 1;
   }
 
   private long xreg2() {
-    return (rules - 1L) << CREATED_BITS | created;
+    return (codeOf(rules) - 1L) << CREATED_BITS | created;
+  }
+
+  private static int codeOf(int rules) {
+    return rules + Math.max(0, (rules - SPILLING_RULES - 1) / (SPILLING_RULES - 1));
+  }
+
+  private static int rulesOf(int code) {
+    return code - Math.max(0, code / SPILLING_RULES - 1);
   }
 
   /** The same table, under another release's name. */
@@ -135,7 +143,7 @@ public record Version(long cluster, int rules, long group, long digest, long cre
     var version =
         new Version(
             match.value(MatchField.XREG1) - later,
-            later + 1,
+            rulesOf(later + 1),
             group,
             match.value(MatchField.XREG0),
             match.value(MatchField.XREG2) & ~((long) later << CREATED_BITS),

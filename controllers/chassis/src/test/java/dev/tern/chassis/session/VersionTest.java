@@ -20,7 +20,7 @@ class VersionTest {
     for (int i = 0; i < 100; i++) {
       var version =
           new Version(
-              random.nextLong(), 1 + i % 3, i, random.nextLong(), random.nextLong(1L << 48));
+              random.nextLong(), 1 + i % 20, i, random.nextLong(), random.nextLong(1L << 48));
       assertThat(version.rule()).isEqualTo(version.spelledOut().encode());
       assertThat(Version.in(List.of(ANY, version.rule()))).isEqualTo(version);
     }
@@ -69,6 +69,15 @@ class VersionTest {
     assertThat(read.rules()).isEqualTo(4);
     assertThat(read.rule()).isEqualTo(spilled);
     assertThat(read.withRules(5)).isEqualTo(new Version(0xc1, 5, created + 9, 0xd, created));
+  }
+
+  /** That release reads a multiple of 4 as another cluster's rules 4. */
+  @Test
+  void rules7AreWrittenAsRelease070DidAndItTakesRules8ForNewer() {
+    assertThat(new Version(0xc1, 7, 9, 0xd, 3).spelledOut().match().value(MatchField.XREG2))
+        .isEqualTo(6L << 48 | 3);
+    assertThat(new Version(0xc1, 8, 9, 0xd, 3).spelledOut().match().value(MatchField.XREG2))
+        .isEqualTo(8L << 48 | 3);
   }
 
   @Test
