@@ -196,11 +196,11 @@ public final class InputController implements AutoCloseable {
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);
+      // Other threads use the configuration as soon as they see that the log has started.
+      configuration = new Configuration(machine, log);
       startedLog.complete(log);
       trail.start();
       closers.push(trail::close);
-
-      configuration = new Configuration(machine, log);
 
       installs.onDivergence(
           new Witnesses(
