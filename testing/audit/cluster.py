@@ -67,7 +67,8 @@ class Cluster:
     def signaller(self, node):
         """For faults that cannot wait for `tern chaos` to start."""
         pid = self.pids(node)[node]
-        return lambda number: os.kill(pid, number)
+        command = command_line(pid)
+        return lambda number: command_line(pid) == command and os.kill(pid, number)
 
     def logs_but(self, names):
         """A folder with the logs of all other switches."""

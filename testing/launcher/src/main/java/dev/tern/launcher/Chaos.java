@@ -144,14 +144,16 @@ public final class Chaos {
   }
 
   private void interrupt(Fault fault, List<Node> nodes, int stoppedMs, int awakeMs, Duration time) {
-    String pids = Processes.running(nodes).stream().map(n -> " " + n.pid()).collect(joining());
+    List<Node> running = Processes.running(nodes);
     note(fault.toString(), nodes);
-    // Each round ends awake, so nothing stays paused if this process dies.
-    String round =
-        "kill -s STOP%1$s 2>&1 || :\nsleep %2$s\nkill -s CONT%1$s 2>&1 || :"
-            .formatted(pids, stoppedMs / 1e3);
     for (long end = System.nanoTime() + time.toNanos(); System.nanoTime() - end < 0; ) {
-      Shell.run(round);
+      // The pid of a node that has ended meanwhile may be another process's.
+      String pids =
+          running.stream().filter(Processes::runs).map(n -> " " + n.pid()).collect(joining());
+      // Each round ends awake, so nothing stays paused if this process dies.
+      Shell.run(
+          "kill -s STOP%1$s 2>&1 || :\nsleep %2$s\nkill -s CONT%1$s 2>&1 || :"
+              .formatted(pids, stoppedMs / 1e3));
       Pause.sleep(Duration.ofMillis(awakeMs - 2)); // Starting the next shell takes the rest.
     }
   }

@@ -203,6 +203,9 @@ public final class LocalCluster {
   private boolean requireRunning(List<Node> nodes) {
     Map<String, Node> latest = byName(nodes());
     for (Node ended : stopped(nodes.stream().map(n -> latest.getOrDefault(n.name(), n)).toList())) {
+      // Its parent adds that line a moment after the end.
+      Waiting.until(
+          Duration.ofSeconds(1), () -> Folders.lastWords(ended).contains(Processes.EXIT_STATUS));
       throw new IllegalStateException(ended + " ended. " + Folders.lastWords(ended));
     }
     return true;

@@ -26,6 +26,9 @@ public final class Processes {
   /** The option that is on an input controller's first command line only. */
   static final String FOUND = "--found";
 
+  /** Begins the line that follows a controller's own output, unless it exited with 0. */
+  static final String EXIT_STATUS = "The process ended with exit status";
+
   private static final Duration GRACE = Duration.ofSeconds(5);
 
   /** A reading of {@code /proc/PID/stat}. */
@@ -40,8 +43,12 @@ public final class Processes {
   public static List<Node> start(List<Node> nodes) {
     var script = new StringBuilder(":\n");
     for (Node node : nodes) {
-      script.append(Shell.quote(node.command()));
-      script.append(" >>").append(Shell.quote(node.output())).append(" 2>&1 &\necho $!\n");
+      String output = ">>" + Shell.quote(node.output()) + " 2>&1";
+      String start = Shell.quote(node.command()) + " " + output + " &\necho $!\n";
+      // A shell stays behind as a controller's parent, since only a parent learns how it ended.
+      String watched =
+          "echo $({ %sexec %s; wait $! || echo %s $?; } &)\n".formatted(start, output, EXIT_STATUS);
+      script.append(node.isController() ? watched : start);
     }
     List<String> pids = Shell.run(script.toString()).lines().toList();
     var started = new ArrayList<Node>();
@@ -147,7 +154,8 @@ public final class Processes {
     return stat(pid).map(stat -> stat.state == 'Z' && stat.threads <= 1).orElse(true);
   }
 
-  private static boolean runs(Node node) {
+  /** Whether the node's pid is still its own. */
+  static boolean runs(Node node) {
     return identity(node.pid()).equals(identity(node.command()));
   }
 

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,15 @@ class ProcessesTest {
     } finally {
       Processes.kill(List.of(older));
     }
+  }
+
+  @Test
+  void aControllersOutputEndsWithItsExitStatus() throws IOException {
+    Node node = Processes.start(List.of(follower("killed"))).getFirst();
+    Processes.kill(List.of(node));
+
+    Waiting.until(Duration.ofSeconds(60), () -> Folders.lastWords(node).contains("status"));
+    assertThat(Folders.lastWords(node)).endsWith("exit status 137");
   }
 
   @Test
