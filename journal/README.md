@@ -21,6 +21,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [manual-runs](manual-runs.md) | Following the operator's manual from the release archive: what passed, and what failed |
 | [final-checks](final-checks.md) | The checks of 0.5.0 after its last fix, with those that failed or were not run |
 | [final-checks-0.7.0](final-checks-0.7.0.md) | The same for 0.7.0, and the testers' leads that were tried |
+| [ci-runs](ci-runs.md) | Cores and namespaces for each test job; every full run since, with each failure and its cause |
 | [story-losses](story-losses.md) | Why the story of an upgrade missed a TCP message, and what it still loses on starved cores |
 | [merely-stuck](merely-stuck.md) | Logs that nobody reads, a leader that applies nothing, descriptors and name servers |
 | [receipts](receipts.md) | The lower layers as witnesses against a log that has gone back |

@@ -14,8 +14,14 @@ public final class Cli {
   public static final Path ROOT = Path.of(System.getProperty("tern.root"));
 
   static {
-    System.setProperty("tern.home", ROOT.resolve("packaging/release").toString());
-    System.setProperty("tern.classpath", System.getProperty("java.class.path"));
+    // Controllers start sooner from a release, which has their class archives.
+    String release = System.getProperty("tern.release");
+    if (release == null) {
+      System.setProperty("tern.home", ROOT.resolve("packaging/release").toString());
+      System.setProperty("tern.classpath", System.getProperty("java.class.path"));
+    } else {
+      System.setProperty("tern.home", release);
+    }
     System.setProperty(
         "tern.switch", ROOT.resolve("testing/simswitch/target/tern-switch").toString());
   }

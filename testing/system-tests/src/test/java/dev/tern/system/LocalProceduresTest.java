@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -113,13 +114,13 @@ class LocalProceduresTest {
   @Test
   void onlyItsOwnInstallationResizesAClusterAndNoOtherNodeRestarts() {
     try (var cluster = TestCluster.start(dir, 2)) {
-      String classes = System.getProperty("tern.classpath");
-      System.setProperty("tern.classpath", classes + ":another");
+      var before = (Properties) System.getProperties().clone();
+      System.setProperty("tern.classpath", "another");
       try {
         assertThat(cluster.cli("resize", "--logical=2", "--chassis=3").err())
             .contains("tern upgrade");
       } finally {
-        System.setProperty("tern.classpath", classes);
+        System.setProperties(before);
       }
       assertThat(LocalCluster.open(dir).nodes(Role.CHASSIS))
           .map(Node::name)

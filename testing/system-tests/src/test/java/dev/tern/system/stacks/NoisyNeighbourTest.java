@@ -238,7 +238,9 @@ class NoisyNeighbourTest {
     String script =
         "exec >/dev/udp/%s/9; for ((i = 0; i < %d; i++)); do printf %s; done"
             .formatted(to, times, text);
-    site.rack().run(from.device(), List.of("taskset", "-c", "0", "bash", "-c", script));
+    String pin =
+        "taskset -pc $(grep -oP 'Cpus_allowed_list:\\s*\\K\\d+' /proc/$$/status) $$ >/dev/null";
+    site.rack().run(from.device(), List.of("bash", "-c", pin + " || exit; " + script));
   }
 
   @Test

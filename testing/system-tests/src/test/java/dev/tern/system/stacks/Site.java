@@ -9,6 +9,7 @@ import dev.tern.launcher.Folders;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
 import dev.tern.system.Cli;
+import dev.tern.system.KeptLogs;
 import dev.tern.system.Rack;
 import dev.tern.system.TestCluster;
 import java.io.IOException;
@@ -43,6 +44,7 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
   private TestCluster cluster;
   private Rack rack;
   private int devices;
+  private boolean failed;
 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
@@ -53,6 +55,7 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
 
   @Override
   public void afterEach(ExtensionContext context) {
+    failed |= KeptLogs.failed(context);
     startControllers();
     vms.forEach(Vm::destroy);
     vms.clear();
@@ -67,7 +70,11 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
         var _ = rack) {
       vms.clear();
     } finally {
-      Folders.delete(dir);
+      if (failed) {
+        System.out.println("Kept " + dir);
+      } else {
+        Folders.delete(dir);
+      }
     }
   }
 

@@ -1,0 +1,59 @@
+# Keeping tests from harming each other
+
+## The problem
+
+CI refused four of five submissions after 0.7.0, each for another test, and about two of three full runs failed. Some causes were in Tern. But the run also
+made failures of its own, and then deleted the evidence. This is from reading its scripts:
+
+| Shared | What one test could do to another |
+| --- | --- |
+| Cores | About 50 JVMs ran unpinned on 32 cores. The black-box tests, with up to 25 more and two Maven builds, were awaited only after the timed tests. An election times out after 100 ms |
+| The disk | Switches' logs delayed the syncs of every cluster |
+| Process ids | `tools/upgrade-test` ended by killing an id that had long been free |
+| Namespaces and processes | A killed fork left them to the tests after it |
+
+## The design
+
+`tools/suite` divides the run into jobs, and hands each some cores of its own. The longest start first, and a phase ends before the next begins.
+
+| Phase | Jobs | Cores each | Temporary files |
+| --- | --- | --- | --- |
+| build | the Java linters, and the release's folder | all | |
+| untimed | the black-box tests, Neutron and the release, which time only themselves | 6 or 8 | on disk |
+| | forwarding and switches, which have one input controller and so no election | 4; the packet model 6 | in memory |
+| | units and simulations | 2 | in memory, but for those of the log and the input layer |
+| timed | clusters under load | 8 | on disk |
+| | other clusters | 6 | on disk |
+| | the log and the API in one JVM, and the command line | 4 | on disk |
+| alone | `OverloadTest` | all | on disk |
+
+A class is timed by its package unless it is listed, so a new one is safe by default. Timed classes keep the disk, since syncs that cost nothing would loosen them.
+
+As root, each job runs in `tools/sandbox`. The kernel then ends its processes and frees its namespaces and memory, however it ends.
+Only the upgrade keeps the machine's network, since it builds 0.7.0.
+
+| Option | Verdict |
+| --- | --- |
+| Surefire's forks, through a wrapper of `java` that locks some cores | All forks of a module get the same share, their order is the alphabet's, and the black-box tests stay outside. Not built |
+| JUnit's console launcher | It saves Maven's start, but would run tests otherwise than a developer does. Not built |
+| One run of Maven for each job | Chosen. It costs about 4 s a job. A run that selects no test first fetches Surefire's own libraries, since jobs have no network |
+| A private `/tmp` | It would hide a checkout that is there. Each job has a folder in it instead, and its own `hsperfdata`, whose files are named by process ids |
+
+Controllers start from the release's jars. That alone gave them no class archive: test clusters are `--small`, and the archive fitted only the other JVM profile.
+`make-cache` now records one for each.
+
+## Evidence
+
+`@TempDir` and `Site` keep a failed test's folder. `KeptLogs` copies the logs out of the sandbox at the moment of the failure, and the summary prints each one's last warnings and lines.
+
+Why `input-0` once ended in `BenchTest` is still not proven. Both candidates are gone, and a shell now stays behind each controller to add its exit status to its log.
+
+- **A kill by a stored id.** Besides `tools/upgrade-test`, `tern chaos slow` and `stutter` and the audit's `signaller` signalled ids that they had read seconds before. They now look at the command line first.
+- **A race at the start.** `InputController` announced its log before it had set `configuration`, which `logBudget` reads on another thread once the log is ready. The window was the start of the audit trail. No test forces it.
+
+## Full runs
+
+Every full run of `.ci/run` since this design, on 32 cores.
+
+| Commit | Minutes | Passed, failed, skipped | Failure | Cause |
+| --- | --- | --- | --- | --- |
