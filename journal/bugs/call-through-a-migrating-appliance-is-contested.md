@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was tried, for lack of time. A SYN could store the identity that an answer from such an address does.
 
-**Test.** `OpenersTest.aCallThroughAMigratingApplianceNeedsNoRuleForItsReverse`, which is expected to fail. The packet model's `KnownFaults` ends such a conversation.
+**Test.** `OpenersTest.aCallThroughAMigratingApplianceNeedsNoRuleForItsReverse`, which is expected to fail. The packet model's `KnownFaults` lets such a packet be lost.

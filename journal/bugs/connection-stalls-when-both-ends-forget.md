@@ -20,4 +20,4 @@ For TCP, the [nudge that follows a failover](failover-forgets-source-nat.md) wou
 If the groups allow both directions, TCP goes on at once, but [needs the rules for both](revocation-goes-by-a-guess.md) from then on. `theClientOfAConnectionThatBothSwitchesHaveForgottenNeedsNoIngressRule` is expected to fail for that.
 
 If such a connection goes straight to a member's target port, and the member's switch forgets it once more, it waits for its client. That switch cannot vouch for what may be a balancer's answer, and a contested end refuses it.
-The packet model's seed 9101 found that, and `KnownFaults` ends such a conversation. `BalancerTest.aMemberThatForgetsAPickedUpDirectConnectionSpeaksFirst` is expected to fail.
+The packet model's seed 9101 found that, and `KnownFaults` lets such a packet be lost. `BalancerTest.aMemberThatForgetsAPickedUpDirectConnectionSpeaksFirst` is expected to fail.

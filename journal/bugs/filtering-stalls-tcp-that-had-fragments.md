@@ -11,4 +11,4 @@ It was thought that any segment in fragments does this. But the datapath stops c
 
 **Fix.** None was built. To track those fragments would put an unfiltered port under the tracker's limits on fragments. To turn off the check of sequence numbers would weaken every zone of the host.
 
-**Test.** On the kernel, `OddPacketTest.tcpWhoseHandshakeEndedInUntrackedFragmentsGoesOnOnceItsPortIsFiltered` is expected to fail, and the packet model ends such a conversation. `tcpThatHadUntrackedFragmentsGoesOnOnceItsPortIsFiltered` passes.
+**Test.** On the kernel, `OddPacketTest.tcpWhoseHandshakeEndedInUntrackedFragmentsGoesOnOnceItsPortIsFiltered` is expected to fail, and the packet model lets such a packet be lost. `tcpThatHadUntrackedFragmentsGoesOnOnceItsPortIsFiltered` passes.

@@ -23,4 +23,4 @@ Only its first fragment can tell an opener from a reply, but the user-space trac
 | Believe the later fragments | A reply would turn its flow round, which then outlives its ingress rule |
 | Commit copies of the later ones, and add the first only if it is an opener's | A stream of replies would leave its copies in the room for incomplete datagrams, which all tenants share |
 
-**Test.** `OpenersTest.aGatewayLearnsTheOpenerFromTheFragmentsOfASwitchThatHasForgottenToo`, which is expected to fail. The model ends a conversation before such fragments: see its `KnownFaults`.
+**Test.** `OpenersTest.aGatewayLearnsTheOpenerFromTheFragmentsOfASwitchThatHasForgottenToo`, which is expected to fail. The model counts on no such fragments: see its `KnownFaults`.

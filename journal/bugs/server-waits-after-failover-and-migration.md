@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None. It is a trade: the leak was held to be worse than the wait. Handing connections over in a migration would end both, and was not built.
 
-**Test.** `OpenersTest.aServerSpeaksFirstAfterAFailoverAnAckAndAMigration`, which is expected to fail. The packet model's `KnownFaults` ends such a conversation.
+**Test.** `OpenersTest.aServerSpeaksFirstAfterAFailoverAnAckAndAMigration`, which is expected to fail. The packet model's `KnownFaults` lets such a packet be lost.

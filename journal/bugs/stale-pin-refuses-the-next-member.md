@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was tried, for lack of time. An unproven answer could pass once requests no longer follow the pin. The flow goes on when its client sends again.
 
-**Test.** `BalancerTest.theMemberThatTakesOverAFlowAnswersAfterItsSwitchHasForgotten`, which is expected to fail. The packet model's `KnownFaults` ends such a conversation.
+**Test.** `BalancerTest.theMemberThatTakesOverAFlowAnswersAfterItsSwitchHasForgotten`, which is expected to fail. The packet model's `KnownFaults` lets such a packet be lost.

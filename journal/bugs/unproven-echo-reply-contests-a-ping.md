@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was tried, for lack of time. An echo request could make its sender's switch sure, as a SYN does.
 
-**Test.** `OpenersTest.aPingNeedsNoIngressRuleAfterItsServersSwitchHasForgottenIt`, which is expected to fail. The packet model's `KnownFaults` ends such a conversation.
+**Test.** `OpenersTest.aPingNeedsNoIngressRuleAfterItsServersSwitchHasForgottenIt`, which is expected to fail. The packet model's `KnownFaults` lets such a packet be lost.

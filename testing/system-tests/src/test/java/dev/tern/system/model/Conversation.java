@@ -297,7 +297,7 @@ final class Conversation {
       if (made.isPresent()) {
         List<Way> ways =
             made.get().equals(plain) ? plainWays : Way.of(world, sender, made.get(), asker, first);
-        over = meetsAKnownFault(ways, reply) || (reply && tellsAnUnknownMember(ways));
+        over = reply && tellsAnUnknownMember(ways);
         return over ? Optional.empty() : Optional.of(turn(sender, made.get(), ways, reply, move));
       }
     }
@@ -312,21 +312,10 @@ final class Conversation {
             .anyMatch(way -> way.stations.stream().anyMatch(memory::mayKnow));
   }
 
-  private boolean meetsAKnownFault(List<Way> ways, boolean reply) {
+  private boolean meetsAKnownFault(Way way, boolean reply) {
     Optional<String> fault =
-        KnownFaults.met(
-            ways.stream()
-                .map(
-                    way ->
-                        new KnownFaults.Case(
-                            way,
-                            reply,
-                            () -> verdict(way, reply) == Verdict.REQUIRED,
-                            memory,
-                            dialogue,
-                            verdicts))
-                .toList());
-    fault.ifPresent(name -> world.note("ended before " + name));
+        KnownFaults.met(new KnownFaults.Case(way, reply, memory, dialogue, verdicts));
+    fault.ifPresent(name -> world.note("excused by " + name));
     return fault.isPresent();
   }
 
@@ -380,7 +369,9 @@ final class Conversation {
   private Verdict verdict(Way way, boolean reply) {
     Verdict verdict = verdicts.on(way, reply);
     boolean useless = choice.strays(way) && (dialogue.sequenced() || way.sent.body().isError());
-    return useless && verdict == Verdict.REQUIRED ? Verdict.PERMITTED : verdict;
+    return verdict == Verdict.REQUIRED && (useless || meetsAKnownFault(way, reply))
+        ? Verdict.PERMITTED
+        : verdict;
   }
 
   private Set<String> combined(List<Way> ways, Move move) {

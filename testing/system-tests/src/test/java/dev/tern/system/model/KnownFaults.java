@@ -5,29 +5,18 @@ import dev.tern.system.model.Feature.Dialogue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
- * Open bugs that would fail a run, by their files in {@code journal/bugs}. The verdicts make no
- * allowance for them. A conversation ends instead of sending a packet that would meet one, unless
- * {@code -Dtern.known.faults=true}. Whoever fixes one deletes its line.
+ * Open bugs that lose a packet, by their files in {@code journal/bugs}. A required packet that
+ * meets one is only permitted, unless {@code -Dtern.known.faults=true}. What is forbidden stays so,
+ * and the conversation goes on. Whoever fixes one deletes its line.
  */
 final class KnownFaults {
   private static final boolean DRAWN = Boolean.getBoolean("tern.known.faults");
 
-  /**
-   * A packet that is about to be sent.
-   *
-   * @param required whether it must arrive. A bug that only loses it spares no other packet
-   */
-  record Case(
-      Way way,
-      boolean reply,
-      BooleanSupplier required,
-      Memory memory,
-      Dialogue dialogue,
-      Verdicts verdicts) {}
+  /** A packet that must arrive. */
+  record Case(Way way, boolean reply, Memory memory, Dialogue dialogue, Verdicts verdicts) {}
 
   private static final Map<String, Predicate<Case>> FAULTS =
       Map.of(
@@ -41,15 +30,13 @@ final class KnownFaults {
                   && packet.reply
                   && packet.way.fromATarget
                   && !packet.way.balanced()
-                  && !packet.memory.serverIsSure()
-                  && packet.required.getAsBoolean(),
+                  && !packet.memory.serverIsSure(),
           "stale-pin-refuses-the-next-member",
           packet ->
               packet.reply
                   && packet.way.balanced()
                   && packet.memory.pinnedToAnother()
-                  && !packet.memory.serverHolds()
-                  && packet.required.getAsBoolean(),
+                  && !packet.memory.serverHolds(),
           "call-through-a-migrating-appliance-is-contested",
           packet -> packet.verdicts.pickedUpByAnAppliance() && lacksItsReverse(packet),
           "unproven-echo-reply-contests-a-ping",
@@ -59,20 +46,19 @@ final class KnownFaults {
 
   private KnownFaults() {}
 
-  static Optional<String> met(List<Case> ways) {
+  static Optional<String> met(Case packet) {
     return FAULTS.keySet().stream()
-        .filter(name -> !DRAWN && ways.stream().anyMatch(FAULTS.get(name)))
+        .filter(name -> !DRAWN && FAULTS.get(name).test(packet))
         .findAny();
   }
 
-  /** No conversation can end before {@code appliance-is-nudged-for-a-contested-call}. */
+  /** For {@code appliance-is-nudged-for-a-contested-call}. */
   static boolean excusesANudge(Intent.Machine receiver, Family family, String source) {
     return !DRAWN && receiver.forwardsTo(family, source);
   }
 
   private static boolean lacksItsReverse(Case packet) {
-    return !Groups.allow(packet.way, !packet.reply, packet.dialogue.service(true))
-        && packet.required.getAsBoolean();
+    return !Groups.allow(packet.way, !packet.reply, packet.dialogue.service(true));
   }
 
   private static boolean onlyALateGatewayKnows(Case packet) {
@@ -80,8 +66,7 @@ final class KnownFaults {
         && packet.memory.restsOnALatecomer()
         && (packet.way.balanced()
             || packet.way.fromATarget
-            || !Groups.letOut(packet.way, false, packet.dialogue.service(true)))
-        && packet.required.getAsBoolean();
+            || !Groups.letOut(packet.way, false, packet.dialogue.service(true)));
   }
 
   private static boolean fragmentsCorrectAGateway(Case packet) {
