@@ -88,6 +88,22 @@ class PairHeirsTest extends AtAGateway {
   }
 
   @Test
+  void aNextHopThatNeverHadThePairGetsNoAnswers() {
+    List<Vm> peers = estate();
+    Vm vm = holder("vm", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm other = silent("other", "10.0.1.4", "hv-2", ALL_OUT);
+    other.port().patch("'allowed_address_pairs':[{'ip':'10.8.0.0/24'}]");
+    call(vm, BEHIND, 9, peers.getLast()).isOpen();
+    callOut(vm, BEHIND, Outside.router(46_000)).isOpen();
+    routeTo("10.0.1.4");
+    assertThat(
+            List.of(
+                call(other, BEHIND, 9, peers.getLast()).answers().passes(),
+                callOut(other, BEHIND, Outside.router(46_000)).answers().passes()))
+        .containsExactly(false, false);
+  }
+
+  @Test
   void idleFlowsGoOnWhenAnotherGuestComesToThePairAndWhenItLeaves() {
     List<Vm> peers = estate();
     Vm vm = holder("vm", "10.0.1.2", "hv-0", ALL_OUT);
