@@ -14,7 +14,7 @@ Where a row has several links, each is one part of the fault. Every open bug is 
 | K9, K10 | Revocations go by a guess | [Open](bugs/revocation-goes-by-a-guess.md). All five conversations of seed 201 were replayed. They were leaks of TCP, and are fixed |
 | K11 | A forged claim shut a router | [Fixed](bugs/forged-claim-shuts-a-router.md) |
 | K12 | A removed member was heard | [Fixed](bugs/removed-member-is-heard-without-a-majority.md) |
-| K13 | Guests share an outside address with no ports | [Open](bugs/portless-answers-reach-another-guest.md), [open](bugs/portless-flows-share-no-outside-address.md) |
+| K13 | Guests share an outside address with no ports | [Fixed](bugs/portless-answers-reach-another-guest.md), [a limit](bugs/portless-flows-share-no-outside-address.md) |
 | K14 | Removed certificates, tunnels and forgotten switches | [Fixed](bugs/removed-node-drives-switches.md). The other two are [limits](open-faults.md#limits) |
 | K15 | `ovs-ctl restart` puts back older rules | [Open](bugs/saved-flows-go-back.md) |
 | K16 | `survives` counted twins that miss different switches | [Fixed](bugs/cut-off-replica-counts-as-spare.md) |

@@ -21,6 +21,7 @@ This page adds what is no bug: limits that follow from the design, misses of spe
 | After a forced recovery with the chassis controllers stopped, a change that leaves an outside address out gets a 503 until they run | As after a restore, a gateway may still serve that address |
 | A 429 from a controller that is cut off from its client [arrives when the cut ends](bound.md#late-refusals) | No answer crosses a cut |
 | Two twins can share a zone, if the nodes of the other zones are full | A node takes second replicas up to three times its usual share |
+| GRE and ESP pass no router's address. In user space, one guest of a router at a time reaches a host by SCTP, DCCP or UDP-Lite | [Nothing tells whom an answer is for](bugs/portless-flows-share-no-outside-address.md), or the tracker does not read it |
 | Tunnels are neither encrypted nor authenticated | That would be a new feature |
 | Among 200 hypervisors a blocked tunnel can take 80 s to show, and `up` does not change for it. Nor does it when a guest sets its own end down, also if that is [an internal device](bugs/internal-device-reads-as-up.md) in the guest's namespace | `up` is about the device in the hypervisor's namespace |
 | A switch that restarts while no controller reaches it stays empty | A copy kept on the hypervisor could be older than a revocation |

@@ -111,7 +111,7 @@ It missed three leaks. `PastLeaks` now plays such upheavals in a fixed order, fo
 | [contested-flow-passes-revoked-errors](bugs/contested-flow-passes-revoked-errors.md) | 2 | |
 
 Two more need a seed. Seed 0 found [a stray nudge](bugs/nudge-for-a-sharers-call.md) before its second fix, and its mutant was not played. Seed 201 finds the gateway's part of [revocation-goes-by-a-guess](bugs/revocation-goes-by-a-guess.md) in conversation 3083, and `PastLeaks` misses that.
-It is not drawn that [a next hop lacks the pair](bugs/next-hop-without-the-pair-gets-its-flows.md), that two guests send one host GRE through a router's address, or that a tap is replaced under its label.
+It is not drawn that [a next hop lacks the pair](bugs/next-hop-without-the-pair-gets-its-flows.md), or that a tap is replaced under its label.
 
 The command has more, which were not played to the end. Most need several upheavals in one order, so they may take more seeds. `replies-through-appliance-dropped` cannot be found, since no appliance passes anything on.
 

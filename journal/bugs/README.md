@@ -38,8 +38,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [openers-fragments-teach-no-gateway](openers-fragments-teach-no-gateway.md): A gateway learns no opener from the fragments of a switch that has forgotten too
 - [options-behind-fragment-header-are-lost](options-behind-fragment-header-are-lost.md): On the user-space datapath, a filtered port loses IPv6 datagrams that have destination options behind their fragment header
 - [peers-forget-when-a-pairs-holders-change](peers-forget-when-a-pairs-holders-change.md): When a pair's holders change, its idle flows do not survive a migration
-- [portless-answers-reach-another-guest](portless-answers-reach-another-guest.md): Through a router's address, a guest can get GRE or ESP that is meant for another
-- [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
 - [protocol-58-in-ipv4-passes-no-group](protocol-58-in-ipv4-passes-no-group.md): IPv4 packets of protocol 58 pass no gateway, and their fragments no group
 - [purge-in-a-flood-ends-the-switch](purge-in-a-flood-ends-the-switch.md): Purging the kernel's cache by hand in a flood can end Open vSwitch 3.1
@@ -56,7 +54,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
-- [shared-portless-flow-stays-shut](shared-portless-flow-stays-shut.md): One packet of GRE or ESP stops another guest's tunnel through the same router, for as long as that retries
 - [slow-disks-delay-the-election](slow-disks-delay-the-election.md): With a very slow disk, the first change after a leader's crash can miss the 10 s
 - [stale-pin-refuses-the-next-member](stale-pin-refuses-the-next-member.md): A removed member's pin refuses the next member's answer, if that one's switch has forgotten the flow
 - [starved-cores-pass-the-bound](starved-cores-pass-the-bound.md): On cores that other work fills, a change can take over 10 s
@@ -449,7 +446,9 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [pipelined-change-refused-when-idle](pipelined-change-refused-when-idle.md): On an idle cluster, a change that was pipelined behind a wait got 429
 - [port-stays-up-while-no-chassis-is-heard](port-stays-up-while-no-chassis-is-heard.md): While no chassis controller of its shard was heard, a dead guest's port read as up
 - [port-takes-a-shared-address-mac](port-takes-a-shared-address-mac.md): A port could have a MAC that the rules keep for shared addresses
+- [portless-answers-reach-another-guest](portless-answers-reach-another-guest.md): Through a router's address, a guest can get GRE or ESP that is meant for another
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): On the kernel datapath, a GRE or ESP flow through a router's address stays dead after its guest gets another address
+- [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [power-loss-empties-new-keys](power-loss-empties-new-keys.md): A loss of power empties the keys that `tern init` and `tern certs` have just written
 - [power-loss-in-a-replacement-stops-the-cluster](power-loss-in-a-replacement-stops-the-cluster.md): A loss of power in the middle of a replacement stopped the cluster, though all four machines returned
 - [prefix-is-dark-after-a-restore](prefix-is-dark-after-a-restore.md): After a restore, a prefix that passes to another gateway can be dark for half a minute
@@ -594,6 +593,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [shared-address-misses-migrated-holder](shared-address-misses-migrated-holder.md): A shared address did not follow its first announcements if the agent missed them
 - [shared-fragments-come-in-part](shared-fragments-come-in-part.md): Fragments for a shared address on the gateway can come only in part
 - [shared-name-misses-near-hosts](shared-name-misses-near-hosts.md): A name of over 256 ports gave another network's addresses in place of the asker's own
+- [shared-portless-flow-stays-shut](shared-portless-flow-stays-shut.md): One packet of GRE or ESP stops another guest's tunnel through the same router, for as long as that retries
 - [shared-register-bits-are-unproved](shared-register-bits-are-unproved.md): Nothing showed that the writers of shared register bits are harmless
 - [sharers-own-packet-spoils-its-connection](sharers-own-packet-spoils-its-connection.md): A port that listed a shared address could lose its own connection to it
 - [short-audit-fails-its-own-check](short-audit-fails-its-own-check.md): A short audit failed when no wait had run out

@@ -18,4 +18,5 @@ Status: fixed
 **Fix, for the kernel.** The agent sends two forced commits in a row. The entry that the first makes is translated to 127.0.0.1, and a copy from there ends that one too. What remains takes up no outside tuple.
 That needs no netlink. It was tried in the rules for both datapaths, and ended nothing in user space.
 
-**Test.** `GatewayTest.aGuestSendsEspFromItsNewAddress`, which failed on the kernel datapath.
+**Test.** `GatewayTest.aGuestSendsEspFromItsNewAddress` failed on the kernel datapath. ESP [no longer passes there](portless-answers-reach-another-guest.md), so it became `AssociationsTest.aGuestSendsSctpFromItsNewAddress`, in user space.
+The kernel's part now serves only the rules of 0.7.0, and kernels whose tracker lacks one of those protocols.

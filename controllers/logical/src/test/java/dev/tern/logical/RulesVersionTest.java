@@ -49,7 +49,7 @@ class RulesVersionTest {
 
     ROUTING("c8ceb1b8ea47dd78", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("e27ee6b620793648", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("ed53f7b0a2c26c66", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
     SHARED_ADDRESSES("3f800a6aabfc4a3c", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
@@ -61,7 +61,7 @@ class RulesVersionTest {
     QUESTIONS("1d2d4e057a6677f6", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "a59c51d5a9f664b9",
+        "30d0e3eeab8d0d38",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("621c89b2399bad68", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("aa9ce3c42401dfa3"),
+    CONNECTIONS("6c55c45f1d7a1d92"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

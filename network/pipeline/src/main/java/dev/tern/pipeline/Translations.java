@@ -55,9 +55,6 @@ final class Translations {
   /** The entry began in the middle of a TCP connection that the guest's switch did not know. */
   private static final Slice PICKED_UP = MatchField.CT_MARK.slice(5, 1);
 
-  /** Set by {@link PortlessFlows}. */
-  static final Slice SHARED = MatchField.CT_MARK.slice(6, 1);
-
   private static final Match IN = IP.and(LEAVING.is(0));
   private static final Match OUT = IP.and(LEAVING.is(1));
   static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
@@ -138,7 +135,6 @@ final class Translations {
                 Table.TRANSLATE.rule(
                     2, OUT.and(VouchedRole.REPLY.made()).with(VouchedRole.BOTH_PARTS, 0)),
                 Table.TRANSLATE.rule(IP, KNOWN),
-                Table.SENDER.rule(2, Register.DIFFERENT.is(0).with(SHARED, 1)),
                 Table.SENDER.rule(1, Match.ANY.with(Tracking.LABEL, 0), Table.ROUTE.call()),
                 Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call()),
                 // A dump leaves out a match on a connection's ports that names no protocol.
@@ -336,11 +332,10 @@ final class Translations {
   }
 
   /** Gives what leaves through a zone its outside address. */
-  static Rule outward(Match zone, int outside, List<Action> first) {
+  static Rule outward(Match zone, int outside) {
     return Table.TRANSLATE.rule(
         1,
         OUT.and(zone),
-        first,
         commit(
             new Action.Nat(/* source= */ true, outside),
             NOTE_OPENING,
@@ -359,7 +354,7 @@ final class Translations {
             Register.LEFT.copyFrom(IDENTITY),
             Register.RIGHT.copyFrom(Tracking.LABEL),
             Table.COMPARE.call(),
-            Table.SENDER.call()));
+            Table.PORTLESS.call()));
   }
 
   /** A floating IP's zone serves one port. Its label matters only to {@link PairHolders}. */

@@ -159,7 +159,7 @@ final class WayOut {
                 Register.LABEL_MARK.set(Seat.mark(outlet.label())),
                 Register.TALLIES.set(0),
                 Table.FLOATING.call(),
-                Table.DEPART.call())));
+                Table.PORTLESS.call())));
   }
 
   /** What a router has on its gateway. Its floating IPs use its entrance and its next hops. */
@@ -221,10 +221,7 @@ final class WayOut {
                         Table.FLAGS.call(),
                         Table.ENTRANCE.call())
                     .withCookie(unsigned(outlet.gatewayIp())),
-                Translations.outward(
-                    zone(at),
-                    outlet.ip(),
-                    owner instanceof Router ? PortlessFlows.watch(outlet.ip()) : List.of()),
+                Translations.outward(zone(at), outlet.ip()),
                 new Rule(
                     Table.TRANSLATED.id(),
                     0,

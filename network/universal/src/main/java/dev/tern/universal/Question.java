@@ -39,7 +39,8 @@ public enum Question {
   /** Another gateway has said which outside addresses it has, in an {@link #ARP_CLAIM}. */
   RIVAL(9),
   /**
-   * A reply with no ports has come through a router's address, for a port that has left its own.
+   * A reply whose ports the tracker does not read has come through a router's address, for a port
+   * that has left its own.
    */
   ORPHAN(10),
   /**

@@ -4,6 +4,7 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.PacketIn;
+import dev.tern.openflow.Slice;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -11,8 +12,9 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * Ends a translated flow with no ports whose guest no longer has its address. Each packet from the
- * outside would keep it alive, and no other flow of the router can reach that host meanwhile.
+ * Ends a translated flow whose ports the tracker does not read, once its guest no longer has its
+ * address. Each packet from the outside would keep it alive, and no other flow of the router can
+ * reach that host meanwhile.
  */
 final class Orphans {
   /** The switch searches its whole tracker for each. The next packet asks again. */
@@ -24,6 +26,12 @@ final class Orphans {
   /** 127.0.0.1, which never leaves. */
   private static final int NOWHERE = 0x7f00_0001;
 
+  /**
+   * Rules of version 7 also report a flow that they have shut because a second guest sent the like.
+   * If it ended, that guest could take it over, and would get the first one's packets.
+   */
+  private static final Slice DISPUTED = MatchField.REG4.slice(21, 1);
+
   private final Outbox out;
   private final BooleanSupplier onKernel;
   private long endedAt;
@@ -34,7 +42,7 @@ final class Orphans {
   }
 
   void end(PacketIn reply, long now) {
-    if (Math.abs(now - endedAt) < APART_MILLIS) {
+    if (reply.get(DISPUTED) == 1 || Math.abs(now - endedAt) < APART_MILLIS) {
       return;
     }
     endedAt = now;

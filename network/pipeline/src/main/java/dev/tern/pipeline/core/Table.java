@@ -97,7 +97,7 @@ public enum Table {
   SOURCE(74, "Drops what came in from one of the router's own addresses"),
   SENDER(75, "Routes a reply, if the port that it answers still has the address"),
   PROTOCOLS(76, "Flags the protocols whose ports the tracker may not have read"),
-  ORPHAN(77, "Asks the agent to forget the flow of a former owner, if it has no ports"),
+  ORPHAN(77, "Asks the agent to forget the flow of a former owner, if its ports are unread"),
   ADMIT6(
       78,
       "As `ADMIT`, for IPv6. Keeps neighbour discovery and link-local traffic from other ports"),
@@ -110,10 +110,7 @@ public enum Table {
   TARGET(84, "Looks up the address that a neighbour solicitation asks for"),
   TURN(85, "Contests the entry that fragments from the middle of a TCP connection have made"),
   BEHIND(86, "Finds, for a gateway, the appliance that an address is routed to"),
-  PORTLESS(
-      87, "Sends a copy of what leaves a router with no ports, to find who last sent the like"),
-  LAST_SENDER(88, "If another address did, has the copy pose as a reply"),
-  RIVALS(89, "Marks the flow that this finds as shared, if it is another address's"),
+  PORTLESS(87, "Drops what has no ports, at a router's address"),
   PINNED(90, "Adds the flow's pin to a load balancer's identity, and to a request's frame"),
   REPIN(91, "Pins a gateway's connection to the member that answers, unless nobody vouches for it"),
   READ_FLOW(92, "Loads a balanced packet's protocol and server's port, or asks the agent to"),

@@ -119,6 +119,7 @@ final class Narrator {
           visit.packet().get(MatchField.UDP_DST) == Packets.GENEVE
               ? "nothing is sent outside to UDP port " + Packets.GENEVE + ", which tunnels use"
               : null;
+      case PORTLESS -> "a router's address carries no protocol without ports; use a floating IP";
       case ADMIT6 -> "link-local, multicast and loopback addresses reach no other port";
       case TRANSLATE -> visit.packet().isV6() ? NOBODY + visit.packet().destination() : null;
       case CHOSEN ->

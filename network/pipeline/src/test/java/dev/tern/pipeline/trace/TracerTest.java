@@ -176,6 +176,10 @@ class TracerTest {
     }
     assertThat(trace("a", Probe.Protocol.UDP, "198.51.100.7", 6081, 64).reason())
         .isEqualTo("nothing is sent outside to UDP port 6081, which tunnels use");
+    Probe.Protocol gre = Probe.Protocol.valueOf("gre");
+    assertThat(trace("a", gre, "198.51.100.7", 64).reason())
+        .isEqualTo("a router's address carries no protocol without ports; use a floating IP");
+    assertThat(trace("b", gre, "198.51.100.7", 64).verdict()).isNotEqualTo(Trace.DROPPED);
   }
 
   @ParameterizedTest

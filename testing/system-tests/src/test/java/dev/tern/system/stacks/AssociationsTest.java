@@ -65,6 +65,27 @@ class AssociationsTest extends AtAGateway {
     talk.isShut();
   }
 
+  /** The old address's flow has the only outside tuple. */
+  @Test
+  void aGuestSendsSctpFromItsNewAddress() {
+    Vm vm = reachingOut("hv-0", ALL_OUT);
+    vm.run("ip address flush dev eth0"); // So that it answers nothing.
+    assertThat(RawFlow.outward(SCTP, vm, 1, outside, 1).arrives(1)).isTrue();
+    vm.poseAs(vm.port().patch("'ip':'10.0.1.77'"));
+    assertThat(vm.pings(FAR, 56)).isTrue();
+    vm.run("ip address flush dev eth0");
+
+    // Each try has the peer send first, which keeps the old flow from expiring.
+    RawFlow old = RawFlow.inward(SCTP, outside, 1, vm, Outside.router(1));
+    Site.await(
+        "the guest's packet leaves",
+        () -> {
+          assertThat(old.passes()).isFalse();
+          return RawFlow.outward(SCTP, vm, 2, outside, 1).passes();
+        });
+    assertThat(RawFlow.inward(SCTP, outside, 1, vm, Outside.router(2)).arrives(1)).isTrue();
+  }
+
   @Test
   void eachOfTwoAssociationsBetweenTheSameGuestsHasItsOwnOpener() {
     Vm one = silent("one", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);

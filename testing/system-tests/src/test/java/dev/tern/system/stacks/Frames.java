@@ -52,12 +52,6 @@ final class Frames {
     return sealed(frame.array());
   }
 
-  /** A UDP datagram's bytes, passed off as ESP. */
-  static byte[] esp(Datagram udp) {
-    var frame = ByteBuffer.wrap(udp.bytes());
-    return sealed(frame.put(IP_AT + 9, (byte) 50).putShort(IP_AT + 10, (short) 0).array());
-  }
-
   /** A packet of any protocol that begins with a UDP datagram's ports, whole or in fragments. */
   static byte[][] as(int protocol, Datagram udp, int payload, int fragments) {
     byte[][] frames = fragments(udp, fragments, payload);

@@ -25,8 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -109,63 +108,42 @@ class GatewayTest extends AtAGateway {
     assertThat(heir.overheard()).isEmpty();
   }
 
-  @Test
-  @KnownBug("portless-flows-share-no-outside-address")
-  void twoGuestsSendEspToOneHostThroughARouter() {
-    Vm first = reachingOut("hv-0", ALL_OUT);
-    Vm second = site.vm("red", "second", "10.0.1.3", "hv-2", ALL_OUT);
-    End peer = new End(GATEWAY_MAC, "198.51.100.8", 1);
-    assertThat(sendsEsp(first, peer)).isTrue();
-    assertThat(sendsEsp(second, new End(GATEWAY_MAC, "198.51.100.9", 1))).isTrue();
-    boolean left = sendsEsp(second, peer);
-    KnownBugs.demand(() -> assertThat(left).isTrue());
-  }
-
+  /** With zeros where ports would be, the kernel reads GRE as plain. */
   @ParameterizedTest(name = "protocol {0}")
-  @ValueSource(ints = {47, 50})
-  void nobodyGetsWhatAHostSendsWithNoPortsOnceTwoGuestsHaveSentItTheLike(int protocol) {
-    Vm first = reachingOut("hv-0", ALL_OUT);
-    first.run("ip address flush dev eth0"); // So that it answers nothing.
-    Vm second = silent("second", "10.0.1.3", "hv-1", ALL_OUT);
-    Function<Vm, Talk> tunnel =
-        vm ->
-            new Talk(
-                RawFlow.outward(protocol, vm, 0, outside, 0),
-                RawFlow.inward(protocol, outside, 0, vm, Outside.router(0)));
-    tunnel.apply(first).isOpen();
+  @ValueSource(ints = {47, 50, 150})
+  void onlyAFloatingIpCarriesAProtocolWithNoPorts(int protocol) {
+    Vm first = floating(ALL_OUT);
+    new Talk(
+            RawFlow.outward(protocol, first, 0, outside, 0),
+            RawFlow.inward(protocol, outside, 0, first, Outside.floating(0)))
+        .isOpen();
 
-    var _ = tunnel.apply(second).asks().passes();
-    assertThat(List.of(first, second)).noneMatch(vm -> tunnel.apply(vm).answers().passes());
-
-    // The first one's flow expires.
-    site.rack().appctl("hv-1", "dpctl/flush-conntrack");
-    tunnel.apply(second).isOpen();
-    var _ = tunnel.apply(first).asks().passes();
-    assertThat(List.of(first, second)).noneMatch(vm -> tunnel.apply(vm).answers().passes());
-  }
-
-  @Test
-  @KnownBug("shared-portless-flow-stays-shut")
-  void aTunnelGoesOnOnceTheGuestThatSharedItIsGone() {
-    Vm first = reachingOut("hv-0", ALL_OUT);
-    Vm second = silent("second", "10.0.1.3", "hv-1", ALL_OUT);
-    assertThat(RawFlow.outward(50, first, 1, outside, 1).arrives(1)).isTrue();
-    assertThat(RawFlow.outward(50, second, 2, outside, 2).passes()).isFalse();
-    second.port().delete();
-    assertThat(RawFlow.outward(50, first, 1, outside, 1).arrives(1)).isTrue();
-    boolean answered = RawFlow.inward(50, outside, 1, first, Outside.router(1)).passes();
-    KnownBugs.demand(() -> assertThat(answered).isTrue());
-  }
-
-  @Test
-  @KnownBug("portless-answers-reach-another-guest")
-  void aGuestGetsNoEspThatIsMeantForOneThatHasSentNone() {
-    Vm first = reachingOut("hv-0", ALL_OUT);
-    Vm second = silent("second", "10.0.1.3", "hv-2", ALL_OUT);
-    assertThat(RawFlow.outward(50, first, 1, outside, 1).arrives(1)).isTrue();
+    Vm second = silent("second", "10.0.1.3", "hv-2", ALL_IN, ALL_OUT);
     assertThat(RawFlow.outward(17, second, 500, outside, 500).arrives(1)).isTrue();
-    boolean strayed = RawFlow.inward(50, outside, 2, first, Outside.router(2)).arrives(1);
-    KnownBugs.demand(() -> assertThat(strayed).isFalse());
+    RawFlow asks = RawFlow.outward(protocol, second, 0, outside, 0);
+    assertThat(asks.passes()).isFalse();
+    assertThat(asks.fragmentsPassing()).isZero();
+    assertThat(RawFlow.inward(protocol, outside, 0, second, Outside.router(0)).passes()).isFalse();
+  }
+
+  /** Release 0.7.0 made such entries, and the host's packets keep them alive. */
+  @Test
+  void anOldEntryLetsNothingWithNoPortsInAtARoutersAddress() {
+    Vm vm = silent("vm", "10.0.1.2", "hv-0", ALL_OUT);
+    assertThat(RawFlow.outward(17, vm, 9, outside, 9).arrives(1)).isTrue();
+    Matcher entry =
+        Pattern.compile("dst=" + ROUTER + ",sport=9,dport=9\\),.*?(zone=\\d+)")
+            .matcher(site.rack().appctl("hv-1", "dpctl/dump-conntrack"));
+    assertThat(entry.find()).isTrue();
+    for (int protocol : List.of(17, 50)) {
+      Datagram sent = RawFlow.outward(protocol, vm, 1, outside, 1).datagram();
+      site.shell(
+          "hv-1",
+          "ovs-ofctl -O OpenFlow15 packet-out br-int 'packet=%s,actions=ct(commit,%s,nat(src=%s))'"
+              .formatted(hex(Frames.as(protocol, sent, 32, 1)[0]), entry.group(1), ROUTER));
+    }
+    assertThat(RawFlow.inward(17, outside, 1, vm, Outside.router(1)).arrives(1)).isTrue();
+    assertThat(RawFlow.inward(50, outside, 1, vm, Outside.router(1)).passes()).isFalse();
   }
 
   @Test
@@ -206,41 +184,6 @@ class GatewayTest extends AtAGateway {
           .isShut();
       assertThat(RawFlow.routed(protocol, peer, 9, vm, "10.0.1.2", Vm.MTU).arrives(1)).isTrue();
     }
-  }
-
-  @Test
-  void aGuestSendsEspFromItsNewAddress() {
-    Duration patience = Duration.ofSeconds((long) PATIENCE_SECONDS);
-    assertThat(Waiting.until(patience, espFromANewAddress())).isTrue();
-  }
-
-  /** Each try has the peer send first, which keeps the old address's flow from expiring. */
-  private static BooleanSupplier espFromANewAddress() {
-    Vm vm = reachingOut("hv-0", ALL_OUT);
-    End peer = new End(GATEWAY_MAC, "198.51.100.8", 1);
-    assertThat(sendsEsp(vm, peer)).isTrue();
-    vm.poseAs(vm.port().patch("'ip':'10.0.1.77'"));
-    assertThat(vm.pings(FAR, 56)).isTrue();
-    byte[] answer = Frames.esp(packet(Kind.UDP, Outside.as(peer.ip(), 1), Outside.router(1)));
-    vm.overheard();
-    outside.inject(answer);
-    assertThat(vm.overheard()).noneMatch(Frames::isIp);
-    return () -> {
-      outside.inject(answer);
-      if (!sendsEsp(vm, peer)) {
-        return false;
-      }
-      vm.overheard();
-      outside.inject(answer);
-      assertThat(vm.overheard()).as("the peer's answer").anyMatch(Frames::isIp);
-      return true;
-    };
-  }
-
-  private static boolean sendsEsp(Vm vm, End to) {
-    outside.overheard();
-    vm.inject(Frames.esp(packet(Kind.UDP, vm.port().end(1), to)));
-    return !outside.overheard().isEmpty();
   }
 
   @Test

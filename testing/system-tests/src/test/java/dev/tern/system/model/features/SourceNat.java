@@ -30,6 +30,9 @@ final class SourceNat implements Feature.Path {
   /** These belong to the physical network itself. */
   private static final List<String> NEVER_LEAVING = List.of("127.0.0.0/8", "224.0.0.0/3");
 
+  /** ICMP, and the protocols with ports. */
+  private static final List<Integer> CARRIED = List.of(1, 6, 17, 33, 132, 136);
+
   /** The router gets another address, or has none for a round. */
   static final class Change implements Upheaval {
     @Override
@@ -60,12 +63,12 @@ final class SourceNat implements Feature.Path {
 
   @Override
   public List<String> never() {
-    return List.of("IPv6");
+    return List.of("IPv6", "portless");
   }
 
   @Override
   public List<String> cases() {
-    return List.of("never leaves", "not a reply");
+    return List.of("never leaves", "not a reply", "no ports");
   }
 
   @Override
@@ -119,6 +122,9 @@ final class SourceNat implements Feature.Path {
   @Override
   public Optional<List<Way>> lead(Way way) {
     if (way.stage == Way.Stage.LEAVING) {
+      if (!CARRIED.contains(way.packet.body().protocol())) {
+        return Optional.of(way.dropped("no ports"));
+      }
       String outer = way.field(way.view().get(way.tenant, "router", way.router), "external_ip");
       way.stations.add(station(way, outer, way.packet.from().address()));
       way.packet = way.packet.between(outer, way.packet.to().address());
