@@ -22,6 +22,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [forged-flood-holds-up-its-targets-strangers](forged-flood-holds-up-its-targets-strangers.md): A flood from forged addresses holds up its target's new associations and IPv6 errors
 - [giant-tables-take-long-to-read](giant-tables-take-long-to-read.md): After all chassis controllers restart, a very large tenant's own changes can pass 10 s
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
+- [heir-can-have-its-forerunners-identity](heir-can-have-its-forerunners-identity.md): One heir of an address pair in 65,535 has its forerunner's identity
 - [kernel-loses-udp-lite](kernel-loses-udp-lite.md): On the kernel datapath, UDP-Lite passes no gateway
 - [late-try-outlives-its-key](late-try-outlives-its-key.md): A try that arrives after its key has expired saves its change again
 - [later-router-strands-dhclient](later-router-strands-dhclient.md): A running dhclient guest never gets a router or a route that is added later
@@ -426,6 +427,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [owner-sheds-quarantine](owner-sheds-quarantine.md): A project lifted a quarantine by changing `device_owner`
 - [packet-too-big-outlives-a-revocation](packet-too-big-outlives-a-revocation.md): A revoked IPv6 client can still send its server Packet Too Big
 - [padded-protocol-gets-500](padded-protocol-gets-500.md): Neutron answered 500 to a rule for protocol `006`
+- [pair-passes-to-an-heir-after-many-tenures](pair-passes-to-an-heir-after-many-tenures.md): After 65,519 tenures of a tenant, an heir got a pair's flows again
 - [pair-reads-back-unwritable](pair-reads-back-unwritable.md): An address pair read back as a value that was refused
 - [pairs-fix-lost-answers](pairs-fix-lost-answers.md): The fix for heirs of a pair lost answers that 0.6.0 had carried
 - [parallel-edits-lose-a-node](parallel-edits-lose-a-node.md): Two `tern node` commands at once could lose an edit of the cluster file

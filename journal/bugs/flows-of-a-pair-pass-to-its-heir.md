@@ -22,6 +22,6 @@ While that holder stays the same, none is newer than the flow. So answers still 
 
 A first form gave shared addresses a third rule, which passed the frozen estimate of a tenant's rules.
 
-**Limits.** [A next hop that lacks the pair](next-hop-without-the-pair-gets-its-flows.md) was a bug of its own. The fix takes effect at feature level 8. A priority has 16 bits, so the order starts afresh after about 65,500 tenures of one tenant: a holder from before that hides later ones, until it leaves. One heir in 65,535 has its forerunner's identity.
+**Limits.** [A next hop that lacks the pair](next-hop-without-the-pair-gets-its-flows.md) was a bug of its own. The fix takes effect at feature level 8. [The order of tenures ran out](pair-passes-to-an-heir-after-many-tenures.md), and [an identity is only a hash](heir-can-have-its-forerunners-identity.md).
 
 **Test.** `PairHeirsTest`. Its three cases of heirs fail without the fix, and the fourth guards the move. The packet model now forbids answers to a later holder, and no longer counts on a peer's memory once a holder has come.

@@ -132,6 +132,7 @@ final class OpenGroup implements Transaction.Effects {
       throw new IllegalStateException("a change was refused after it took effect", refusal);
     }
     cost = transaction.cost(change.ops(), ticket, answers.getLast());
+    transaction.forEachRoundEnded(this::renewTenures);
     return answers.getLast();
   }
 
@@ -173,11 +174,21 @@ final class OpenGroup implements Transaction.Effects {
     if (before < FeatureLevel.SOUND && level >= FeatureLevel.SOUND) {
       state.numbers.ranges.holdEverything(state.historyBegan);
     }
+    if (before < FeatureLevel.STEADY && level >= FeatureLevel.STEADY) {
+      state.numbers.tenures.pastTheFirstRound().forEach(this::renewTenures);
+    }
     if (fresh) {
       distrustNumbers();
     }
     if (fresh && level >= FeatureLevel.MENDED) {
       endAdoptions();
+    }
+  }
+
+  /** It joins the group that has ended a round, so no switch sees tenures of two. */
+  private void renewTenures(int tenant) {
+    for (Port port : state.numbers.tenures.renew(state.store, tenant)) {
+      replace(state.store.get(Kind.PORT, port.key()), port);
     }
   }
 
@@ -197,10 +208,7 @@ final class OpenGroup implements Transaction.Effects {
   private void endAdoptions() {
     for (Resource resource : state.store.after(Resource.SYSTEM_TENANT, Kind.SWITCH, "").toList()) {
       if (resource instanceof Switch old && old.adoptFrom() != 0) {
-        state.store.remove(old);
-        state.store.add(old.unadopted());
-        effect.saved(old.unadopted(), null, false);
-        keep();
+        replace(old, old.unadopted());
       }
     }
     for (Switch old : state.tombstones.unsettled().filter(node -> node.adoptFrom() != 0).toList()) {
@@ -247,12 +255,16 @@ final class OpenGroup implements Transaction.Effects {
       Port old = (Port) resource;
       Port port = rewrite.apply(old);
       if (!port.equals(old)) {
-        state.store.remove(old);
-        state.store.add(port);
-        effect.saved(port, null, false);
-        kept = true;
+        replace(old, port);
       }
     }
+  }
+
+  private void replace(Resource old, Resource now) {
+    state.store.remove(old);
+    state.store.add(now);
+    effect.saved(now, null, false);
+    keep();
   }
 
   @Override

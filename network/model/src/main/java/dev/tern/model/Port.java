@@ -49,6 +49,11 @@ public record Port(
   private static final int TENURE_TAG = 16;
 
   /**
+   * A rule's priority orders tenures, and so only those of one round. Stored logs depend on this.
+   */
+  public static final int TENURES_IN_A_ROUND = 65_519;
+
+  /**
    * What many ports lack, and then need no memory for.
    *
    * @param instance what its guest is told of itself

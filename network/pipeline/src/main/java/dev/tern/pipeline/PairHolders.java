@@ -39,14 +39,18 @@ import java.util.stream.Stream;
  * the highest {@link Port#tenure}: while that stays the same, no holder is newer than the
  * connection.
  *
- * <p>A rule's priority picks that port, so the order starts afresh after 65,535 tenures of a
- * tenant. All IPv6 ranges of a network count as one address, their alias.
+ * <p>A rule's priority picks that port, so the input controllers keep a tenant's tenures within one
+ * round. All IPv6 ranges of a network count as one address, their alias.
  */
 final class PairHolders {
   /** Stands in the label for an address that no port has. {@link WaysBack} has its low bits. */
   private static final long NOBODY = Packets.GATEWAY_MAC | 0x04_0000;
 
-  private static final int RANKS = 0xffff;
+  private static final int IDENTITIES = 0xffff;
+
+  /** Keeps a port's identities far from those that it had in the last rounds. */
+  private static final int ROUND_STRIDE = 0x3c6f;
+
   static final Slice HOLDER = IDENTITY.bits(MatchField.ETH_SRC.bits(), Short.SIZE);
   private static final Action ADD_HOLDER = Table.TENURE.call();
   static final List<Action> AS_NOBODY = List.of(IDENTITY.set(NOBODY), ADD_HOLDER);
@@ -175,15 +179,14 @@ final class PairHolders {
    * a gateway tells them apart.
    */
   static Rule sharing(Port port, int network, AddressPair pair, long mac) {
-    int ranks = RANKS - AddressPair.SLOTS;
     int tenure = port.tenure();
     // A network's key leaves these bits clear, so the slot can keep apart rules with one priority.
-    long unmatched = tenure < ranks ? 0 : (pair.slot() + 1L) << Packets.NETWORK_BITS;
+    long unmatched = round(port) == 0 ? 0 : (pair.slot() + 1L) << Packets.NETWORK_BITS;
     Slice key = Register.NETWORK.slice();
     Action identity =
         tenure == 0 ? AddressBook.identify(port, mac) : AddressBook.identify(holder(port), mac);
     return Table.SHARED.rule(
-        AddressPair.SLOTS + (tenure == 0 ? -1 - pair.slot() : tenure % ranks),
+        AddressPair.SLOTS + (tenure == 0 ? -1 - pair.slot() : rank(port)),
         ADDRESS
             .is(Packets.unsigned(pair.range().base()))
             .with(key.field(), network, key.mask() & ~unmatched),
@@ -192,14 +195,23 @@ final class PairHolders {
   }
 
   private static int holder(Port port) {
-    return (int) (((long) port.key() * AddressBook.STRIDE + port.tenure()) % RANKS + 1);
+    long spread = (long) port.key() * AddressBook.STRIDE + (long) round(port) * ROUND_STRIDE;
+    return (int) ((spread + rank(port)) % IDENTITIES + 1);
+  }
+
+  private static int round(Port port) {
+    return port.tenure() / Port.TENURES_IN_A_ROUND;
+  }
+
+  private static int rank(Port port) {
+    return port.tenure() % Port.TENURES_IN_A_ROUND;
   }
 
   /** Its rules for its other pairs. */
   static Stream<Rule> of(Port port, int network, List<AddressPair> shared) {
     int tenure = port.tenure();
     // These bits are clear. Matching some keeps apart the keys of two rules with one priority.
-    Match own = Register.NETWORK.is(network).with(HOLDER.field(), 0, HOLDER.place(tenure / RANKS));
+    Match own = Register.NETWORK.is(network).with(HOLDER.field(), 0, HOLDER.place(round(port)));
     return port.pairs().stream()
         .map(AddressPair::range)
         .filter(
@@ -209,7 +221,7 @@ final class PairHolders {
         .map(
             range ->
                 Table.TENURE.rule(
-                    tenure % RANKS,
+                    rank(port),
                     Packets.within(own, ADDRESS.slice().field(), range),
                     Action.set(HOLDER, holder(port))));
   }

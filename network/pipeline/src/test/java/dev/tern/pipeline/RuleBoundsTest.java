@@ -79,7 +79,8 @@ class RuleBoundsTest {
           .map(rule -> rule.decode().orElseThrow())
           .forEach(rule -> rule.appendTo(text));
     }
-    assertThat(Long.toHexString(Sha256.of(text.toString()).getLong())).isEqualTo("3b4085b7aa9b34a6");
+    assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
+        .isEqualTo("3b4085b7aa9b34a6");
   }
 
   /** Stored logs were accepted and refused by these figures. */

@@ -58,6 +58,9 @@ public final class Seating {
   private final SmallMap last = new SmallMap();
   private final SmallMap lastTenures = new SmallMap();
 
+  /** The tenants whose tenures have run into another round. */
+  final SmallMap roundsEnded = new SmallMap();
+
   /** The switches on which a search has found no seat. */
   private final SmallMap full = new SmallMap();
 
@@ -163,6 +166,9 @@ public final class Seating {
       return 0;
     }
     lastTenures.put(port.tenant(), latest + 1);
+    if ((latest + 1) % Port.TENURES_IN_A_ROUND == 0 && level >= FeatureLevel.STEADY) {
+      roundsEnded.put(port.tenant(), 0);
+    }
     return latest + 1;
   }
 

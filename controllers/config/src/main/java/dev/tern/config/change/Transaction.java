@@ -50,6 +50,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -298,6 +299,13 @@ public final class Transaction {
       moves.add(drafts.of(Kind.SWITCH), store, group);
     }
     report(effects);
+  }
+
+  /** Passes on each tenant whose tenures the change has taken into another round. */
+  public void forEachRoundEnded(IntConsumer tenant) {
+    for (int i = 0; seating != null && i < seating.roundsEnded.size(); i++) {
+      tenant.accept((int) seating.roundsEnded.key(i));
+    }
   }
 
   void adoptDeleted(Effects effects) {

@@ -2,6 +2,7 @@ package dev.tern.system.stacks;
 
 import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
@@ -11,6 +12,7 @@ import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.stacks.RawFlow.Wire;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @RealStacks
 class PairHeirsTest extends AtAGateway {
   private static final int UDP = 17;
+  private static final int PORTS_AT_ONCE = 5_000;
   private static final String SHARED = "10.0.1.100";
   private static final String FLOATED = "10.0.1.101";
   private static final String BEHIND = "10.9.0.1";
@@ -44,6 +47,35 @@ class PairHeirsTest extends AtAGateway {
     for (int source : List.of(9, 19)) {
       assertThat(calls(vm, peers, source)).noneMatch(talk -> talk.answers().passes());
       calls(vm, peers, source).forEach(Talk::isOpen);
+    }
+  }
+
+  @Test
+  void anHeirGetsNoAnswersBesideAHolderFromTheEndOfTheLastRoundOfTenures() {
+    useUpTenures(65_500);
+    List<Vm> peers = estate();
+    useUpTenures(100);
+    Vm vm = holder("vm", "10.0.1.2", "hv-0", ALL_OUT);
+    calls(vm, peers, 9).forEach(Talk::isOpen);
+    vm.port().patch("'instance_id':'next'").awaitUp();
+    calls(vm, peers, 29).forEach(Talk::isOpen);
+    assertThat(calls(vm, peers, 9)).noneMatch(talk -> talk.answers().passes());
+  }
+
+  /** Each port that comes to a pair takes one. */
+  private static void useUpTenures(int count) {
+    site.install(
+        "{'op':'put','kind':'subnet','tenant':'red','name':'wide','network':'b','cidr':'10.64.0.0/16'}");
+    for (int left = count; left > 0; left -= PORTS_AT_ONCE) {
+      for (String op :
+          List.of(
+              "'put','subnet':'wide','allowed_address_pairs':[{'ip':'10.7.0.0/24'}]", "'delete'")) {
+        site.install(
+            IntStream.range(0, Math.min(left, PORTS_AT_ONCE))
+                .mapToObj(
+                    i -> "{'op':%s,'kind':'port','tenant':'red','name':'p%d'}".formatted(op, i))
+                .collect(joining(",")));
+      }
     }
   }
 

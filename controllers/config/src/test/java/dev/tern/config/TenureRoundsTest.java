@@ -1,0 +1,82 @@
+package dev.tern.config;
+
+import static dev.tern.model.Port.TENURES_IN_A_ROUND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.command.Command;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Port;
+import dev.tern.node.FeatureLevel;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The rules can order only the tenures of one round. */
+class TenureRoundsTest {
+  private static final String PAIR = "allowed_address_pairs: [{ip: '10.9.0.0/24'}]";
+  private static final int PORTS_AT_ONCE = 5_000;
+
+  @Test
+  void theChangeThatEndsARoundTakesAllHoldersIntoANewOneInTheirOrder() {
+    Driver driver = atTheEndOfARound(FeatureLevel.TOP);
+    long revision = driver.saved("port acme/oldest").revision();
+
+    driver.accept(holder("acme/newest"));
+
+    List<Port> holders = ports(driver, "acme/oldest", "acme/elder", "acme/newest");
+    assertThat(holders).extracting(Port::tenure).containsExactly(inRound2(1, 2, 3));
+    assertThat(driver.lastGroup.records())
+        .containsExactlyInAnyOrderElementsOf(holders.stream().map(ConfigRecord.Put::new).toList());
+    assertThat(holders.getFirst().revision()).isEqualTo(revision);
+    assertThat(ports(driver, "bolt/other")).extracting(Port::tenure).containsExactly(1);
+
+    driver.reload();
+    driver.accept(holder("acme/next"));
+    assertThat(ports(driver, "acme/next")).extracting(Port::tenure).containsExactly(inRound2(4));
+  }
+
+  @Test
+  void anOlderLevelLeavesThemUntilItRises() {
+    Driver driver = atTheEndOfARound(FeatureLevel.SOUND);
+    driver.accept(holder("acme/newest"));
+    assertThat(ports(driver, "acme/oldest", "acme/elder", "acme/newest"))
+        .extracting(Port::tenure)
+        .containsExactly(1, TENURES_IN_A_ROUND - 1, TENURES_IN_A_ROUND);
+
+    driver.apply(new Command.RaiseLevel(FeatureLevel.STEADY));
+
+    assertThat(ports(driver, "acme/oldest", "acme/elder", "acme/newest"))
+        .extracting(Port::tenure)
+        .containsExactly(inRound2(1, 2, 3));
+    assertThat(driver.lastGroup.records()).hasSize(3);
+  }
+
+  private static Driver atTheEndOfARound(int level) {
+    Driver driver = Driver.atLevel(level).addTenants();
+    driver.accept(
+        "patch subnet acme/web {cidr: '10.0.0.0/16'}", holder("acme/oldest"), holder("bolt/other"));
+    for (int left = TENURES_IN_A_ROUND - 3; left > 0; left -= PORTS_AT_ONCE) {
+      List<String> names =
+          IntStream.range(0, Math.min(left, PORTS_AT_ONCE)).mapToObj(i -> "acme/p" + i).toList();
+      driver.accept(names.stream().map(TenureRoundsTest::holder).toArray(String[]::new));
+      driver.accept(names.stream().map(name -> "delete port " + name).toArray(String[]::new));
+    }
+    driver.accept(holder("acme/elder"));
+    return driver;
+  }
+
+  private static String holder(String name) {
+    return "put port " + name + " {subnet: 'web', " + PAIR + "}";
+  }
+
+  private static List<Port> ports(Driver driver, String... names) {
+    return Stream.of(names).map(name -> (Port) driver.saved("port " + name)).toList();
+  }
+
+  private static Integer[] inRound2(int... ranks) {
+    return IntStream.of(ranks)
+        .mapToObj(rank -> 2 * TENURES_IN_A_ROUND + rank)
+        .toArray(Integer[]::new);
+  }
+}
