@@ -19,7 +19,7 @@ made failures of its own, and then deleted the evidence. This is from reading it
 | Phase | Jobs | Cores each | Temporary files |
 | --- | --- | --- | --- |
 | build | the Java linters, and the release's folder | all | |
-| untimed | the black-box tests, Neutron and the release, which time only themselves | 6 or 8 | on disk |
+| untimed | the black-box tests, Neutron and the release, which time only themselves | 6 to 12 | on disk |
 | | forwarding and switches, which have one input controller and so no election | 4; the packet model 6 | in memory |
 | | units and simulations | 2 | in memory, but for those of the log and the input layer |
 | timed | clusters under load | 8 | on disk |

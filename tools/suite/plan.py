@@ -49,8 +49,8 @@ COMMANDS = [
     LINT,
     Job("suite", Needs(UNTIMED, 2), command=("python3", "-B", "tools/suite/test_suite.py")),
     Job("record", Needs(UNTIMED, 8, disk=True), command=("tools/black-box-tests", "record")),
-    Job("audit", Needs(UNTIMED, 8, disk=True), command=("tools/black-box-tests", "audit")),
-    Job("upgrade", Needs(UNTIMED, 8, disk=True, online=True), command=("tools/black-box-tests", "upgrade")),
+    Job("audit", Needs(UNTIMED, 12, disk=True), command=("tools/black-box-tests", "audit")),
+    Job("upgrade", Needs(UNTIMED, 6, disk=True, online=True), command=("tools/black-box-tests", "upgrade")),
     Job("neutron", Needs(UNTIMED, 6, disk=True), command=("integrations/neutron/test", "quick")),
     Job("release", Needs(UNTIMED, 6, disk=True), command=("tools/release-test",)),
 ]
@@ -79,5 +79,5 @@ def gate() -> list[Job]:
 
 
 def share(wanted: int, cores: int) -> int:
-    """How many cores a job gets. It also takes those on which no other job of its size would fit."""
-    return cores // max(1, cores // wanted)
+    """How many cores a job gets. It takes all if no second job of its size would fit."""
+    return wanted if 2 * wanted <= cores else cores

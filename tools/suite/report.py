@@ -28,14 +28,18 @@ def excerpt(log: Path, troubles: int, last: int) -> str:
     return f"--- {log.relative_to(LOGS)}\n" + "".join(line[:WIDEST_LINE] + "\n" for line in chosen)
 
 
+def excerpts(folder: Path) -> str:
+    """Input controllers come first, since their logs explain the most."""
+    logs = sorted(folder.rglob("*.log"), key=lambda log: (not log.name.startswith("input"), log))
+    return "".join(excerpt(log, 4, 3) for log in logs if log.stat().st_size)
+
+
 def failure_of(case: ElementTree.Element, fault: ElementTree.Element) -> Failure:
     test_class, name = case.get("classname", ""), case.get("name", "")
     trace = "\n".join(line for line in (fault.text or "").splitlines() if not FOREIGN_FRAME.match(line))
-    # KeptLogs fills this folder. Input controllers come first, since their logs explain the most.
+    # KeptLogs fills this folder.
     kept = LOGS / (test_class.rpartition(".")[2] + "." + re.split(r"\W", name)[0])
-    logs = sorted(kept.rglob("*.log"), key=lambda log: (not log.name.startswith("input"), log))
-    return Failure(f"{test_class}.{name}", trace.strip() or fault.get("message", ""),
-                   "".join(excerpt(log, 4, 3) for log in logs if log.stat().st_size))
+    return Failure(f"{test_class}.{name}", trace.strip() or fault.get("message", ""), excerpts(kept))
 
 
 def judge(outcome: Outcome) -> tuple[Counter[str], list[Failure]]:
@@ -55,7 +59,8 @@ def judge(outcome: Outcome) -> tuple[Counter[str], list[Failure]]:
             else:
                 counts["passed" if case.find("skipped") is None else "skipped"] += 1
     if outcome.status and not failures:
-        failures.append(Failure(job.name, f"exit status {outcome.status}", excerpt(outcome.log, 20, 60)))
+        message = f"exit status {outcome.status}\n{excerpt(outcome.log, 12, 25)}"
+        failures.append(Failure(job.name, message, excerpts(LOGS / job.name)))
     elif job.command:
         counts["skipped" if outcome.log.read_bytes().startswith(b"SKIPPED") else "passed"] += 1
     counts["failed"] = len(failures)
@@ -70,7 +75,7 @@ def details(failures: list[Failure]) -> str:
     """The names and messages come last, for those who see only the end of the output."""
     room = max(1000, ALL_DETAILS // len(failures))
     return "\n".join([
-        *(f"Logs of {each.name}:\n{each.evidence[:room * 2 // 3]}\n" for each in failures if each.evidence),
-        *(f"FAILED {each.name}\n{each.message[:min(5000, room // 3)]}\n" for each in failures),
+        *(f"Logs of {each.name}:\n{each.evidence[:room // 2]}\n" for each in failures if each.evidence),
+        *(f"FAILED {each.name}\n{each.message[:min(8000, room // 2)]}\n" for each in failures),
         f"What FAILED (the logs are in {LOGS.relative_to(ROOT)}):",
         *(f"  {each.name}: {' '.join(each.message.split())[:WIDEST_LINE]}" for each in failures)])

@@ -1,5 +1,6 @@
 """Runs one job on given cores, and in a sandbox where that is permitted."""
 import os
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -24,6 +25,15 @@ class Outcome:
     @property
     def log(self) -> Path:
         return LOGS / f"{self.job.name}.log"
+
+
+def keep_logs(folder: Path, kept: Path) -> None:
+    """Does for a command what KeptLogs does for a test in Java."""
+    for log in folder.rglob("*.log"):
+        if log.parent.name != "log" and log.is_file():
+            copy = kept / log.relative_to(folder)
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(log, copy)
 
 
 class Runner:
@@ -54,6 +64,8 @@ class Runner:
                 process.wait()
                 log.write(f"\nThe job was ended after {time.monotonic() - began:.0f} s.\n".encode())
             self.running.remove(process)
+            if process.returncode and job.command:
+                keep_logs(Path(temporary), LOGS / job.name)
         return Outcome(job, cores, time.monotonic() - began, process.returncode)
 
     def maven(self, job: Job, temporary: str) -> list[str]:

@@ -16,7 +16,7 @@ class SuiteTest(unittest.TestCase):
         self.assertEqual(len({job.name for job in jobs}), len(jobs))
 
     def test_shares(self):
-        for cores, shares in {2: [2, 2, 2, 2, 2], 6: [2, 6, 6, 6, 6], 16: [2, 4, 8, 8, 16], 32: [2, 4, 6, 8, 32]}.items():
+        for cores, shares in {2: [2, 2, 2, 2, 2], 6: [2, 6, 6, 6, 6], 16: [2, 4, 6, 8, 16], 32: [2, 4, 6, 8, 32]}.items():
             self.assertEqual([plan.share(wanted, cores) for wanted in (2, 4, 6, 8, plan.EVERY_CORE)], shares)
 
     def test_every_job_runs_and_no_two_share_a_core(self):
