@@ -39,7 +39,7 @@ These misses are of 0.4.0, and have not been measured since:
 
 ## The packet model's runs
 
-All of these draw both families and balancers. With the last rules, seeds 201, 9401, 9402 and 9403 have passed in user space. **Seed 9102 has never passed, and no fresh seed has on the kernel.**
+All of these draw both families and balancers. Seeds 201, 9401, 9402 and 9403 passed in user space with the rules just after 0.7.0, and 9102 has once since. **No fresh seed has passed on the kernel.**
 
 | Datapath | Rules | Seed | Result |
 | --- | --- | --- | --- |
@@ -91,6 +91,15 @@ The last rules are those of `619c8f3c` with a later one for VRRP. A slow run end
 | user space | the last | 9102 | **failed** in round 113, which two runs had passed: a datagram in fragments, from outside through a balancer to a switch that lagged, was lost. The cause is not known. Its conversation, 111014, passed alone |
 | user space | the last | 9403 | passed at its first run: 109 rounds |
 | kernel | `619c8f3c` | 9103 | stopped unfinished after an hour, with no finding |
+
+### With conversations that go on after an open bug
+
+| Datapath | Rules | Seed | Result |
+| --- | --- | --- | --- |
+| user space | `c39b9dd1` | 0, `PastLeaks` | passed at the first run: 102 rounds |
+| user space | the same | 9102 | passed at its first run: 221 rounds. The cores were overloaded, which ends conversations early, so the loss in round 113 above is not cleared |
+
+With those rules, `PairHeirsTest` and `GatewayTest` passed on the kernel.
 
 ## The suite on the kernel datapath
 
