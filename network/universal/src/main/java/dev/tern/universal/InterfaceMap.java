@@ -133,10 +133,17 @@ public final class InterfaceMap {
   /**
    * Says that this mark is an uplink's, so that controllers miss its entry if the agent is not
    * there to. No packet matches it.
+   *
+   * @param plain whether its frames are known to leave with no VLAN tag
    */
-  public static EncodedRule uplink(long mark) {
+  public static EncodedRule uplink(long mark, boolean plain) {
     Match never = Match.ANY.with(MARK, Seat.UNMARKED).with(MatchField.XREG7, mark);
-    return Rule.of(TO, 0, never).encode();
+    return Rule.of(TO, 0, never).withCookie(plain ? 1 : 0).encode();
+  }
+
+  /** Of a rule that names an {@link #uplink}. Agents of release 0.7.0 call none plain. */
+  public static boolean isPlain(EncodedRule uplink) {
+    return uplink.cookie() == 1;
   }
 
   /** The mark that such a rule names, or {@link Seat#UNMARKED} for any other rule. */

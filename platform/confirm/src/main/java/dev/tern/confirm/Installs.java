@@ -279,9 +279,9 @@ public final class Installs {
     loop.execute(() -> answer.accept(seats.reportsOn(switches, SeatReport::checks)));
   }
 
-  /** The same for the types of datapaths. */
-  public void datapathsOf(IntCollection switches, Consumer<Int2ObjectMap<Integer>> answer) {
-    loop.execute(() -> answer.accept(seats.reportsOn(switches, SeatReport::datapath)));
+  /** The same for the whole reports, which tell of datapaths and uplinks. */
+  public void datapathsOf(IntCollection switches, Consumer<Int2ObjectMap<SeatReport>> answer) {
+    loop.execute(() -> answer.accept(seats.reportsOn(switches, report -> report)));
   }
 
   /**

@@ -84,7 +84,12 @@ final class SeatKeeper {
         taken == null || sighting == null
             ? null
             : new SeatReport(
-                cluster, control.serving(), taken, sighting.checks(), sighting.datapath());
+                cluster,
+                control.serving(),
+                taken,
+                sighting.checks(),
+                sighting.datapath(),
+                sighting.uplinks());
     if (!Objects.equals(report, reported)) {
       reported = report;
       control.sector.seats(control.key, report);

@@ -44,7 +44,9 @@ public final class MapWatch {
   private final Consumer<Sighting> listener;
   private final Map<Integer, SwitchPort> ports = new HashMap<>();
   private final List<EncodedRule> reading = new ArrayList<>();
-  private final Set<Long> uplinks = new HashSet<>();
+
+  /** By mark, whether each is plain. */
+  private final Map<Long, Boolean> uplinks = new HashMap<>();
 
   private @Nullable List<Entry> entries;
   private @Nullable String note;
@@ -105,7 +107,9 @@ public final class MapWatch {
       case Reply.Flows flows when flows.xid() == RESULTS_XID -> {
         checks = IntOpenHashSet.toSet(flows.rules().stream().flatMapToInt(CheckResults::in));
         if (reported != null) {
-          report(new Sighting(reported.plugged(), reported.trouble(), checks, datapath));
+          report(
+              new Sighting(
+                  reported.plugged(), reported.trouble(), checks, datapath, reported.uplinks()));
         }
       }
       case Reply.Flows flows when flows.xid() == XID -> reading.addAll(flows.rules());
@@ -148,7 +152,7 @@ public final class MapWatch {
         datapath = (int) rule.cookie();
         ticksWithoutAgent = 0;
       } else if (InterfaceMap.uplinkIn(rule) != Seat.UNMARKED) {
-        uplinks.add(InterfaceMap.uplinkIn(rule));
+        uplinks.put(InterfaceMap.uplinkIn(rule), InterfaceMap.isPlain(rule));
       }
     }
     reading.clear();
@@ -174,22 +178,27 @@ public final class MapWatch {
     }
     Set<Long> plugged = new HashSet<>();
     entries.forEach(entry -> plugged.add(entry.mark()));
-    report(new Sighting(plugged, trouble(entries), checks, datapath));
+    Set<Long> lost = lostUplinks(entries);
+    Map<Long, Boolean> working = new HashMap<>(uplinks);
+    working.keySet().removeAll(lost);
+    report(new Sighting(plugged, trouble(lost), checks, datapath, working));
   }
 
-  private @Nullable String trouble(List<Entry> fitting) {
+  private @Nullable String trouble(Set<Long> lostUplinks) {
     if (note == null) {
-      return ticksWithoutAgent < MISSED_AT_TICK ? null : AgentReport.missing(lostUplinks(fitting));
+      return ticksWithoutAgent < MISSED_AT_TICK
+          ? null
+          : AgentReport.missing(lostUplinks.stream().map(AgentReport::code).toList());
     }
     return AgentReport.reasonFor(note);
   }
 
-  private List<String> lostUplinks(List<Entry> fitting) {
-    Set<Long> lost = new HashSet<>(uplinks);
+  private Set<Long> lostUplinks(List<Entry> fitting) {
+    Set<Long> lost = new HashSet<>(uplinks.keySet());
     fitting.stream()
         .filter(entry -> entry.hasLink(at(entry.number())))
         .forEach(entry -> lost.remove(entry.mark()));
-    return lost.stream().map(AgentReport::code).toList();
+    return lost;
   }
 
   private void report(Sighting now) {

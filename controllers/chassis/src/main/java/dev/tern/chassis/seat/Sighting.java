@@ -1,6 +1,7 @@
 package dev.tern.chassis.seat;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param trouble what the agent finds wrong with its hypervisor, or that there is no agent
  * @param checks its {@code CheckResults}
  * @param datapath its {@code DatapathType}
+ * @param uplinks the marks of its uplinks that work, and whether each is plain
  */
 public record Sighting(
-    @Nullable Set<Long> plugged, @Nullable String trouble, IntSet checks, int datapath) {}
+    @Nullable Set<Long> plugged,
+    @Nullable String trouble,
+    IntSet checks,
+    int datapath,
+    Map<Long, Boolean> uplinks) {}

@@ -24,7 +24,7 @@ public final class WantedSeats {
   private @Nullable Set<Seat> confirmed;
 
   private boolean unconfirmed;
-  private Sighting sighting = new Sighting(null, null, IntSet.of(), DatapathType.UNKNOWN);
+  private Sighting sighting = new Sighting(null, null, IntSet.of(), DatapathType.UNKNOWN, Map.of());
   private @Nullable IntSet taken;
 
   /** Starts from the edits that fill the table as it is at the group. */

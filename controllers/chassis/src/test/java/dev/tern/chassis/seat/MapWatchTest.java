@@ -13,6 +13,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,11 +48,12 @@ class MapWatchTest {
         new Reply.PortStatus(0, new SwitchPort(1, "eth1", 2, false, false, linked), false));
     long mark = Seat.mark("uplink/public");
     var map = new ArrayList<>(new Entry(1, mark, 2).rules());
-    map.add(InterfaceMap.uplink(mark));
+    map.add(InterfaceMap.uplink(mark, true));
     watch.handle(new Reply.Flows(MapWatch.XID, map, false));
     watch.handle(new Reply.Barrier(MapWatch.XID));
     IntStream.range(0, 4).forEach(_ -> watch.tick());
     assertThat(seen.getLast().trouble())
         .isEqualTo(AgentReport.missing(linked ? List.of() : List.of(AgentReport.code(mark))));
+    assertThat(seen.getLast().uplinks()).isEqualTo(linked ? Map.of(mark, true) : Map.of());
   }
 }

@@ -10,6 +10,7 @@ import dev.tern.universal.Seat;
 import dev.tern.universal.UniversalRule;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,7 @@ class WantedSeatsTest {
 
   @BeforeEach
   void plugAllIn() {
-    wanted.sighted(new Sighting(Set.of(1L, 2L, 3L), null, IntSet.of(), 0));
+    wanted.sighted(new Sighting(Set.of(1L, 2L, 3L), null, IntSet.of(), 0, Map.of()));
   }
 
   @Test

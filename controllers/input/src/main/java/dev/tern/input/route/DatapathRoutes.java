@@ -3,23 +3,29 @@ package dev.tern.input.route;
 import dev.tern.config.field.Literals;
 import dev.tern.config.field.ResourceName;
 import dev.tern.confirm.Installs;
+import dev.tern.confirm.report.SeatReport;
 import dev.tern.input.http.Call;
 import dev.tern.input.http.Responses;
 import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
+import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.http.Response;
 import dev.tern.universal.DatapathType;
+import dev.tern.universal.Seat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JsonGenerator;
 
-/** Which datapath each switch has, as far as its agent is heard. */
+/** Which datapath and uplinks each switch has, as far as its agent is heard. */
 record DatapathRoutes(Configuration configuration, Installs installs, Workers workers) {
   void addTo(Routes routes) {
     routes.forOperators("GET /v1/datapaths?limit&after&switch", this::list);
@@ -44,25 +50,42 @@ record DatapathRoutes(Configuration configuration, Installs installs, Workers wo
                 switches.add(all.next());
               }
               boolean more = all.hasNext();
-              var types = new CompletableFuture<Map<Integer, Integer>>();
+              Map<Long, String> networks = new HashMap<>();
+              catalog
+                  .list(call.access(), Kind.EXTERNAL_NETWORK, "", null)
+                  .forEachRemaining(
+                      each ->
+                          networks.put(Seat.mark(((ExternalNetwork) each).label()), each.name()));
+              var reports = new CompletableFuture<Map<Integer, SeatReport>>();
               installs.datapathsOf(
-                  IntArrayList.toList(switches.stream().mapToInt(Resource::key)), types::complete);
-              return types.thenApplyAsync(known -> page(switches, known, more), workers.bulk(call));
+                  IntArrayList.toList(switches.stream().mapToInt(Resource::key)),
+                  reports::complete);
+              return reports.thenApplyAsync(
+                  known -> page(switches, known, networks, more), workers.bulk(call));
             })
         .thenCompose(page -> page);
   }
 
-  private static Response page(List<Resource> switches, Map<Integer, Integer> types, boolean more) {
+  private static Response page(
+      List<Resource> switches,
+      Map<Integer, SeatReport> reports,
+      Map<Long, String> networks,
+      boolean more) {
     return Responses.object(
         json -> {
           json.writeArrayPropertyStart("items");
           for (Resource node : switches) {
-            String type = DatapathType.name(types.getOrDefault(node.key(), DatapathType.UNKNOWN));
-            if (type != null) {
+            SeatReport report = reports.get(node.key());
+            String type = report == null ? null : DatapathType.name(report.datapath());
+            if (report != null && type != null) {
               json.writeStartObject()
                   .writeStringProperty("switch", node.name())
-                  .writeStringProperty("type", type)
-                  .writeEndObject();
+                  .writeStringProperty("type", type);
+              Map<Long, Boolean> uplinks = report.uplinks();
+              if (uplinks != null) {
+                writeUplinks(json, uplinks, networks);
+              }
+              json.writeEndObject();
             }
           }
           json.writeEndArray();
@@ -70,5 +93,20 @@ record DatapathRoutes(Configuration configuration, Installs installs, Workers wo
             json.writeStringProperty("next", switches.getLast().name());
           }
         });
+  }
+
+  private static void writeUplinks(
+      JsonGenerator json, Map<Long, Boolean> uplinks, Map<Long, String> networks) {
+    json.writeArrayPropertyStart("uplinks");
+    uplinks.keySet().stream()
+        .filter(networks::containsKey)
+        .sorted(Comparator.comparing(networks::get))
+        .forEach(
+            mark ->
+                json.writeStartObject()
+                    .writeStringProperty("external_network", networks.get(mark))
+                    .writeBooleanProperty("plain", Boolean.TRUE.equals(uplinks.get(mark)))
+                    .writeEndObject());
+    json.writeEndArray();
   }
 }

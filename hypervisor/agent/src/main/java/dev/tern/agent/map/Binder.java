@@ -177,7 +177,10 @@ public final class Binder implements Runnable {
   private static List<EncodedRule> uplinksOf(Database.Reading reading) {
     return reading.bridge().interfaces().stream()
         .filter(row -> !row.uplink().isEmpty())
-        .map(row -> InterfaceMap.uplink(row.mark()))
+        .collect(Collectors.toMap(row -> row.mark(), row -> !row.tagged(), Boolean::logicalOr))
+        .entrySet()
+        .stream()
+        .map(plain -> InterfaceMap.uplink(plain.getKey(), plain.getValue()))
         .toList();
   }
 

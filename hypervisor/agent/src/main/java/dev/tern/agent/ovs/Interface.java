@@ -16,6 +16,7 @@ import tools.jackson.databind.JsonNode;
  * @param label its {@code external_ids:iface-id}, or empty
  * @param dead whether it has no link, or no device
  * @param tap whether its device is a tap, which keeps frames until they are read
+ * @param tagged whether it is a VLAN device, or the operator says that its frames get a tag
  */
 public record Interface(
     String uuid,
@@ -30,7 +31,8 @@ public record Interface(
     String error,
     String label,
     boolean dead,
-    boolean tap) {
+    boolean tap,
+    boolean tagged) {
   private static final String FEEDER = "tern_";
 
   static final String COLUMNS =
@@ -45,6 +47,7 @@ public record Interface(
     boolean dead =
         (Datum.text(row.path("link_state")).equals("down") && !outOfSight)
             || Datum.number(row.path("ofport")) < 0;
+    String driver = Datum.map(row.path("status")).get("driver_name");
     return new Interface(
         uuid,
         Datum.text(row.path("name")),
@@ -58,7 +61,8 @@ public record Interface(
         Datum.text(row.path("error")),
         label == null ? "" : label,
         dead,
-        "tun".equals(Datum.map(row.path("status")).get("driver_name")));
+        "tun".equals(driver),
+        "802.1Q VLAN Support".equals(driver) || Boolean.parseBoolean(ids.get("tern-tagged")));
   }
 
   /** The name of the device that passes frames to this very device, and to no namesake. */

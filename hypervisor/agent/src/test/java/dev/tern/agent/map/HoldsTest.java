@@ -44,7 +44,8 @@ class HoldsTest {
         "",
         uplink,
         false,
-        true);
+        true,
+        false);
   }
 
   private Hold of(Interface row, SwitchPort port, Hold before, Hold ended) {

@@ -20,7 +20,20 @@ class MapperTest {
 
   private static Interface row(String type) {
     return new Interface(
-        "row", "vnet0", type, Map.of(), MARK, "52:54:00:00:00:0A", 1, 0, 7, "", "", false, true);
+        "row",
+        "vnet0",
+        type,
+        Map.of(),
+        MARK,
+        "52:54:00:00:00:0A",
+        1,
+        0,
+        7,
+        "",
+        "",
+        false,
+        true,
+        false);
   }
 
   /** The switch finds no index for a device in another namespace. */
@@ -38,7 +51,8 @@ class MapperTest {
         "",
         "",
         false,
-        true);
+        true,
+        false);
   }
 
   private static SwitchPort port(long mac, boolean down) {
@@ -99,7 +113,20 @@ class MapperTest {
   private static Interface uplink(int number, boolean dead) {
     String name = "eth" + number;
     return new Interface(
-        name, name, "", Map.of(), MARK, "", number, 0, number, "", "uplink/public", dead, false);
+        name,
+        name,
+        "",
+        Map.of(),
+        MARK,
+        "",
+        number,
+        0,
+        number,
+        "",
+        "uplink/public",
+        dead,
+        false,
+        false);
   }
 
   @Test
@@ -123,7 +150,8 @@ class MapperTest {
     entries(row(""), port(OWN_TAP, false));
     var rows =
         List.of(
-            new Interface("second", "a", "", Map.of(), MARK, "", 2, 0, 8, "", "", false, true),
+            new Interface(
+                "second", "a", "", Map.of(), MARK, "", 2, 0, 8, "", "", false, true, false),
             row(""));
     var ports = Map.of(1, port(OWN_TAP, false), 2, new SwitchPort(2, "a", 5, false, false));
     assertThat(mapper.entries(rows, ports, number -> number == 2, Set.of())).isEmpty();

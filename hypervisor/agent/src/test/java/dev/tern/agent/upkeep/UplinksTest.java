@@ -29,7 +29,7 @@ class UplinksTest {
 
   private static Interface row(String label, boolean dead) {
     return new Interface(
-        label, "", "", Map.of(), Seat.mark(label), "", 1, 0, 1, "", label, dead, false);
+        label, "", "", Map.of(), Seat.mark(label), "", 1, 0, 1, "", label, dead, false, false);
   }
 
   private static Bridge bridge(List<Interface> rows) {

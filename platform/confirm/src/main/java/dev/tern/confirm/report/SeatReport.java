@@ -5,6 +5,9 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One chassis replica's word on which seats of a switch hold their own interface, and have their
@@ -15,10 +18,18 @@ import java.util.List;
  * @param checks the switch's {@code CheckResults}. They are sent only if there are any, or more
  *     follows
  * @param datapath its {@code DatapathType}, which is sent only if it is known
+ * @param uplinks the marks of its uplinks that work, and whether each is plain. They are sent with
+ *     the datapath, and are null from a replica of release 0.7.0
  */
-public record SeatReport(long cluster, boolean driven, IntSet taken, IntSet checks, int datapath) {
+public record SeatReport(
+    long cluster,
+    boolean driven,
+    IntSet taken,
+    IntSet checks,
+    int datapath,
+    @Nullable Map<Long, Boolean> uplinks) {
   public SeatReport(long cluster, boolean driven, IntSet taken) {
-    this(cluster, driven, taken, IntSet.of(), 0);
+    this(cluster, driven, taken, IntSet.of(), 0, null);
   }
 
   public void write(ByteBuf out) {
@@ -29,6 +40,12 @@ public record SeatReport(long cluster, boolean driven, IntSet taken, IntSet chec
     }
     if (datapath != 0) {
       out.writeByte(datapath);
+      if (uplinks != null) {
+        Wire.writeList(
+            out,
+            uplinks.entrySet(),
+            (to, each) -> to.writeLong(each.getKey()).writeBoolean(each.getValue()));
+      }
     }
   }
 
@@ -38,6 +55,12 @@ public record SeatReport(long cluster, boolean driven, IntSet taken, IntSet chec
         in.readBoolean(),
         new IntOpenHashSet(Wire.readList(in, ByteBuf::readUnsignedShort)),
         in.isReadable() ? new IntOpenHashSet(Wire.readList(in, ByteBuf::readInt)) : IntSet.of(),
-        in.isReadable() ? in.readByte() : 0);
+        in.isReadable() ? in.readByte() : 0,
+        in.isReadable() ? readUplinks(in) : null);
+  }
+
+  private static Map<Long, Boolean> readUplinks(ByteBuf in) {
+    return Wire.readList(in, from -> Map.entry(from.readLong(), from.readBoolean())).stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 }
