@@ -67,6 +67,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unwitnessed-restart-needs-a-controller](unwitnessed-restart-needs-a-controller.md): After an `ovs-ctl restart` that no agent saw, guests wait for a controller
 - [virtio-gets-no-tcp-in-user-space](virtio-gets-no-tcp-in-user-space.md): On the user-space datapath, a virtio NIC with its default offloads gets no TCP
 - [virtual-ip-in-a-crowded-range-is-dark](virtual-ip-in-a-crowded-range-is-dark.md): Under Neutron, a virtual IP in a pair's range can still get no packets
+- [visitor-sees-owners-other-names](visitor-sees-owners-other-names.md): Under Neutron, a guest on a shared network can look up the names on its owner's other networks
 
 ## Fixed
 
@@ -175,6 +176,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [drain-prints-a-move-that-is-none](drain-prints-a-move-that-is-none.md): `drain --force` prints a cancelled migration as a move
 - [drain-unguarded-in-mid-upgrade](drain-unguarded-in-mid-upgrade.md): In an upgrade, a command cut off a running guest with no `--force`, and `drain` called a busy switch empty
 - [drained-switch-still-relays](drained-switch-still-relays.md): `tern drain` called a switch empty that still relayed for a migrated port
+- [driver-believes-a-stranger](driver-believes-a-stranger.md): The Neutron driver took a stranger's JSON for Tern's answer
 - [dropped-offer-leaves-member-behind](dropped-offer-leaves-member-behind.md): A restarted member stayed behind for good after a failed copy of a snapshot
 - [dry-run-recounts-a-switch](dry-run-recounts-a-switch.md): A dry run that deleted a switch and put it again counted all its base rules twice
 - [dry-run-shows-balancers-to-compute-token](dry-run-shows-balancers-to-compute-token.md): A compute token could read any tenant's balancers
@@ -201,12 +203,14 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [failover-while-agent-is-down-stays-dark](failover-while-agent-is-down-stays-dark.md): A shared address that moved while the agent was away stayed dark
 - [feeder-takes-an-index-for-a-name](feeder-takes-an-index-for-a-name.md): A tap called `if9` gets the packets of the guest whose device has the index 9
 - [finished-migrations-reviews-only-the-first](finished-migrations-reviews-only-the-first.md): A hundred migrations that waited for a dead switch kept all others from ending for a minute
+- [first-boot-finds-no-database](first-boot-finds-no-database.md): With Nova set up by the manual, the first boot failed
 - [first-changes-meet-no-budget](first-changes-meet-no-budget.md): A cluster that had just started admitted large changes without limit
 - [first-plug-switches-datapath](first-plug-switches-datapath.md): Nova moved a user-space bridge to the kernel's datapath
 - [flipped-bit-drops-saved-change](flipped-bit-drops-saved-change.md): One flipped bit in the log's last record passed for an interrupted write
 - [flipped-bit-in-snapshot-list](flipped-bit-in-snapshot-list.md): One bit in the leader's list of its snapshot stops all members
 - [floating-connection-dies-after-failover-and-migration](floating-connection-dies-after-failover-and-migration.md): A connection through a floating IP died at a migration that followed a failover
 - [floating-ip-dark-after-address-change](floating-ip-dark-after-address-change.md): A floating IP's flows died for good when its port's address changed
+- [floating-ip-is-active-without-uplink](floating-ip-is-active-without-uplink.md): A floating IP read ACTIVE although no gateway had an uplink
 - [floating-ip-without-a-way-out](floating-ip-without-a-way-out.md): A floating IP let packets in after its router had lost its way out
 - [floating-ip-without-an-interface](floating-ip-without-an-interface.md): A floating IP was `ACTIVE`, or accepted, though no interface led to its port
 - [floating-ips-not-counted](floating-ips-not-counted.md): Floating IPs' rules were never counted against their gateway
@@ -355,6 +359,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [name-outgrows-its-limit](name-outgrows-its-limit.md): A name grew past its limit, and could then not be deleted or finish a migration
 - [names-with-one-hash-stop-a-member](names-with-one-hash-stop-a-member.md): Two tenants or switches whose names had one hash stopped an input controller
 - [narrow-leader-holds-up-changes](narrow-leader-holds-up-changes.md): Behind a long change, a leader with a narrow link held up all changes
+- [network-can-have-no-guest](network-can-have-no-guest.md): Neutron accepted networks on which no guest could boot
 - [network-status-is-stale](network-status-is-stale.md): A network's `ERROR` for a refused group did not follow its ports
 - [networkmanager-is-refused-its-offer](networkmanager-is-refused-its-offer.md): After a new gateway, Tern refused NetworkManager the lease that it had just offered
 - [neutron-takes-what-disables-a-guest](neutron-takes-what-disables-a-guest.md): Neutron took two requests that Tern refuses, and the driver then disabled the guest
@@ -699,6 +704,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unfiltered-fragments-contest-a-flow](unfiltered-fragments-contest-a-flow.md): An unfiltered server's first answer in fragments makes its client need an ingress rule
 - [unfiltered-member-loses-large-datagrams](unfiltered-member-loses-large-datagrams.md): An unfiltered port lost its largest pings once it joined a balancer
 - [unheard-switch-counts-as-idle](unheard-switch-counts-as-idle.md): An input controller that had not heard of an unadopted switch let its running guests be cut off
+- [unknown-plugin-is-ignored](unknown-plugin-is-ignored.md): Under Neutron 29, isolated ports reached each other
 - [unplugged-device-is-still-fed](unplugged-device-is-still-fed.md): A device that is taken off the bridge gets its port's packets while nobody can strike it out
 - [unread-table-confirms](unread-table-confirms.md): After a restart, a change was called installed on a table that nobody had read
 - [unread-tables-crowd-out-awaited-ones](unread-tables-crowd-out-awaited-ones.md): After a cold start, small changes stood behind tables that no change waited for
@@ -714,6 +720,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [virtual-ip-at-the-gateway-is-dark](virtual-ip-at-the-gateway-is-dark.md): Neutron took a virtual IP at the gateway's address, which got no packets
 - [virtual-ip-in-a-range-is-dark](virtual-ip-in-a-range-is-dark.md): Under Neutron, a virtual IP that lay only in a pair's range got no packets
 - [visit-to-a-wrong-table-unconfirms-changes](visit-to-a-wrong-table-unconfirms-changes.md): A tenant's older changes read as not installed while it had a port on a table that was wrong before it came
+- [vlan-leaves-untagged](vlan-leaves-untagged.md): Under Neutron, a VLAN network's frames left a plain uplink untagged
 - [vlan-tags-reach-the-uplink](vlan-tags-reach-the-uplink.md): A guest's tagged frames reached other guests and any VLAN of the uplink
 - [vrrp-with-a-virtual-mac-has-two-masters](vrrp-with-a-virtual-mac-has-two-masters.md): keepalived with `use_vmac` had two masters
 - [wait-for-up-ends-on-a-namesake](wait-for-up-ends-on-a-namesake.md): A change's `wait=up` ended on a port that had replaced the one written

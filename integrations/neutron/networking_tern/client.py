@@ -3,11 +3,14 @@ import json
 import pathlib
 import urllib.parse
 import uuid
-from typing import Sequence
+from typing import Callable, Sequence
 
 import urllib3
 
 from networking_tern.model import EXTERNAL_NETWORK, Fields, Key
+
+# Tells Tern's answer to a request from that of a proxy or another service, which may send any JSON with a 200.
+_Proof = Callable[[Fields], bool]
 
 
 class Unavailable(Exception):
@@ -41,6 +44,24 @@ def _base(url: str) -> str:
     return (url if '://' in url else 'https://' + url).rstrip('/').removesuffix('/v1') + '/v1'
 
 
+def _has(**types: type) -> _Proof:
+    return lambda document: all(isinstance(document.get(field), kind) for field, kind in types.items())
+
+
+_RESOURCE = _has(kind=str, name=str, revision=int)
+_LIST = _has(items=list)
+_EVENTS = _has(events=list, ports=list, cursor=str)
+_SAVED = _has(group=int, resources=list)
+
+
+def _is_verdict(status: int, problem: Fields) -> bool:
+    """A 404 with no type says that the URL is wrong, and not that a resource is missing."""
+    kind = str(problem.get('type'))
+    if status >= 500:
+        return kind == 'urn:tern:problem:unsettled'
+    return status >= 400 and (kind.startswith('urn:tern:problem:') or (kind == 'about:blank' and status != 404))
+
+
 class Tern:
     def __init__(self, urls: Sequence[str], token_file: str, ca_file: str | None, timeout: float) -> None:
         self._urls = [_base(url) for url in urls if url]
@@ -49,9 +70,9 @@ class Tern:
         self._pool = urllib3.PoolManager(maxsize=16, retries=False, cert_reqs='CERT_REQUIRED', ca_certs=ca_file)
         self._token_file.read_bytes()  # An unreadable file should stop Neutron as it starts.
 
-    def find(self, where: str) -> Fields | None:
+    def find(self, where: str, proof: _Proof = _RESOURCE) -> Fields | None:
         try:
-            return self._call('GET', where)
+            return self._call('GET', where, proof)
         except Refused as refusal:
             if refusal.status == 404:
                 return None
@@ -63,20 +84,20 @@ class Tern:
     def items(self, where: str, **filters: str) -> list[Fields]:
         """A whole list, or an exception. A missing tenant's lists are empty."""
         where += '?' + urllib.parse.urlencode({'limit': 1000, **filters})
-        page = self.find(where) or {'items': []}
+        page = self.find(where, _LIST) or {'items': []}
         found = list(page['items'])
         while 'next' in page:
-            page = self._call('GET', where + '&' + urllib.parse.urlencode({'after': page['next']}))
+            page = self._call('GET', where + '&' + urllib.parse.urlencode({'after': page['next']}), _LIST)
             found += page['items']
         return found
 
     def events(self, cursor: str | None) -> Fields:
         if cursor is None:
-            return self._call('GET', '/events')
-        return self._call('GET', '/events?' + urllib.parse.urlencode({'cursor': cursor, 'wait': '1s'}), wait=1)
+            return self._call('GET', '/events', _EVENTS)
+        return self._call('GET', '/events?' + urllib.parse.urlencode({'cursor': cursor, 'wait': '1s'}), _EVENTS, wait=1)
 
     def change(self, ops: list[Fields]) -> Fields:
-        return self._call('POST', '/changes', json.dumps({'ops': ops}).encode())
+        return self._call('POST', '/changes', _SAVED, json.dumps({'ops': ops}).encode())
 
     def _authorization(self) -> str:
         try:
@@ -85,7 +106,7 @@ class Tern:
             raise Unavailable(f'{self._token_file} holds no token: {error}') from None
         return 'Bearer ' + token.decode()
 
-    def _call(self, method: str, where: str, body: bytes | None = None, wait: float = 0) -> Fields:
+    def _call(self, method: str, where: str, proof: _Proof, body: bytes | None = None, wait: float = 0) -> Fields:
         headers = {'Authorization': self._authorization()}
         if body:
             headers |= {'Content-Type': 'application/json', 'Idempotency-Key': str(uuid.uuid4())}
@@ -95,18 +116,19 @@ class Tern:
             try:
                 answer = self._pool.request(
                     method, url + where, body=body, headers=headers, timeout=self._timeout + wait)
-                document: Fields = json.loads(answer.data)
+                parsed = json.loads(answer.data)
             except (urllib3.exceptions.HTTPError, json.JSONDecodeError, UnicodeDecodeError) as error:
                 failures.append(f'{url}: {error}')
             else:
-                if answer.status == 200:
+                document: Fields = parsed if isinstance(parsed, dict) else {}
+                if answer.status == 200 and proof(document):
                     return document
-                failures.append(f"{url}: {answer.status} {document.get('detail')}")
+                failures.append(f"{url}: {answer.status} {document.get('detail', 'but not from Tern')}")
                 if answer.status in (401, 403, 429):
                     raise Unavailable(failures[-1], float(answer.headers.get('Retry-After', 1)))
-                if answer.status == 410:
+                if _is_verdict(answer.status, document):
+                    if answer.status != 410:
+                        raise Refused(answer.status, document)
                     forgotten = Refused(answer.status, document)
-                elif answer.status < 500 or document.get('type') == 'urn:tern:problem:unsettled':
-                    raise Refused(answer.status, document)
             self._urls = [other for other in self._urls if other != url] + [url]
         raise forgotten or Unavailable('; '.join(failures))

@@ -1,7 +1,7 @@
 """Whether the driver's migrations have run."""
 from networking_tern.db import snapshot
 
-_TABLES = {'tern_marks', 'tern_cloud', 'tern_datapaths', 'tern_virtual_ips'}
+_TABLES = {'tern_marks', 'tern_cloud', 'tern_datapaths', 'tern_virtual_ips', 'tern_uplinks'}
 
 
 def require_current() -> None:

@@ -52,15 +52,15 @@ _JUDGED_TOGETHER = {
     'address_associations': ('address_groups', 'address_group_id'),
     'routerports': ('routers', 'router_id'),
 }
+# The tables that say how a network is offered to guests, and the columns that name it.
+_USES = {'externalnetworks': 'network_id', 'networkrbacs': 'object_id', 'networksecuritybindings': 'network_id'}
 
 # What other service plugins would accept, and nothing would carry out.
 _UNSUPPORTED = {
-    'trunks': 'trunks',
     'portforwardings': 'port forwarding',
     'logs': 'packet logs',
     'local_ips': 'local IPs',
     'meteringlabels': 'metering',
-    'conntrack_helpers': 'connection tracking helpers',
     'qos_dscp_marking_rules': 'DSCP marking',
     'qos_minimum_bandwidth_rules': 'a guaranteed bandwidth',
     'qos_minimum_packet_rate_rules': 'a guaranteed packet rate',
@@ -89,6 +89,7 @@ class _Changes:
         self.to_check: set[Key] = set()
         self.readdressed: set[str] = set()
         self.renamed: set[str] = set()
+        self.repurposed: set[str] = set()
         self.former_pairs: set[tuple[str, str]] = set()  # To remove one, Neutron deletes all and adds the rest.
 
     @staticmethod
@@ -108,6 +109,10 @@ class _Changes:
             if check:
                 self.to_check.add(key)
 
+    def note_use(self, table: str, row: Any) -> None:
+        if table != 'networkrbacs' or row.action == 'access_as_shared':
+            self.repurposed.add(getattr(row, _USES[table]).lower())
+
     def note_cascade(self, connection: Any, table: Any, row: Any) -> None:
         """Notes what the database will delete with a row. Neutron has not loaded all of it."""
         for reference in _cascades(table):
@@ -123,6 +128,11 @@ class _Changes:
                     services.check_name(db, key.name)
             except Unsupported as problem:
                 raise NotSupported(what=f'{key}: {problem}') from None
+        for name in sorted(self.repurposed):
+            try:
+                admission.check_use(db, name)
+            except Unsupported as problem:
+                raise NotSupported(what=f'{Key(model.NETWORK, name)}: {problem}') from None
         for what, check in ('a virtual IP', admission.check_pairs), ('an IPv6 address', admission.check_ipv6):
             try:
                 check(db, self.readdressed)
@@ -183,6 +193,8 @@ def _inserted(mapper: Any, connection: Any, row: Any) -> None:
     table = mapper.local_table.name
     if table in _UNSUPPORTED:
         raise NotSupported(what=_UNSUPPORTED[table])
+    if table in _USES:
+        _Changes.of(orm.object_session(row)).note_use(table, row)
     if table in _WATCHED:
         changes = _Changes.of(orm.object_session(row))
         changes.note(connection, table, row, check=True)
@@ -196,9 +208,11 @@ def _address(row: Any) -> tuple[str, str]:
 
 def _updating(mapper: Any, connection: Any, row: Any) -> None:
     table = mapper.local_table.name
+    state = sa.inspect(row)
+    if table == 'networksecuritybindings' and state.attrs.port_security_enabled.history.has_changes():
+        _Changes.of(state.session).note_use(table, row)
     if table not in _WATCHED:
         return
-    state = sa.inspect(row)
     altered = {column.key for column in mapper.column_attrs if state.attrs[column.key].history.has_changes()}
     if altered - (set() if table == 'ml2_port_bindings' else {'status', 'name'}):
         _Changes.of(state.session).note(connection, table, row, check=True)
@@ -221,6 +235,8 @@ def _deleting(mapper: Any, connection: Any, row: Any) -> None:
     table, changes = mapper.local_table.name, _Changes.of(orm.object_session(row))
     if table in _WATCHED:
         changes.note(connection, table, row, check=table in _CHECKED_DELETIONS)
+    if table == 'externalnetworks':
+        changes.note_use(table, row)
     if table == 'ports':  # It may have reserved a virtual IP, and nothing else will lead to its network.
         changes.former_holders[Key(model.PAIR_RANGES, row.network_id.lower())] = set()
     if table != 'standardattributes':  # Neutron deletes such a row only with its resource.
@@ -241,7 +257,7 @@ def _committing(session: Any) -> None:
     if session.in_nested_transaction():
         return
     session.flush()
-    if (changes := session.info.pop(_Changes, None)) and changes.former_holders:
+    if (changes := session.info.pop(_Changes, None)) and (changes.former_holders or changes.repurposed):
         liveness.limit_idling(session.connection())
         db = Snapshot(session.connection(), locking=True)
         changes.mark(db)

@@ -8,7 +8,7 @@ from oslo_log import log
 
 from networking_tern import client, config
 from networking_tern.db import schema
-from networking_tern.plugin import address_groups, capture, datapaths, dhcp_port, protocols, qos, workers
+from networking_tern.plugin import address_groups, capture, compatibility, datapaths, dhcp_port, protocols, qos, workers
 from networking_tern.translate import networks
 
 LOG = log.getLogger(__name__)
@@ -20,6 +20,7 @@ class TernMechanism(api.MechanismDriver):
     connectivity = portbindings.CONNECTIVITY_L3
 
     def initialize(self) -> None:
+        compatibility.require_known()
         schema.require_current()
         self._tern = config.connect()
         self._qos = qos.TernQos()

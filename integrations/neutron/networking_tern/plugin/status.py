@@ -14,7 +14,7 @@ from networking_tern.db.marks import Mark, Stage
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Key
 from networking_tern.plugin.slow_writes import SlowWrites
-from networking_tern.translate import ports, routers, scope
+from networking_tern.translate import ports, routers, scope, uplinks
 
 _TABLES = {model.PORT: 'ports', model.FLOATING_IP: 'floatingips', model.ROUTER: 'routers', model.NETWORK: 'networks'}
 _BATCH = 50
@@ -115,7 +115,7 @@ class Reporter:
         else:
             has_way_out = routers.leads_to_port(db, row) and any(
                 (self._tern.resource(project, Key(model.ROUTER, row.router_id)) or {}).get('external_network')
-                for project in projects)
+                for project in projects) and uplinks.leads_outside(db, row.floating_network_id)
             working = {'port': row.fixed_port_id if has_way_out else None}
         is_so = all(working.values()) and any(
             working.items() <= (self._tern.resource(project, key) or {}).items() for project in projects)

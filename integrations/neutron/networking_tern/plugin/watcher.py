@@ -13,7 +13,7 @@ from networking_tern.client import Refused, Tern, Unavailable
 from networking_tern.db import marks, snapshot
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.model import Fields, Key
-from networking_tern.plugin import datapaths, status
+from networking_tern.plugin import datapaths, gateways, status
 from networking_tern.sync import sweep
 
 LOG = log.getLogger(__name__)
@@ -22,6 +22,7 @@ _TERN_ITSELF = 'operator:(tern)'
 # Neutron sends Nova all that is queued in one request, of which Nova takes 112 KiB.
 _NOVA_BATCH = 300
 _DATAPATHS_SECONDS = 10
+_UPLINKS_SECONDS = 2
 
 
 class Watcher:
@@ -75,6 +76,10 @@ class Watcher:
         """A switch's first binding may come while Tern is away."""
         datapaths.learn(self._tern)
         time.sleep(_DATAPATHS_SECONDS)
+
+    def learn_uplinks(self) -> None:
+        gateways.learn(self._tern)
+        time.sleep(_UPLINKS_SECONDS)
 
     def sweep(self) -> None:
         self._sweep_due.wait(cfg.CONF.tern.sweep_interval)

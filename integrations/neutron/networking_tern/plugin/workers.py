@@ -26,7 +26,8 @@ def watching() -> list[Step]:
     tern = config.connect()
     reporter = Reporter(tern)
     watcher = Watcher(tern, reporter)
-    return [reporter.step, watcher.follow, watcher.review, watcher.learn_datapaths, watcher.sweep]
+    return [reporter.step, watcher.follow, watcher.review, watcher.learn_datapaths, watcher.learn_uplinks,
+            watcher.sweep]
 
 
 class Worker(worker.BaseWorker):

@@ -89,7 +89,7 @@ def spare_strays(db: Snapshot, project: str, pairs: dict[Key, Pair]) -> None:
 
 def _pair(db: Snapshot, key: Key, belongs: bool, held: Fields | None) -> Pair:
     try:
-        pair = Pair(translate.fields(db, key) if belongs else None, held)
+        pair = Pair(translate.fields(db, key), held, translate.fault(db, key)) if belongs else Pair(None, held)
     except Unsupported as problem:
         pair = Pair(problem.remainder, held, str(problem))
     if key.kind == model.PORT and pair.wanted:  # Not in the translation, where a request would lock the whole subnet.

@@ -15,6 +15,17 @@ def check(db: Snapshot, key: Key) -> None:
             _check_resource(db, resource)
 
 
+def check_use(db: Snapshot, network_id: str) -> None:
+    """For a network that is newly offered to guests in some way. An older one stays free to change otherwise."""
+    if networks.is_external(db, network_id):
+        require(all(grant.action != 'access_as_shared' for grant in db.rows('networkrbacs', object_id=network_id)),
+                'an external network cannot be shared, since guests cannot be on it; '
+                'routers and floating IPs need no sharing')
+    else:
+        require(all(row.port_security_enabled for row in db.rows('networksecuritybindings', network_id=network_id)),
+                ports.NO_PORT_SECURITY)
+
+
 def check_pairs(db: Snapshot, names: set[str]) -> None:
     """For ports that get a pair, an address or another gateway. Any other stays free to change, whatever it has."""
     db.rows_of('ipallocations', 'port_id', names)

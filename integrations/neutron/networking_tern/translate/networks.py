@@ -4,10 +4,9 @@ import re
 
 from neutron_lib import constants
 
-from networking_tern import config
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, Unsupported, require, require_at_most
-from networking_tern.translate import addresses, ipv6, services
+from networking_tern.translate import addresses, ipv6, services, uplinks
 
 OVERLAY = 'geneve'
 
@@ -45,7 +44,7 @@ def external_network(db: Snapshot, name: str) -> Fields | None:
     require_at_most(65, subnets, 'subnets')
     segments = db.rows('networksegments', network_id=name)
     require(len(segments) == 1, 'an external network must have one segment')
-    switches = config.gateways(segments[0].physical_network)
+    switches = uplinks.switches(db, name)
     require(switches, 'the option [tern] gateways names no switch for it')
     first, *further = ({'cidr': row.cidr, 'gateway_ip': row.gateway_ip} for row in subnets)
     return {**first, 'ranges': further, 'mtu': mtu, 'switches': switches,

@@ -11,6 +11,10 @@ from networking_tern.translate import addresses, ipv6, networks, policies, servi
 _NOT_GUESTS = ('network:router', 'network:floatingip', 'network:dhcp', 'network:distributed')
 _RESERVED_MACS = ('00:00:00:00:00:00', '02:74:72', '0e:74', '0e:8')
 MOST_PAIRS = 10
+NO_PORT_SECURITY = (
+    'port security cannot be turned off, since broadcasts, multicast and unknown MACs never pass; for a guest that '
+    'routes, use the address pair 0.0.0.0/0 and a group that allows everything, and list each further address '
+    'that it announces as a pair of its own')
 DETAILS = ('ipallocations', 'ml2_port_bindings', 'portsecuritybindings', 'securitygroupportbindings',
            'allowedaddresspairs', 'extradhcpopts', 'portdnses', 'qos_port_policy_bindings')
 
@@ -86,8 +90,7 @@ def _check(db: Snapshot, row: Row) -> None:
     require(len(fixed(db, row.id, 6)) <= 1 and not lacks_ipv6(db, row),
             'on a network with IPv6, it must have exactly one such address')
     require(all(setting.port_security_enabled for setting in db.rows('portsecuritybindings', port_id=row.id)),
-            'port security cannot be turned off, since broadcasts and unknown MACs never pass; '
-            'use the address pair 0.0.0.0/0 and a group that allows everything')
+            NO_PORT_SECURITY)
     require(not db.rows('extradhcpopts', port_id=row.id), 'extra DHCP options are not supported')
     for binding in db.rows('ml2_port_bindings', port_id=row.id):
         require(binding.vnic_type == 'normal', f'the vNIC type {binding.vnic_type} is not supported')

@@ -1,7 +1,7 @@
 """Routers and floating IPs."""
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, Unsupported, require
-from networking_tern.translate import addresses, ipv6, networks, ports
+from networking_tern.translate import addresses, ipv6, networks, ports, uplinks
 
 BARE: Fields = {'routes': [], 'external_network': None, 'external_ip': None}
 
@@ -83,6 +83,6 @@ def _way_out(db: Snapshot, row: Row) -> Fields:
     require(row.enable_snat, 'a gateway without source NAT is not supported')
     outside = ports.fixed(db, row.gw_port_id, 4)
     require(len(outside) == 1, f'its gateway has {len(outside)} IPv4 addresses, and must have exactly one')
-    if not ports.is_enabled(db, row.gw_port_id):
+    if not ports.is_enabled(db, row.gw_port_id) or uplinks.is_barred(db, outside[0].network_id):
         return {}
     return {'external_network': outside[0].network_id, 'external_ip': outside[0].ip_address}

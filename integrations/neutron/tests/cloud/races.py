@@ -121,8 +121,13 @@ class RaceCase(CloudTest):
             statuses = statuses_of(requests, lead)
             await_delivery()
             self.assertEqual([], agreement.differences(project, self.tern), statuses)
-            self.assertFalse(database.sql('SELECT kind, reason FROM tern_marks WHERE project = %s AND stage = %s',
-                                          project.id, 'refused'), statuses)
+            subnets = project.call('GET', 'subnets?project_id=' + project.id)
+            only_ipv6 = {each['id'] for each in subnets if all(other['ip_version'] == 6 for other in subnets)}
+            refused = dict(database.sql('SELECT name, reason FROM tern_marks WHERE project = %s AND stage = %s',
+                                        project.id, 'refused'))
+            self.assertEqual(only_ipv6, refused.keys(), (statuses, refused))
+            for name in only_ipv6:  # Other tests expect nothing refused.
+                project.delete('subnet', {'id': name})
         for thing, edit in ('floating', 'delete floating'), ('router', 'clear gateway'):  # Outside addresses are few.
             if thing in made:
                 _status(functools.partial(EDITS[edit], project, *map(made.get, needs(EDITS[edit]))))

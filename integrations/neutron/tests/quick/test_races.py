@@ -20,6 +20,7 @@ class RaceTest(RaceCase):
         self.race('detach', 'make association')
         self.race('make port', 'delete subnet')
         self.race('make port', 'make subnet6')
+        self.race('make subnet6', 'delete subnet')
 
     def test_only_one_of_two_ports_gets_a_virtual_ips_last_place(self):
         subnet = self.project.subnet(allocation_pools=[{'start': '10.0.0.2', 'end': '10.0.0.99'}])

@@ -3,7 +3,7 @@ import contextlib
 
 from tests.cloud import database
 from tests.cloud.api import Project, Rejected, ip_of
-from tests.cloud.stack import CloudTest
+from tests.cloud.stack import CloudTest, await_delivery
 
 
 class RefusalTest(CloudTest):
@@ -33,6 +33,47 @@ class RefusalTest(CloudTest):
             with self.refused(reason):
                 project.create('subnet', network_id=network['id'], **{'cidr': '10.0.0.0/24', 'ip_version': 4, **fields})
         self.assertEqual([[]], [each['subnets'] for each in project.call('GET', 'networks?project_id=' + project.id)])
+
+    def test_networks_on_which_no_guest_can_boot(self):
+        project, external = self.project, {'router:external': True}
+        with self.refused('external network cannot be shared'):
+            project.create('network', shared=True, **external)
+        with self.refused('port security cannot be turned off.*as a pair of its own'):
+            project.create('network', port_security_enabled=False)
+        shared = project.create('network', shared=True)
+        outside = project.create('network', port_security_enabled=False, **external)
+        for network in shared, outside:
+            self.addCleanup(project.delete, 'network', network)
+        for reason, network, fields in (
+                ('cannot be shared', shared, external), ('cannot be shared', outside, {'shared': True}),
+                ('port security', shared, {'port_security_enabled': False}),
+                ('port security', outside, {'router:external': False})):
+            with self.refused(reason):
+                project.update('network', network, **fields)
+        with self.refused('cannot be shared'):
+            project.create('rbac_policy', object_type='network', object_id=outside['id'], action='access_as_shared',
+                           target_tenant=Project().id)
+
+    def test_an_older_network_without_port_security_goes_on_working(self):
+        subnet = self.project.subnet()
+        database.sql('UPDATE networksecuritybindings SET port_security_enabled = FALSE WHERE network_id = %s',
+                     subnet['network_id'])
+        self.project.update('network', {'id': subnet['network_id']}, mtu=1400, port_security_enabled=False)
+        self.project.port(subnet, port_security_enabled=True)
+        self.assert_in_step()
+
+    def test_a_network_is_in_error_while_it_has_only_ipv6(self):
+        project = self.project
+        network = project.create('network')
+        self.addCleanup(project.delete, 'network', network)
+        project.subnet6({'network_id': network['id']}, cidr='fd00::/64')
+        await_delivery()
+        self.assertEqual('ERROR', project.show('network', network)['status'])
+        self.assertIn('add an IPv4 subnet', self.neutron.command('diff').stdout)
+        subnet = project.create('subnet', network_id=network['id'], ip_version=4, cidr='10.0.0.0/24')
+        project.await_status('network', network, 'ACTIVE')
+        project.delete('subnet', subnet)
+        project.await_status('network', network, 'ERROR')
 
     def test_what_ipv6_needs_beside_it(self):
         project = self.project

@@ -1,11 +1,12 @@
 """What a guest is told of itself and of its neighbours."""
 import json
+import unittest
 
 from oslo_config import cfg
 
 from networking_tern.db import snapshot
 from networking_tern.translate import networks, ports
-from tests.cloud.api import Rejected, ip_of
+from tests.cloud.api import Project, Rejected, ip_of
 from tests.cloud.machines import Guest
 from tests.cloud.processes import until
 from tests.cloud.stack import CloudTest
@@ -27,6 +28,30 @@ class ServiceTest(CloudTest):
         until(lambda: guest.ip in output('nslookup', 'db.openstackgate.local', SERVICE_IP), 'it has a new name')
         assignment, = self.project.update('port', guest.port, dns_name='')['dns_assignment']
         until(lambda: guest.ip in output('nslookup', assignment['fqdn'], SERVICE_IP), "it has Neutron's own name")
+
+    def test_a_visitor_sees_the_names_of_its_network(self):
+        visitor, neighbour, _ = self.visitor_and_owners_guests()
+        until(lambda: self.resolves(visitor, neighbour), 'the neighbour has a name')
+
+    @unittest.expectedFailure  # journal/bugs/visitor-sees-owners-other-names.md
+    def test_a_visitor_sees_no_name_of_the_owners_other_networks(self):
+        visitor, neighbour, private = self.visitor_and_owners_guests()
+        until(lambda: self.resolves(visitor, neighbour), 'the neighbour has a name')
+        self.assertFalse(self.resolves(visitor, private))
+
+    def visitor_and_owners_guests(self):
+        owner, other = self.project, Project()
+        shared = owner.subnet()
+        owner.create('rbac_policy', object_type='network', object_id=shared['network_id'], action='access_as_shared',
+                     target_tenant=other.id)
+        private = Guest(owner, owner.subnet('10.0.1.0/24'), 'hv-0', dns_name='private')
+        neighbour = Guest(owner, shared, 'hv-0', dns_name='neighbour')
+        return Guest(other, shared, 'hv-0'), neighbour, private
+
+    @staticmethod
+    def resolves(asker, guest):
+        name = guest.port['dns_assignment'][0]['fqdn']
+        return guest.ip in asker.run('timeout', 5, 'busybox', 'nslookup', name, SERVICE_IP, check=False).stdout
 
     def test_both_names_that_neutron_reports_resolve(self):
         guest = Guest(self.project, self.project.subnet6(self.project.subnet(), cidr='fd00::/64'), 'hv-0')

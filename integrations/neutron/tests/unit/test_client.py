@@ -8,6 +8,10 @@ import unittest
 from networking_tern.client import Refused, Tern, Unavailable
 
 HANG_UP = None
+RESOURCE = {'kind': 'tenant', 'name': 'a', 'revision': 1}
+SAVED = {'group': 7, 'resources': []}
+EVENTS = {'events': [], 'ports': [], 'cursor': 'b'}
+GONE = 410, {'type': 'about:blank'}
 
 
 class _Handler(http.server.BaseHTTPRequestHandler):
@@ -39,13 +43,27 @@ class ClientTest(unittest.TestCase):
         return Tern([f'http://127.0.0.1:{server.server_port}{suffix}' for server in self.servers], self.token, None, 60)
 
     def test_a_change_keeps_its_key_from_one_controller_to_the_next(self):
-        tern = self.cluster([HANG_UP], [(504, {})], [(502, b'<html>\xff')], [(200, {'group': 7})])
-        self.assertEqual({'group': 7}, tern.change([]))
+        tern = self.cluster([HANG_UP], [(504, {})], [(502, b'<html>\xff')], [(200, SAVED)])
+        self.assertEqual(SAVED, tern.change([]))
         keys = {server.requests[0][1]['Idempotency-Key'] for server in self.servers}
         self.assertEqual(1, len(keys - {None}), keys)
 
+    def test_a_strangers_json_is_no_answer(self):
+        requests = {'change': [], 'find': '/a', 'items': '/a', 'events': None}
+        for answer in ((200, {'message': 'sign in'}), (200, []), (200, None), (404, {'message': 'no route'}),
+                       (404, {'type': 'about:blank'}), (400, {}), (302, {}), (502, [])):
+            for method, argument in requests.items():
+                with self.subTest(method, answer=answer):
+                    self.assertRaises(Unavailable, getattr(self.cluster([answer]), method), argument)
+
+    def test_the_next_controller_is_asked_after_a_stranger(self):
+        tern = self.cluster([(200, {'message': 'sign in'})],
+                            [(200, SAVED), (404, {'type': 'urn:tern:problem:not-found'})])
+        self.assertEqual(SAVED, tern.change([]))
+        self.assertIsNone(tern.find('/a'))
+
     def test_a_failed_controller_is_not_asked_first_again(self):
-        tern = self.cluster([(503, {})], [(200, {}), (200, {})])
+        tern = self.cluster([(503, {})], [(200, RESOURCE)] * 2)
         tern.find('/a')
         tern.find('/b')
         self.assertEqual([1, 2], [len(server.requests) for server in self.servers])
@@ -62,8 +80,8 @@ class ClientTest(unittest.TestCase):
         self.assertIn('after=a%2Fb', self.servers[0].requests[1][0])
 
     def test_a_cursor_is_lost_only_if_no_controller_has_it(self):
-        tern = self.cluster([(410, {}), (410, {})], [(200, {'cursor': 'b'}), (410, {})])
-        self.assertEqual({'cursor': 'b'}, tern.events('a'))
+        tern = self.cluster([GONE, GONE], [(200, EVENTS), GONE])
+        self.assertEqual(EVENTS, tern.events('a'))
         self.assertRaises(Refused, tern.events, 'b')
 
     def test_overload_and_a_bad_token_are_no_verdict_but_an_unsettled_address_is(self):
@@ -75,7 +93,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(2, caught.exception.op)
 
     def test_a_token_file_that_is_being_replaced_is_no_verdict(self):
-        tern = self.cluster([(200, {})])
+        tern = self.cluster([(200, RESOURCE)])
         self.token.unlink()
         self.assertRaises(Unavailable, tern.find, '/a')
         for content in b'', b'old\nnew\n', b'\xff':
@@ -83,7 +101,7 @@ class ClientTest(unittest.TestCase):
             self.assertRaisesRegex(Unavailable, 'holds no token', tern.find, '/a')
 
     def test_a_new_token_is_taken_up_and_a_url_may_end_in_the_version(self):
-        tern = self.cluster([(200, {})], suffix='/v1/')
+        tern = self.cluster([(200, RESOURCE)], suffix='/v1/')
         self.token.write_text(' second\r\n')
         tern.find('/a')
         (path, headers), = self.servers[0].requests

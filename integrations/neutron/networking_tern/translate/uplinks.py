@@ -1,0 +1,61 @@
+"""Which gateways can serve an external network, by what was last heard of their uplinks.
+
+Tern gives no frame a VLAN tag. So a gateway serves a VLAN network only once its uplink is known to do that.
+"""
+from typing import NamedTuple
+
+from neutron_lib import constants
+
+from networking_tern import config
+from networking_tern.db.snapshot import Snapshot
+
+_UNHEARD = b''
+
+
+class Uplink(NamedTuple):
+    linked: bool = False
+    # While it has no link, this is as it was last seen.
+    tagged: bool = False
+
+
+def of(db: Snapshot, network_id: str) -> dict[str, Uplink]:
+    """One for each of the network's gateways."""
+    known = {row.switch: Uplink(bool(row.linked), bool(row.tagged))
+             for row in db.rows('tern_uplinks', network_id=network_id)}
+    return {switch: known.get(switch.encode(), known.get(_UNHEARD, Uplink()))
+            for segment in db.rows('networksegments', network_id=network_id)
+            for switch in config.gateways(segment.physical_network)}
+
+
+def switches(db: Snapshot, network_id: str) -> list[str]:
+    """Tern wants at least one, also while no router may use the network. Best are then those that can send nothing."""
+    uplinks = of(db, network_id)
+    return _fit(db, network_id) or [switch for switch in uplinks if not uplinks[switch].linked] or list(uplinks)
+
+
+def is_barred(db: Snapshot, network_id: str) -> bool:
+    return bool(vlan(db, network_id)) and not _fit(db, network_id)
+
+
+def leads_outside(db: Snapshot, network_id: str) -> bool:
+    return any(of(db, network_id)[switch].linked for switch in _fit(db, network_id))
+
+
+def fault(db: Snapshot, network_id: str) -> str:
+    """Why the network does not work as it was declared, if so."""
+    if not (tag := vlan(db, network_id)):
+        return ''
+    plain = [switch for switch, uplink in of(db, network_id).items() if uplink.linked and not uplink.tagged]
+    if plain:
+        return (f"its uplink on {', '.join(plain)} would send the frames of VLAN {tag} untagged, so it is not used; "
+                'label a VLAN device instead, or set external_ids:tern-tagged=true if something else adds the tag')
+    return f'no gateway has an uplink for VLAN {tag}; label a VLAN device' if is_barred(db, network_id) else ''
+
+
+def _fit(db: Snapshot, network_id: str) -> list[str]:
+    return [switch for switch, uplink in of(db, network_id).items() if uplink.tagged or not vlan(db, network_id)]
+
+
+def vlan(db: Snapshot, network_id: str) -> int | None:
+    return next((segment.segmentation_id for segment in db.rows('networksegments', network_id=network_id)
+                 if segment.network_type == constants.TYPE_VLAN), None)

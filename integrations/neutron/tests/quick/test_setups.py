@@ -1,0 +1,76 @@
+"""Neutron starts with the set-ups that are known to work, and with no other."""
+import re
+import sys
+
+from tests.cloud import hypervisors
+from tests.cloud.api import PORT, Project, Rejected
+from tests.cloud.machines import Guest
+from tests.cloud.processes import DRIVER, FOLDER
+from tests.cloud.stack import CloudTest, NeutronServer
+
+MANUAL = (DRIVER / '../../docs/openstack.md').read_text()
+LATER_RELEASE = '''
+import importlib.metadata
+version = importlib.metadata.version
+importlib.metadata.version = lambda name: '29.0.0' if name == 'neutron' else version(name)
+'''
+FIND_BRIDGE = '''
+import sys, os_vif
+from oslo_config import cfg
+cfg.CONF(['--config-file', sys.argv[1]])
+os_vif.initialize()
+print(os_vif._EXT_MANAGER['ovs'].obj.ovsdb.ovsdb.br_exists('br-int').execute(check_error=True))
+'''
+
+
+class SetupTest(CloudTest):
+    def start(self, sabotage='', **options):
+        server = NeutronServer(self.tern, PORT + 1)
+        settings = server.settings.read_text()
+        for name, value in options.items():
+            settings = re.sub(f'(?m)^{name} = .*', f'{name} = {value}', settings)
+        server.settings.write_text(settings)
+        server.start(sabotage)
+        self.addCleanup(server.kill)
+        return Project(self.project.id, self.project.token, server.port)
+
+    def test_it_names_each_plugin_and_extension_driver_that_it_does_not_know(self):
+        with self.assertRaisesRegex(AssertionError, 'does not know the service plugin segments, '
+                                                    'the extension driver uplink_status_propagation,'):
+            self.start(service_plugins='tern-router,segments',
+                       extension_drivers='port_security,uplink_status_propagation')
+
+    def test_it_names_a_release_that_it_does_not_know(self):
+        self.assertRaisesRegex(AssertionError, 'does not know Neutron 29.0.0', self.start, LATER_RELEASE)
+
+    def test_guests_boot_beside_all_that_the_manual_lists(self):
+        plugins, drivers = (re.findall('`(.+?)`', re.search(rf'\| {what} \|(.*)', MANUAL)[1])
+                            for what in ('Service plugins', 'Extension drivers'))
+        # The later drivers of names extend `dns`, and take its place.
+        project = self.start(
+            service_plugins=','.join(plugins).replace('tern-router', 'networking_tern.plugin.l3.TernRouters'),
+            extension_drivers=','.join(name for name in drivers if name not in ('dns', 'dns_domain_ports')))
+        router = self.router_with_gateway(project)
+        subnet = project.subnet(router=router)
+        one, two = Guest(project, subnet, 'hv-0'), Guest(project, subnet, 'hv-1')
+        one.await_answer(two.ip)
+        floating = self.floating_ip({'id': None}, project)
+        self.addCleanup(project.delete, 'floatingip', floating)
+        for path, body in {
+            f"floatingips/{floating['id']}/port_forwardings": {'port_forwarding': {
+                'protocol': 'tcp', 'external_port': 22, 'internal_port': 22, 'internal_port_id': one.port['id'],
+                'internal_ip_address': one.ip}},
+            'local_ips': {'local_ip': {'local_port_id': one.port['id']}},
+            'metering/metering-labels': {'metering_label': {'name': 'all'}},
+            'log/logs': {'log': {'resource_type': 'security_group'}},
+        }.items():
+            with self.subTest(path):
+                self.assertRaisesRegex(Rejected, '^400 ', project.call, 'POST', path, body)
+
+    def test_novas_settings_in_the_manual_lead_its_plugging_library_to_the_bridge(self):
+        settings = FOLDER / 'nova.conf'
+        settings.write_text(''.join(re.findall(r'```ini\n(.*?)```', MANUAL.partition('**2.')[0], re.DOTALL)))
+        at_debians_path = 'mount -t tmpfs run /run; ln -s "$OVS_RUNDIR" /run/openvswitch; exec "$@"'
+        found = hypervisors.on('hv-0', 'unshare', '--mount', 'sh', '-ec', at_debians_path, '-',
+                               sys.executable, '-c', FIND_BRIDGE, settings)
+        self.assertEqual('True\n', found.stdout)

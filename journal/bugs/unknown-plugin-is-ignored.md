@@ -1,0 +1,13 @@
+# Under Neutron 29, isolated ports reached each other
+
+Status: fixed
+
+**Found by** a trial of later Neutrons.
+
+**How it showed.** With the service plugin `pvlan`, two isolated ports were `ACTIVE` and answered each other's pings.
+
+**Cause.** The driver listed what it refused, by Neutron 21's tables. The manual's `pip install --no-deps` passes over the pinned release.
+
+**Fix.** It lists what it knows instead, and does not start beside another release, service plugin or extension driver.
+
+**Test.** `test_setups`. It only feigns the later release, by its number.
