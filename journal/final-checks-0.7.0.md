@@ -65,5 +65,5 @@ The full CI passed at `4860432d`. At `42a5e615` it failed these two, and [`Overl
 
 | Test | What is known |
 | --- | --- |
-| `CutOffShardTest.soTheyAreIfItStillHearsALogicalControllerThatIsCutOffItself` | A change got a 504, since an input controller heard neither of its peers. **The cause is not known.** The tests yield their cores to the audit, so it may have been starved. [A change of the peers' links](bugs/old-machine-brings-another-in.md) came between the two runs, and is not ruled out. The test is unchanged, and passed 34 more runs on busy cores |
+| `CutOffShardTest.soTheyAreIfItStillHearsALogicalControllerThatIsCutOffItself` | A change got a 504, since an input controller heard neither of its peers. **The cause is not known.** The tests yield their cores to the audit, so it may have been starved. [A change of the peers' links](bugs/old-machine-brings-another-in.md) came between the two runs, and is not ruled out. The test is unchanged, and passed 34 more runs on busy cores. [The likely cause](bugs/brief-silence-gives-504.md) was found later |
 | `UpkeepTest.savedRulesForwardAfterARestartWithNoController` | Guests stayed dark. The guess is that the agent had not yet read the last version, and so [sealed the rules](bugs/unwitnessed-restart-undoes-revocation.md). The test now waits for that, as `SavedRulesTest` does, in place of the database's restart. Someone else found it as strict, but saw that a kill during any reading of the table seals too. The old form passed 27 more runs, so the guess is unproven |

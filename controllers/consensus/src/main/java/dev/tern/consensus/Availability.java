@@ -18,24 +18,33 @@ import org.slf4j.LoggerFactory;
  * Whether this member takes requests, decided on the loop and read from anywhere. It starts to once
  * the gate is open and it has caught up, which it must do again whenever it falls behind. After
  * that, requests wait out an election, but are refused at once when none can succeed, so that
- * clients turn to another member.
+ * clients turn to another member. They also wait out a brief silence of peers that are still
+ * linked, although the member does not count as ready meanwhile.
  */
 final class Availability {
   private static final Logger LOG = LoggerFactory.getLogger(Availability.class);
   private static final long ELECTION_PATIENCE_NANOS = 4_000_000_000L;
   private static final long DISK_PATIENCE_NANOS = 5_000_000_000L;
 
+  /** Busy cores or disks silence peers for longer than an election timeout. */
+  private static final long SILENCE_PATIENCE_NANOS = 1_000_000_000L;
+
   private final String self;
   private final Doorkeeper doorkeeper;
   private final Peers peers;
   private final DataFolder folder;
   private final long patienceTicks;
+  private final long silenceTicks;
+  private final String cutOff;
+  private final String catchingUp;
   private final CatchUp catchUp;
   private final Handover handover;
 
   private final Set<String> withHungDisks = new TreeSet<>();
 
+  private volatile @Nullable String problem;
   private volatile @Nullable String refusal;
+  private long patientUntilTick;
   private volatile boolean joined;
   private long leaderlessTicks;
   private @Nullable String logged;
@@ -56,13 +65,26 @@ final class Availability {
     this.handover = handover;
     this.folder = folder;
     this.patienceTicks = ELECTION_PATIENCE_NANOS / settings.tickNanos();
-    this.refusal = self + " is starting";
+    this.silenceTicks = SILENCE_PATIENCE_NANOS / settings.tickNanos();
+    this.cutOff = self + " cannot reach a majority of the input controllers";
+    this.catchingUp = self + " is catching up with the leader";
+    this.problem = self + " is starting";
+    this.refusal = problem;
+  }
+
+  /** Why this member is not ready, or null if it is. */
+  @Nullable String problem() {
+    return unlessDiskHangs(problem);
   }
 
   /** Why requests are refused, or null if they are taken. */
   @Nullable String refusal() {
-    // Not decided on the loop, which a hung disk can stop.
-    return diskHangs() ? "the disk of " + self + " has not finished a write for 5 s" : refusal;
+    return unlessDiskHangs(refusal);
+  }
+
+  /** Not decided on the loop, which a hung disk can stop. */
+  private @Nullable String unlessDiskHangs(@Nullable String reason) {
+    return diskHangs() ? "the disk of " + self + " has not finished a write for 5 s" : reason;
   }
 
   void heard(String peer, boolean diskHangs) {
@@ -87,7 +109,7 @@ final class Availability {
     leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
     logged = leader == null ? logged : null;
     update(leader);
-    if (leader == null && refusal != null) {
+    if (leader == null && problem != null) {
       catchUp.fellBehind();
     }
     if (leaderlessTicks % patienceTicks == patienceTicks - 1
@@ -100,14 +122,29 @@ final class Availability {
   }
 
   void update(@Nullable Leader leader) {
-    if (!stopped) {
-      refusal = decide(leader);
+    if (stopped) {
+      return;
     }
+    String found = decide(leader);
+    if (problem == null && cutOff.equals(found)) {
+      patientUntilTick = peers.ticks() + silenceTicks;
+    }
+    problem = found;
+    refusal = waitsOut(found) ? null : found;
+  }
+
+  /** A member that has been without peers and leader must catch up, which is part of the wait. */
+  private boolean waitsOut(@Nullable String found) {
+    return peers.ticks() < patientUntilTick
+        && (cutOff.equals(found) || catchingUp.equals(found))
+        && Voters.majority(
+            doorkeeper.members(), name -> name.equals(self) || peers.link(name) != null);
   }
 
   String stop() {
     stopped = true;
     String reason = self + " is stopping";
+    problem = reason;
     refusal = reason;
     return reason;
   }
@@ -135,14 +172,14 @@ final class Availability {
       return self + " runs far slower than the leader";
     }
     if (leader != null && !(alone && leader.name().equals(self))) {
-      return caughtUp() ? null : self + " is catching up with the leader";
+      return caughtUp() ? null : catchingUp;
     }
 
     if (!members.contains(self)) {
       return self + " is not one of the cluster's members";
     }
     if (alone) {
-      return self + " cannot reach a majority of the input controllers";
+      return cutOff;
     }
     if (folder.promises().log().equals(LogEnd.EMPTY)) {
       return "the data folder of %s is empty: it waits to be added to a cluster, or for --found"

@@ -480,7 +480,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   @Override
   public boolean ready() {
-    return availability.refusal() == null;
+    return availability.problem() == null;
   }
 
   @Override
@@ -505,7 +505,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         folder.promises().log().index(),
         applier.applied().index(),
         doorkeeper.lastMembers(),
-        availability.refusal());
+        availability.problem());
   }
 
   @Override
@@ -515,7 +515,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   @Override
   public CompletableFuture<Void> changeMembers(Set<String> wanted, Runnable beforeEachStep) {
-    String reason = availability.refusal();
+    String reason = availability.problem();
     if (reason != null) {
       return RejectedException.future(Kind.UNAVAILABLE, reason);
     }
@@ -679,7 +679,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       boolean leads = !closed && node.isLeader(false) && doorkeeper.members().contains(peer);
       return new Pong(
           leads,
-          availability.refusal() == null ? roundTrips.delayNanos() : 0,
+          availability.problem() == null ? roundTrips.delayNanos() : 0,
           stall.heldUp() || applier.loadingAtStart(),
           availability.diskHangs());
     }
