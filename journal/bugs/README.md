@@ -104,6 +104,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [backup-never-gives-up](backup-never-gives-up.md): `tern backup` starts again without end if each download is cut
 - [blank-file-is-pruned](blank-file-is-pruned.md): `--prune` deleted what a blank file had described
 - [blank-tenants-opens-network](blank-tenants-opens-network.md): A blank `tenants:` opened a private external network to every tenant
+- [brief-silence-gives-504](brief-silence-gives-504.md): A member that heard no peer for 100 ms gave up its changes
 - [bulk-lane-outruns-admission](bulk-lane-outruns-admission.md): One tenant's large parts made another's changes take 13 s, with no 429
 - [bursts-of-checks-down-sound-members](bursts-of-checks-down-sound-members.md): Near its limit of checks, a hypervisor saves sound members as down
 - [busy-replica-reports-old-status](busy-replica-reports-old-status.md): A busy chassis controller went on saying that it served switches that it had handed back
@@ -620,6 +621,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [slow-switches-unseen-in-mid-upgrade](slow-switches-unseen-in-mid-upgrade.md): In the middle of an upgrade, admission did not see that the switches were slow
 - [slow-vote-fails-waiting-changes](slow-vote-fails-waiting-changes.md): A vote that is slow to be saved makes another member give up its changes
 - [slow-witness-disk-hides-the-loss](slow-witness-disk-hides-the-loss.md): A witness whose disk is slow at its start forgets what refutes old copies
+- [slowdown-onset-is-refused-late](slowdown-onset-is-refused-late.md): At the onset of a slowdown, refusals took over 4 s
 - [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes outran one switch, with no 429
 - [small-export-half-applied](small-export-half-applied.md): A refused export of seven resources was saved in part
 - [snapshot-hides-the-loss](snapshot-hides-the-loss.md): A snapshot past a lost entry hides its receipt

@@ -598,19 +598,19 @@ public final class Admission {
    * since the rest are served first. Half of the connections stay free for newcomers.
    */
   private void shed(List<Payer> order) {
-    shedding.queued(
-        order.stream().mapToLong(payer -> runsAhead(payer) ? 1 : payer.competing()).sum(),
-        crowded,
-        backlog,
-        now);
+    long competing =
+        order.stream().mapToLong(payer -> runsAhead(payer) ? 1 : payer.competing()).sum();
+    shedding.queued(competing, crowded, backlog, now);
+    if (crowded && anyUnjudgedFor(Deadlines.VERDICT)) {
+      shedding.verdictIsDue(Math.min(competing, unjudged.size()), backlog, now);
+    }
     if (order.stream().anyMatch(payer -> waitsForTheLane(payer, BulkLane.LONGEST_LINE))) {
       shedding.laneFloods(now);
     }
-    long verdictNanos =
-        crowded && shedding.overloaded(now) ? Deadlines.FLOOD_VERDICT : Deadlines.VERDICT;
+    long verdictNanos = shedding.overloaded(now) ? Deadlines.FLOOD_VERDICT : Deadlines.VERDICT;
     while (!unjudged.isEmpty()) {
       boolean full = crowded && unjudged.size() > mostWaiting;
-      if (!full && now - unjudged.firstKey().ask.sinceNanos <= verdictNanos) {
+      if (!full && !anyUnjudgedFor(verdictNanos)) {
         break;
       }
       var oldest = unjudged.pollFirstEntry();
@@ -624,6 +624,10 @@ public final class Admission {
           crowded ? BACKLOGGED : NO_TURN,
           crowded ? InputMetrics.BACKLOGGED : InputMetrics.TURN);
     }
+  }
+
+  private boolean anyUnjudgedFor(long nanos) {
+    return !unjudged.isEmpty() && now - unjudged.firstKey().ask.sinceNanos > nanos;
   }
 
   private boolean runsAhead(Payer payer) {
@@ -640,13 +644,17 @@ public final class Admission {
         && bulk.restrains(payer.line.getFirst().ask.tenant);
   }
 
-  /** Whatever holds a change up in an overload may last, even if there is room at this moment. */
+  /**
+   * Whatever holds a change up in an overload may last, even if there is room at this moment. While
+   * it may yet be a stall, a payer's only change stays.
+   */
   private void judge(Waiter waiter, Payer payer, boolean full) {
+    boolean spared = shedding.onlySuspected(now) && payer.line.size() == 1;
     if (runsAhead(payer) && payer.line.size() > mostWaiting) {
       unqueue(waiter, payer);
       refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
     } else if (full
-        || shedding.overloaded(now)
+        || (shedding.overloaded(now) && !spared)
         || (shedding.laneIsFlooded(now) && waitsForTheLane(payer, BulkLane.SHORT_LINE))) {
       if (crowded) {
         shedding.shed(now);

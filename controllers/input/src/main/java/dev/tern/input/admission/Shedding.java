@@ -7,18 +7,26 @@ final class Shedding {
   /** So many changes may wait, however slowly the last ones came, until the queue is timed. */
   private static final int UNTIMED_QUEUE = 5000;
 
-  private long untimedQueue = UNTIMED_QUEUE;
+  /** So many may come within one {@link Deadlines#VERDICT} meanwhile, which is 2,500 a second. */
+  private static final int UNTIMED_ARRIVALS = 1750;
+
+  private static final long LONGEST_STALL = 2 * Deadlines.LASTING;
+
+  /** What this controller could serve in a {@link Deadlines#BURST} when it last had room. */
+  private long provenQueue;
+
   private long crowdedFromNanos;
   private long timedFromNanos;
   private long lastShedNanos;
   private long firstKeptNanos;
   private long lastKeptNanos;
   private long laneFloodNanos;
+  private long suspectedNanos;
 
   Shedding(long now) {
     crowdedFromNanos = timedFromNanos = now;
     lastShedNanos = now - 2 * Deadlines.AVERAGE;
-    firstKeptNanos = lastKeptNanos = laneFloodNanos = lastShedNanos;
+    firstKeptNanos = lastKeptNanos = laneFloodNanos = suspectedNanos = lastShedNanos;
   }
 
   /** A change was refused for want of room. */
@@ -29,21 +37,43 @@ final class Shedding {
   /** Takes how many changes wait for room. More than can be served in time are an overload. */
   void queued(long changes, boolean crowded, Unwritten backlog, long now) {
     if (!crowded) {
-      untimedQueue = Math.max(UNTIMED_QUEUE, backlog.own().growthIn(Deadlines.BURST));
+      provenQueue = backlog.own().growthIn(Deadlines.BURST);
       crowdedFromNanos = timedFromNanos = now;
       return;
     }
     // Work that drains in long steps never stops looking stalled.
-    if (backlog.stalled(now) && now - crowdedFromNanos < 2 * Deadlines.LASTING) {
+    if (backlog.stalled(now) && now - crowdedFromNanos < LONGEST_STALL) {
       timedFromNanos = now;
     }
     long most =
-        now - timedFromNanos >= Deadlines.MEASURE
+        timed(now)
             ? backlog.own().growthIn(Deadlines.BURST, timedFromNanos)
-            : untimedQueue;
+            : Math.max(UNTIMED_QUEUE, provenQueue);
     if (changes > Math.max(Payer.MOST_UNSAVED, most)) {
       shed(now);
     }
+  }
+
+  private boolean timed(long now) {
+    return now - timedFromNanos >= Deadlines.MEASURE;
+  }
+
+  /**
+   * A change is due for its verdict, and so many have come since. The onset of a slowdown looks
+   * like a stall, and once it is timed, whoever was told to stay can only be refused late. So a
+   * stall excuses no more load than the cluster is built for, or has just carried.
+   */
+  void verdictIsDue(long arrivals, Unwritten backlog, long now) {
+    long most = Math.max(UNTIMED_ARRIVALS, Math.max(backlog.credit, provenQueue));
+    if (arrivals > most && !timed(now) && !overloaded(now)) {
+      suspectedNanos = now;
+      shed(now);
+    }
+  }
+
+  /** Whether the overload has just been declared by {@link #verdictIsDue}, and may be a stall. */
+  boolean onlySuspected(long now) {
+    return now - suspectedNanos < LONGEST_STALL;
   }
 
   /**

@@ -67,7 +67,7 @@ public final class Deadlines {
   /** A change that has been refused for this long no longer waits for all lighter payers. */
   public static final long OVERDUE = millis(2000);
 
-  /** In an overload, a change that others have passed for this long is refused. */
+  /** In an overload, a change that has waited for this long is refused. */
   public static final long FLOOD_VERDICT = millis(400);
 
   /** Nothing drained for this long: there is a stall, which says nothing of the speed. */

@@ -16,6 +16,9 @@ public final class RefusalPace {
   /** For each thread. They take about a tenth of its time. */
   private static final long A_SECOND = 2000;
 
+  /** Half of the promised second. The rest is for reading the request, and for the answer's way. */
+  private static final long LONGEST_HOLD_NANOS = 500_000_000;
+
   private final LongSupplier nanoTime;
   private final long gapNanos;
   private final long mostHeld;
@@ -29,7 +32,7 @@ public final class RefusalPace {
     nextNanos = nanoTime.getAsLong() - Deadlines.VERDICT;
   }
 
-  /** Refuses in the request's turn, and at the latest when it is {@link Deadlines#VERDICT} old. */
+  /** Refuses in the request's turn, and at the latest when it is half a second old. */
   public void send(long ageNanos, ScheduledExecutorService thread, Runnable refuse) {
     long wait = hold(ageNanos);
     if (wait == 0) {
@@ -43,7 +46,7 @@ public final class RefusalPace {
     long now = nanoTime.getAsLong();
     long turn = Math.clamp(nextNanos - now, -Deadlines.VERDICT, Deadlines.VERDICT);
     nextNanos = now + turn + gapNanos;
-    long wait = held < mostHeld ? Math.max(0, Math.min(turn, Deadlines.VERDICT - ageNanos)) : 0;
+    long wait = held < mostHeld ? Math.max(0, Math.min(turn, LONGEST_HOLD_NANOS - ageNanos)) : 0;
     held += wait > 0 ? 1 : 0;
     return wait;
   }

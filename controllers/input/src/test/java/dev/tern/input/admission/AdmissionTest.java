@@ -252,7 +252,8 @@ class AdmissionTest {
     }
     cluster.run(10_000);
     assertThat(large).allMatch(it -> it.refused() || it.installed()).anyMatch(Sent::installed);
-    assertThat(worst(large.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(worst(large.stream().filter(Sent::refused).toList()))
+        .isLessThan(switches > 1 ? SECOND / 2 : SECOND);
   }
 
   /** A controller can have room all along, as when another one refuses the rest of a flood. */
@@ -343,6 +344,58 @@ class AdmissionTest {
     assertThat(worst(load)).isLessThan(8 * SECOND);
     assertThat(modest).noneMatch(Sent::refused);
     assertThat(operator).noneMatch(Sent::refused);
+  }
+
+  /**
+   * The layers report in steps, so that they seem to stall. The clients have too few connections to
+   * overflow the queue.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 2000, 300",
+    "0, 2000, 1000",
+    "0, 6000, 500",
+    "3000, 6000, 100",
+    "3000, 6000, 400"
+  })
+  void aFloodIsRefusedQuicklyFromTheOnsetOfASlowdown(int onsetMs, int speed, int stepMs) {
+    long[] told = {0};
+    cluster.reported =
+        written -> told[0] = cluster.ms < onsetMs || cluster.ms % stepMs == 0 ? written : told[0];
+    int[] open = new int[3];
+    List<Sent> load = new ArrayList<>();
+    for (int ms = 0; ms < onsetMs + 6000; ms++) {
+      cluster.changesWrittenASecond = ms < onsetMs ? 1e9 : speed;
+      for (int i = 0; i < 21; i++) {
+        int node = i % 3;
+        if (open[node] < 4998) {
+          open[node]++;
+          load.add(cluster.send(node, Job.small("/t" + load.size() % 100, ms % 50)));
+          load.getLast().answered.thenRun(() -> open[node]--);
+        }
+      }
+      cluster.run(1);
+    }
+    cluster.run(10_000);
+    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(worst(load)).isLessThan(10 * SECOND);
+  }
+
+  /** In the first case, clients that hear nothing send each change to every controller. */
+  @ParameterizedTest
+  @CsvSource({"40, 0, 2, 2000", "4000, 3000, 5, 900", "40, 3000, 7, 1200"})
+  void aStallOnlyDelaysTheUsualLoad(int switches, int fromMs, int eachMs, int stallMs) {
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).switches(switches));
+    List<Sent> load = new ArrayList<>();
+    for (int ms = 0; ms < fromMs + 5000; ms++) {
+      cluster.stallLog(ms == fromMs ? stallMs : 0);
+      for (int i = 0; i < 3 * eachMs; i++) {
+        load.add(cluster.send(i % 3, Job.small("/t" + load.size() % 100, ms % 50)));
+      }
+      cluster.run(1);
+    }
+    cluster.run(3000);
+    assertThat(load.stream().filter(Sent::installed).count()).isEqualTo(load.size());
   }
 
   /** A controller under load took up to 0.3 s more to read the request and to answer it. */

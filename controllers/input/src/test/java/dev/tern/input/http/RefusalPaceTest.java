@@ -55,7 +55,7 @@ class RefusalPaceTest {
   @Test
   void noRefusalIsLateForThat() {
     refuse(3000, 3000, 400);
-    assertThat(tookMs).contains(700L).allMatch(took -> took <= 700);
+    assertThat(tookMs).contains(500L).allMatch(took -> took <= 500);
   }
 
   @Test
