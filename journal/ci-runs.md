@@ -19,7 +19,7 @@ made failures of its own, and then deleted the evidence. This is from reading it
 | Phase | Jobs | Cores each | Temporary files |
 | --- | --- | --- | --- |
 | build | the Java linters, and the release's folder | all | |
-| untimed | the black-box tests, Neutron and the release, which time only themselves | 6 to 12 | on disk |
+| untimed | the black-box tests, Neutron and the release, which time only themselves | 6 to 16 | on disk |
 | | forwarding and switches, which have one input controller and so no election | 4; the packet model 6 | in memory |
 | | units and simulations | 2 | in memory, but for those of the log and the input layer |
 | timed | clusters under load | 8 | on disk |
@@ -42,6 +42,11 @@ Only the upgrade keeps the machine's network, since it builds 0.7.0.
 Controllers start from the release's jars. That alone gave them no class archive: test clusters are `--small`, and the archive fitted only the other JVM profile.
 `make-cache` now records one for each.
 
+The audit needs the most. On six cores that it shared with a build, on a busy machine, bullies waited up to 8 s for answers and one change took 10.2 s. It has 16.
+The first durations in `seconds.json` are partly guesses, from the number of tests in each class.
+
+In a network with only loopback, Netty warned in every process that it found no MAC. So the sandbox has a link that leads nowhere.
+
 ## Evidence
 
 `@TempDir` and `Site` keep a failed test's folder. `KeptLogs` copies the logs out of the sandbox at the moment of the failure, and the summary prints each one's last warnings and lines.
@@ -50,6 +55,11 @@ Why `input-0` once ended in `BenchTest` is still not proven. Both candidates are
 
 - **A kill by a stored id.** Besides `tools/upgrade-test`, `tern chaos slow` and `stutter` and the audit's `signaller` signalled ids that they had read seconds before. They now look at the command line first.
 - **A race at the start.** `InputController` announced its log before it had set `configuration`, which `logBudget` reads on another thread once the log is ready. The window was the start of the audit trail. No test forces it.
+
+## Expected failures
+
+One fails the run if its bug does not show. Those that use real time were read for an order of events that they leave to chance. Two tests of the log had raced,
+and are marked `sometimes`. The others wait for their bug, or demand something that never comes.
 
 ## Full runs
 

@@ -49,7 +49,7 @@ COMMANDS = [
     LINT,
     Job("suite", Needs(UNTIMED, 2), command=("python3", "-B", "tools/suite/test_suite.py")),
     Job("record", Needs(UNTIMED, 8, disk=True), command=("tools/black-box-tests", "record")),
-    Job("audit", Needs(UNTIMED, 12, disk=True), command=("tools/black-box-tests", "audit")),
+    Job("audit", Needs(UNTIMED, 16, disk=True), command=("tools/black-box-tests", "audit")),
     Job("upgrade", Needs(UNTIMED, 6, disk=True, online=True), command=("tools/black-box-tests", "upgrade")),
     Job("neutron", Needs(UNTIMED, 6, disk=True), command=("integrations/neutron/test", "quick")),
     Job("release", Needs(UNTIMED, 6, disk=True), command=("tools/release-test",)),
