@@ -7,16 +7,20 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
-/** A controller's final answer to a request. */
-public record Answer(int status, byte[] body) {
+/** A controller's final answer to a request, and what a success must hold to be believed. */
+public record Answer(int status, byte[] body, Proof proof) {
+  public Answer(int status, byte[] body) {
+    this(status, body, Proof.NONE);
+  }
+
   public boolean ok() {
     return status / 100 == 2;
   }
 
-  /** Throws if the body is no JSON object, as a proxy's own page is not. */
+  /** Throws if the body is no JSON object, or a success without its proof, as a proxy's own is. */
   public JsonNode json() {
     JsonNode object = object();
-    if (object.isMissingNode()) {
+    if (!(ok() ? proof : Proof.NONE).isIn(object)) {
       throw new IllegalStateException("the answer is not Tern's; its HTTP status is " + status);
     }
     return object;
@@ -43,7 +47,7 @@ public record Answer(int status, byte[] body) {
   boolean isTerns() {
     JsonNode object = object();
     return ok()
-        ? object.isObject()
+        ? proof.isIn(object)
         : object.path("status").asInt(0) == status && object.has("title") && object.has("detail");
   }
 

@@ -24,7 +24,7 @@ import tools.jackson.databind.DeserializationFeature;
 /**
  * Where a cluster's API is, and how to be let in.
  *
- * @param api the base address of each input controller
+ * @param api the base address of each input controller. It may have a path, as behind a proxy
  * @param ca a PEM file with the authority behind the controllers' certificates; without one, the
  *     JDK's authorities are trusted
  */
@@ -35,7 +35,9 @@ public record ApiAccess(List<URI> api, String token, @Nullable String ca) {
     }
     for (URI address : api) {
       if (!("http".equals(address.getScheme()) || "https".equals(address.getScheme()))
-          || address.getHost() == null) {
+          || address.getHost() == null
+          || address.getRawQuery() != null
+          || address.getRawFragment() != null) {
         throw new IllegalArgumentException(
             "'" + address + "' is not an API address such as https://HOST:8400");
       }
@@ -49,7 +51,14 @@ public record ApiAccess(List<URI> api, String token, @Nullable String ca) {
 
   private static URI dialable(URI address) {
     String host = address.getHost();
-    return URI.create(address.toString().replace("//" + host, "//" + Tls.nameOf(host)));
+    String text = address.toString().replace("//" + host, "//" + Tls.nameOf(host));
+    // People copy the address with the start that all routes share.
+    return URI.create(text.replaceFirst("(?<!/)(/+v1)?/*$", ""));
+  }
+
+  /** Where a route is, such as {@code /v1/status}, under one of the base addresses. */
+  public static URI locate(URI base, String path) {
+    return URI.create(base + path);
   }
 
   /** Reads a {@code cluster.json}. A relative {@code ca} is taken from the file's folder. */

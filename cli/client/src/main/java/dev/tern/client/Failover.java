@@ -50,6 +50,7 @@ final class Failover {
   private final List<HttpRequest> copies;
   private final AtomicInteger lastAnswered;
   private final CallEffect effect;
+  private final Proof proof;
   private final String key;
   private final BlockingQueue<Ended> ended;
   private final Map<Integer, Future<?>> open = new HashMap<>();
@@ -89,6 +90,7 @@ final class Failover {
       List<HttpRequest> copies,
       AtomicInteger lastAnswered,
       CallEffect effect,
+      Proof proof,
       String key,
       Patience patience,
       Duration silence,
@@ -100,6 +102,7 @@ final class Failover {
     this.copies = copies;
     this.lastAnswered = lastAnswered;
     this.effect = effect;
+    this.proof = proof;
     this.key = key;
     this.patience = patience;
     this.deadline = startNanos + patience.time().toNanos();
@@ -228,7 +231,7 @@ final class Failover {
         lentNanos = 0;
       }
     } else {
-      var answer = new Answer(attempt.response.statusCode(), attempt.response.body());
+      var answer = new Answer(attempt.response.statusCode(), attempt.response.body(), proof);
       Verdict verdict =
           effect != CallEffect.NONE && alsoUnkept.test(answer)
               ? Verdict.UNKEPT

@@ -173,9 +173,20 @@ public final class TernClient implements AutoCloseable {
       request.header("Content-Type", "application/json").header("Idempotency-Key", idempotencyKey);
     }
     List<HttpRequest> copies =
-        access.api().stream().map((URI base) -> request.uri(base.resolve(path)).build()).toList();
+        access.api().stream()
+            .map((URI base) -> request.uri(ApiAccess.locate(base, path)).build())
+            .toList();
     var tries =
-        new Failover(http, copies, lastAnswered, effect, idempotencyKey, patience, silence, clock);
+        new Failover(
+            http,
+            copies,
+            lastAnswered,
+            effect,
+            Proof.of(method, path),
+            idempotencyKey,
+            patience,
+            silence,
+            clock);
     Instant inDoubt = writes ? keysInDoubt.get(idempotencyKey) : null;
     if (inDoubt != null) {
       tries.followsOneInDoubt(inDoubt);
@@ -193,10 +204,13 @@ public final class TernClient implements AutoCloseable {
   /** One GET at the first controller, with no second try, as a health check needs. */
   public Answer once(String path) {
     var request =
-        authorized().uri(access.api().getFirst().resolve(path)).timeout(patience.time()).build();
+        authorized()
+            .uri(ApiAccess.locate(access.api().getFirst(), path))
+            .timeout(patience.time())
+            .build();
     try {
       var response = http.sendAsync(request, BodyHandlers.ofByteArray()).join();
-      return new Answer(response.statusCode(), response.body());
+      return new Answer(response.statusCode(), response.body(), Proof.of("GET", path));
     } catch (CompletionException e) {
       throw new UnavailableException(request.uri() + ": " + e.getCause(), false, false);
     }

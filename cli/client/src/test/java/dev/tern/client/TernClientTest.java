@@ -37,6 +37,8 @@ class TernClientTest {
   private static final Duration SECOND = Duration.ofSeconds(1);
   private static final Duration BRIEF = Duration.ofMillis(300);
 
+  private static final String SAVED = "{\"group\":7,\"resources\":[]}";
+
   private final List<AutoCloseable> open = new ArrayList<>();
   private final List<String> keys = new CopyOnWriteArrayList<>();
 
@@ -51,9 +53,7 @@ class TernClientTest {
   void triesEachControllerUnderOneKeyUntilOneAnswers() throws IOException {
     URI silent = serve(_ -> {});
     URI broken = serve(HttpExchange::close);
-    var client =
-        client(
-            AMPLE, dead(), silent, broken, answering(504, "{}"), answering(200, "{\"group\":7}"));
+    var client = client(AMPLE, dead(), silent, broken, answering(504, "{}"), answering(200, SAVED));
 
     assertThat(client.change(List.of()).path("group").asInt()).isEqualTo(7);
     assertThat(keys).hasSizeGreaterThanOrEqualTo(3).containsOnly(keys.getFirst());
@@ -61,7 +61,7 @@ class TernClientTest {
 
   @Test
   void staysWithTheControllerThatAnswered() throws IOException {
-    var client = client(AMPLE, answering(503, "{}"), answering(200, "{}"));
+    var client = client(AMPLE, answering(503, "{}"), answering(200, SAVED));
     client.change(List.of());
     keys.clear();
 
@@ -85,7 +85,7 @@ class TernClientTest {
             exchange -> {
               Instant later = Instant.EPOCH.plus(Duration.ofMinutes(minutes));
               if (now.getAndSet(later).equals(later)) {
-                answer(exchange, 200, "{}");
+                answer(exchange, 200, SAVED);
               } else {
                 answer(exchange, status, problem(status, "not now"));
               }
@@ -113,7 +113,7 @@ class TernClientTest {
   void norIsARepeatThatBeganLateInItsKeysLife() throws IOException {
     var now = new AtomicReference<>(Instant.EPOCH);
     URI lost =
-        serve(exchange -> answer(exchange, now.get().equals(Instant.EPOCH) ? 504 : 200, "{}"));
+        serve(exchange -> answer(exchange, now.get().equals(Instant.EPOCH) ? 504 : 200, SAVED));
     var access = new ApiAccess(List.of(lost), "token", null);
     try (var first = new TernClient(access, Patience.atMost(BRIEF), now::get)) {
       assertThatThrownBy(() -> first.send("POST", "/v1/changes", "{}", "earlier"))
@@ -155,7 +155,7 @@ class TernClientTest {
             exchange -> {
               refused.join();
               Pause.sleep(BRIEF);
-              answer(exchange, 200, "{}");
+              answer(exchange, 200, SAVED);
             });
     assertThat(client(AMPLE, waiting, revoked).send("POST", "/", "{}", "k").status())
         .isEqualTo(200);
@@ -190,7 +190,7 @@ class TernClientTest {
             exchange -> {
               refused.join();
               Pause.sleep(BRIEF);
-              answer(exchange, 200, "{}");
+              answer(exchange, 200, SAVED);
             });
     assertThat(client(AMPLE, waiting, older).send("POST", "/", "{}", "k").status()).isEqualTo(200);
     assertUnknown(true, () -> client(AMPLE, answering(504, "{}"), older).change(List.of()));
@@ -210,12 +210,20 @@ class TernClientTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"503,upstream reset", "503,{}", "500,<html>", "200,<html>", "200,''", "204,''"})
+  @CsvSource({
+    "503,upstream reset",
+    "503,{}",
+    "500,<html>",
+    "200,<html>",
+    "200,{}",
+    "200,{\"message\":1}",
+    "200,''",
+    "204,''"
+  })
   void aProxysOwnAnswerLeavesAWriteInDoubt(int status, String page) throws IOException {
     URI proxy = answering(status, page);
     assertUnknown(true, () -> client(SECOND, proxy).change(List.of()));
-    assertThat(client(AMPLE, proxy, answering(200, "{\"group\":7}")).change(List.of()).has("group"))
-        .isTrue();
+    assertThat(client(AMPLE, proxy, answering(200, SAVED)).change(List.of()).has("group")).isTrue();
   }
 
   @Test
@@ -272,7 +280,7 @@ class TernClientTest {
         serve(
             exchange -> {
               exchange.getResponseHeaders().add("Retry-After", "1");
-              answer(exchange, System.nanoTime() - openAt < 0 ? status : 200, "{}");
+              answer(exchange, System.nanoTime() - openAt < 0 ? status : 200, SAVED);
             });
     assertThatThrownBy(() -> client(BRIEF, busy).change(List.of()))
         .isInstanceOf(UnavailableException.class);
@@ -320,9 +328,9 @@ class TernClientTest {
   void givingUpCountsTheChangesThatWereSaved() throws IOException {
     URI failing =
         serve(
-            exchange -> answer(exchange, keys.stream().distinct().count() <= 3 ? 200 : 503, "{}"));
+            exchange -> answer(exchange, keys.stream().distinct().count() <= 3 ? 200 : 503, SAVED));
     var client = client(Duration.ofSeconds(2), failing);
-    client.call("POST", "/v1/changes?dry_run=true", "{}");
+    client.send("POST", "/v1/changes?dry_run=true", "{}", "dry");
     client.change(List.of());
     client.change(List.of());
 
@@ -371,6 +379,29 @@ class TernClientTest {
           .isInstanceOf(UnavailableException.class);
       assertThat(unsent).hasValue(0);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/tern,/tern", "/a%20b/tern/,/a%20b/tern", "/tern/v1/,/tern", "/,''", "/v1,''"})
+  void keepsThePathOfItsAddress(String typed, String prefix) throws IOException {
+    var asked = new CopyOnWriteArrayList<String>();
+    URI proxy =
+        serve(
+            exchange -> {
+              asked.add(exchange.getRequestURI().toString());
+              answer(exchange, 200, SAVED);
+            });
+    var client = client(AMPLE, URI.create(proxy + typed));
+    client.changeAndWait(List.of());
+    client.once("/metrics");
+    assertThat(asked).containsOnly(prefix + "/v1/changes?wait=installed", prefix + "/metrics");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"https://host/?tern", "https://host/#tern"})
+  void refusesAnAddressThatNoRouteCanFollow(String address) {
+    assertThatThrownBy(() -> new ApiAccess(List.of(URI.create(address)), "t", null))
+        .hasMessageContaining("https://HOST:8400");
   }
 
   @Test

@@ -24,7 +24,10 @@ import java.util.List;
  */
 public final class Rehearsal {
   private static final byte[] ANSWER =
-      "{\"items\":[],\"resources\":[],\"group\":1}".getBytes(UTF_8);
+      """
+      {"items": [], "cursor": "", "resources": [], "group": 1,
+       "node": "", "nodes": [], "lagging_switches": []}"""
+          .getBytes(UTF_8);
 
   private Rehearsal() {}
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands against a stand-in whose answers do not settle what became of a change. */
@@ -58,13 +59,39 @@ class DoubtfulAnswersTest {
     assertThat(err.toString()).contains("HTTP status 404").doesNotContain("gone already");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "4, apply -f FILE",
+    "1, apply -f FILE --dry-run",
+    "4, delete network t/n",
+    "4, token issue shop",
+    "4, token revoke shop 0123456789abcdef",
+    "1, token list shop",
+    "4, members set a b c",
+    "4, members trust-disk a",
+    "4, forget hv",
+    "1, get tenants",
+    "1, get network t/n",
+    "1, status",
+    "1, rules hv",
+    "1, node list",
+    "1, backup FILE.backup"
+  })
+  void aStrangersJsonIsNoSuccess(int exit, String words) throws IOException {
+    HttpHandler gateway = exchange -> answer(exchange, 200, "{\"message\":\"sign in\"}");
+    assertThat(run(gateway, (words.replace("FILE", file()) + " --patience=500ms").split(" ")))
+        .as(err::toString)
+        .isEqualTo(exit);
+    assertThat(out.toString()).isEmpty();
+  }
+
   @Test
   void aWaitThatFailsAfterTheSavingGivesNoKeyOfItsOwn() throws IOException {
     var saved = new AtomicBoolean();
     HttpHandler api =
         exchange -> {
           if (exchange.getRequestMethod().equals("GET")) {
-            answer(exchange, 200, "{\"items\":[]}");
+            answer(exchange, 200, "{\"items\":[],\"cursor\":\"c\"}");
           } else if (saved.getAndSet(true)) {
             answer(exchange, 503, "reset");
           } else {
@@ -96,7 +123,9 @@ class DoubtfulAnswersTest {
   @Test
   void aNamedSwitchIsNotAdoptedFromAClusterThatItDoesNotReport() throws IOException {
     String status =
-        "{\"lagging_switches\":[{\"name\":\"hv\",\"foreign_cluster\":\"00000000000000aa\"}]}";
+        """
+        {"node": "n", "nodes": [], "items": [], "cursor": "c", "group": 7, "resources": [],
+         "lagging_switches": [{"name": "hv", "foreign_cluster": "00000000000000aa"}]}""";
     var saved = new AtomicBoolean();
     HttpHandler api =
         exchange -> {
@@ -162,7 +191,7 @@ class DoubtfulAnswersTest {
               && "Bearer old".equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
             answer(exchange, 401, "{}");
           } else if (exchange.getRequestMethod().equals("DELETE")) {
-            answer(exchange, revoked.getAndSet(true) ? 200 : 504, "{}");
+            answer(exchange, revoked.getAndSet(true) ? 200 : 504, "{\"id\":\"1\"}");
           } else {
             boolean lists = exchange.getRequestMethod().equals("GET");
             answer(exchange, 200, lists ? listed : "{\"id\":\"1\",\"token\":\"new\"}");

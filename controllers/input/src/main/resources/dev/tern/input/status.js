@@ -1,5 +1,5 @@
 // Polls the API and fills in the page. What the server sends goes in as text, never as markup.
-import {drawChart, drawMap, rate} from '/charts.js';
+import {drawChart, drawMap, rate} from './charts.js';
 
 const POLL_MS = 1000;
 const LISTED_OPERATIONS = 100;
@@ -198,7 +198,7 @@ async function showChosen() {
   const wanted = () => chosen ?? rows.keys().next().value;
   const name = wanted();
   const entry = lagging.get(name);
-  const waiting = entry && await get(`/v1/status/switches/${encodeURIComponent(name)}`).catch(() => undefined);
+  const waiting = entry && await get(`v1/status/switches/${encodeURIComponent(name)}`).catch(() => undefined);
   if (name !== wanted()) return;
   $('chosen').hidden = name === undefined;
   write($('chosen-title'), !entry ? `${name} is ${unlisted(name)}`
@@ -239,7 +239,7 @@ async function showGroup(status) {
     if (/\D/.test(pickedGroup)) throw new Error(`“${pickedGroup}” is not a group number: use digits only.`);
     if (wanted === undefined) throw new Error('The newest group is not known.');
     if (wanted === 0) throw new Error('No change has been saved yet.');
-    group = await get(`/v1/groups/${wanted}`);
+    group = await get(`v1/groups/${wanted}`);
   } catch (error) {
     return showNoGroup(error.message);
   }
@@ -269,12 +269,12 @@ async function showGroup(status) {
 }
 
 async function listSwitches(version) {
-  const {names} = await get('/v1/status/switches');
+  const {names} = await get('v1/status/switches');
   fleet = {version, names: names.sort(new Intl.Collator('en', {numeric: true}).compare)};
 }
 
 async function refresh() {
-  const [status, {seconds}] = await Promise.all([get('/v1/status'), get('/v1/status/timing')]);
+  const [status, {seconds}] = await Promise.all([get('v1/status'), get('v1/status/timing')]);
   if (fleet.version !== status.switches_changed) await listSwitches(status.switches_changed);
   if (!sessionStorage.token) return;
   lagging = new Map(status.lagging_switches.map(each => [each.name, {...each, prefix: status.at_least ? 'at least ' : ''}]));

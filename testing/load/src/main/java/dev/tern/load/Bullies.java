@@ -142,7 +142,7 @@ public final class Bullies implements AutoCloseable {
     String key = new ChangeId(tenant, turn, ChangeKind.BULLY, true).key();
     String body = Json.MAPPER.writeValueAsString(Map.of("ops", act.ops()));
     var request =
-        HttpRequest.newBuilder(access.api().get(node).resolve(act.path()))
+        HttpRequest.newBuilder(ApiAccess.locate(access.api().get(node), act.path()))
             .header("Authorization", "Bearer " + tokens.get(tenant))
             .timeout(PATIENCE);
     boolean saves = !act.ops().isEmpty() && !act.path().contains("dry_run");

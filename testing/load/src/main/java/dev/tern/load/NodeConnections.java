@@ -143,7 +143,9 @@ final class NodeConnections {
     private void write(Channel to, PendingRequest next) {
       ByteBuf body = ByteBufUtil.writeUtf8(to.alloc(), next.body == null ? "" : next.body);
       var method = next.body == null ? HttpMethod.GET : HttpMethod.POST;
-      var message = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, next.path, body);
+      var message =
+          new DefaultFullHttpRequest(
+              HttpVersion.HTTP_1_1, method, address.getRawPath() + next.path, body);
       message
           .headers()
           .add(HttpHeaderNames.HOST, address.getAuthority())

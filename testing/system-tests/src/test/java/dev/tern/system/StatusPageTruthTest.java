@@ -225,7 +225,7 @@ class StatusPageTruthTest {
         window.plainFetch ??= fetch;
         window.fetch = async (path, options) => {
           const response = await plainFetch(path, options);
-          if (path !== '/v1/status' || !response.ok) return response;
+          if (path !== 'v1/status' || !response.ok) return response;
           const status = await response.json();
           %s;
           return Response.json(status);
