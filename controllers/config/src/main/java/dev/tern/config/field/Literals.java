@@ -7,7 +7,6 @@ import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.IpAddress;
 import dev.tern.model.SwitchAddress;
-import io.netty.util.NetUtil;
 import java.text.Normalizer;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -258,7 +257,7 @@ public final class Literals {
   }
 
   private static void refuseIpv6(String address, String whole) {
-    if (address.indexOf(':') >= 0 && NetUtil.isValidIpV6Address(address)) {
+    if (IpAddress.parse(address) instanceof IpAddress ip && ip.isV6()) {
       throw invalid(quote(whole) + " is IPv6, and only IPv4 is supported here");
     }
   }

@@ -51,6 +51,10 @@ class OperationParserTest {
       patch port a/p {security_groups: ['a', null]}           | security_groups[1]: expected text, not null
       patch port a/p {if_revision: -1}                        | if_revision: expected a whole number from 0 up
       patch subnet a/s {cidr: '10.0.0.1/24'}                  | cidr: 10.0.0.1/24 has host bits set; did you mean 10.0.0.0/24?
+      patch port a/p {ip: '64:ff9b::192.0.2.33'}              | is IPv6
+      patch switch s {tunnel_ip: '::ffff:192.0.2.33'}         | is IPv6
+      patch subnet a/s {dns_servers: ['64:ff9b::192.0.2.33']} | is IPv6
+      patch subnet a/s {cidr: '64:ff9b::192.0.2.0/120'}       | is IPv6
       patch subnet a/s {cidr: 'fd00::/64'}                    | is IPv6
       patch subnet a/s {cidr: '10.0.0.0/31'}                  | from /8 to /30
       patch subnet a/s {cidr: '224.0.0.0/24'}                 | is reserved

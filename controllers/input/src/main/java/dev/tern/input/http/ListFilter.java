@@ -1,10 +1,12 @@
 package dev.tern.input.http;
 
+import dev.tern.config.field.Ipv6Literals;
 import dev.tern.config.field.Labels;
 import dev.tern.config.field.Literals;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.store.Catalog;
+import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record ListFilter(
     @Nullable Predicate<Labels> labels,
     @Nullable String subnet,
-    @Nullable Integer ip,
+    @Nullable IpAddress ip,
     @Nullable Long mac,
     @Nullable String ifaceId,
     @Nullable String migratingTo,
@@ -51,7 +53,7 @@ public record ListFilter(
             "label",
             _ -> Labels.selector(String.join(",", query.getOrDefault("label", List.of())))),
         given(call, "subnet", Literals::name),
-        given(call, "ip", Literals::ip),
+        given(call, "ip", Ipv6Literals::anyIp),
         given(call, "mac", Literals::mac),
         given(call, "iface_id", Function.identity()),
         given(call, "migrating_to", Literals::name),
@@ -67,8 +69,8 @@ public record ListFilter(
     if (ifaceId != null) {
       return catalog.portsWithId(ifaceId).stream().filter(port -> port.tenant() == tenant);
     }
-    return ip != null
-        ? catalog.portsWithIp(tenant, ip).stream()
+    return ip != null && !ip.isV6()
+        ? catalog.portsWithIp(tenant, ip.toInt()).stream()
         : mac != null ? catalog.portsWithMac(tenant, mac).stream() : null;
   }
 
@@ -85,7 +87,7 @@ public record ListFilter(
   }
 
   private boolean takes(Port port, Catalog catalog) {
-    return (ip == null || ip == port.ip())
+    return (ip == null || ip.equals(port.address(ip.family())))
         && (mac == null || mac == port.mac())
         && (ifaceId == null || ifaceId.equals(port.ifaceId()))
         && (migratingTo == null
