@@ -1,5 +1,7 @@
 package dev.tern.client;
 
+import dev.tern.node.http.NotAfter;
+
 /** What a request may do to the cluster, and so what an answer says of its other tries. */
 enum CallEffect {
   /** A read or a dry run. */
@@ -30,6 +32,8 @@ enum CallEffect {
       return status == 429
           ? Verdict.TRY_AGAIN
           : status / 100 == 3 || status / 100 == 4 ? Verdict.UNKEPT : Verdict.IN_DOUBT;
+    } else if (answer.hasType(NotAfter.PROBLEM)) {
+      return Verdict.TRY_AGAIN;
     } else if (status == 429 || status == 503) {
       return this == ONCE ? Verdict.TRY_AGAIN : Verdict.IN_DOUBT;
     } else if (status == 401 || answer.hasType("internal") || answer.isUnread()) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.client.CallEffect.Verdict;
+import dev.tern.node.http.NotAfter;
 import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
@@ -40,8 +41,11 @@ final class Failover {
   private static final long BETWEEN_ROUNDS_NANOS = MILLISECONDS.toNanos(100);
   private static final long LONGEST_OUTAGE_NANOS = SECONDS.toNanos(60);
 
-  /** For how long a cluster surely remembers a change's key. */
-  private static final Duration KEY_LIFE = Duration.ofMinutes(10);
+  /**
+   * For how long a change may be sent. A cluster remembers its key for a minute more, half of which
+   * is for the way to the log, and half for a client's clock that is ahead.
+   */
+  private static final Duration KEY_LIFE = Duration.ofMinutes(9);
 
   private record Ended(
       int controller, @Nullable HttpResponse<byte[]> response, @Nullable Throwable failure) {}
@@ -72,6 +76,9 @@ final class Failover {
 
   /** No try from before this time can have been applied. */
   private Instant doubtBegan;
+
+  /** How far a controller's clock is ahead at least, if it has called a try late. */
+  private final Map<Integer, Duration> clockAhead = new HashMap<>();
 
   /** The time added for an arriving answer. It is taken back once too many have broken off. */
   private long lentNanos;
@@ -117,9 +124,13 @@ final class Failover {
    * @param repeatedKey see {@link TernClient#repeats}
    */
   Answer run(
-      Predicate<Answer> alsoUnkept, AtomicInteger savedEarlier, @Nullable String repeatedKey) {
+      Predicate<Answer> alsoUnkept, AtomicInteger savedEarlier, @Nullable RepeatedKey repeatedKey) {
     int first = lastAnswered.get();
     repeats = repeatedKey != null;
+    // Once that change is answered, the later ones have ages of their own.
+    if (repeatedKey != null && repeatedKey.since() instanceof Instant since && savedEarlier.get() == 0 && since.isBefore(doubtBegan)) {
+      doubtBegan = since;
+    }
     try {
       for (long now = System.nanoTime(); now - deadline < 0; now = System.nanoTime()) {
         if (unkept != null && open.isEmpty()) {
@@ -212,12 +223,23 @@ final class Failover {
     if (!repeats && !leftOneInDoubt()) {
       doubtBegan = clock.instant();
     }
-    var attempt = http.sendAsync(copies.get(controller), arrivals);
+    var attempt = http.sendAsync(dated(controller), arrivals);
     open.put(controller, attempt);
     reasons.putIfAbsent(controller, "no answer");
     attempt.whenComplete(
         (response, failure) -> ended.add(new Ended(controller, response, failure)));
     nextTryNanos = System.nanoTime() + silenceNanos;
+  }
+
+  /** A client cannot call back a try that a proxy holds, so the controller must know its age. */
+  private HttpRequest dated(int controller) {
+    if (effect != CallEffect.ONCE) {
+      return copies.get(controller);
+    }
+    Instant end = doubtBegan.plus(KEY_LIFE).plus(clockAhead.getOrDefault(controller, Duration.ZERO));
+    return HttpRequest.newBuilder(copies.get(controller), (_, _) -> true)
+        .header(NotAfter.HEADER, end.toString())
+        .build();
   }
 
   /** The answer, or null after noting why the request must be sent again, and when. */
@@ -239,6 +261,10 @@ final class Failover {
       if (verdict == Verdict.FINAL) {
         lastAnswered.set(attempt.controller);
         return answer;
+      }
+      if (answer.hasType(NotAfter.PROBLEM)) {
+        Instant theirs = Instant.parse(answer.problem().path("now").asString());
+        clockAhead.put(attempt.controller, Duration.between(clock.instant(), theirs));
       }
       unkept = verdict == Verdict.UNKEPT ? answer : unkept;
       mayHaveArrived |= verdict == Verdict.IN_DOUBT;
@@ -296,17 +322,19 @@ final class Failover {
     return "the connection broke";
   }
 
-  private UnavailableException unavailable(int savedEarlier, @Nullable String repeatedKey) {
+  private UnavailableException unavailable(int savedEarlier, @Nullable RepeatedKey repeatedKey) {
     boolean unknown = repeatedKey != null || (effect != CallEffect.NONE && leftOneInDoubt());
     var message = new StringBuilder("no input controller could serve the request");
+    Instant since = null;
     if (unknown && effect == CallEffect.STEPWISE) {
       message.append("; some or all of it may have been done, and it is safe to ask again");
     } else if (keyMayBeForgotten()) {
       message.append("; it may have been applied, too long ago for its key to prevent a repeat");
     } else if (unknown) {
+      since = effect == CallEffect.NONE ? null : doubtBegan;
       message
           .append("; it may have been applied, under idempotency key ")
-          .append(effect == CallEffect.NONE ? repeatedKey : key);
+          .append(effect == CallEffect.NONE ? repeatedKey : new RepeatedKey(key, since));
     } else if (effect != CallEffect.NONE) {
       message.append("; this change was not applied");
     }
@@ -316,6 +344,6 @@ final class Failover {
     reasons.forEach(
         (controller, reason) ->
             message.append("\n  " + copies.get(controller).uri().getAuthority() + ": " + reason));
-    return new UnavailableException(message.toString(), unknown, savedEarlier > 0);
+    return new UnavailableException(message.toString(), unknown, savedEarlier > 0, since);
   }
 }

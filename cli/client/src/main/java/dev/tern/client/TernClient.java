@@ -40,7 +40,7 @@ public final class TernClient implements AutoCloseable {
   private final HttpClient http;
   private final AtomicInteger lastAnswered = new AtomicInteger();
   private final AtomicInteger saved = new AtomicInteger();
-  private volatile @Nullable String repeatedKey;
+  private volatile @Nullable RepeatedKey repeatedKey;
 
   /** The keys of refused writes of which another try may still be applied, and since when. */
   private final Map<String, Instant> keysInDoubt = new ConcurrentHashMap<>();
@@ -84,11 +84,11 @@ public final class TernClient implements AutoCloseable {
   }
 
   /**
-   * Says that an earlier client may have saved a change under this key. No call then gives up with
-   * the word that nothing was applied.
+   * Says that an earlier client may have saved a change under this key, as its message gave it. No
+   * call then gives up with the word that nothing was applied.
    */
   public void repeats(String idempotencyKey) {
-    repeatedKey = idempotencyKey;
+    repeatedKey = RepeatedKey.parse(idempotencyKey);
   }
 
   /** Escapes a name for use as one path segment or query value. */
@@ -212,7 +212,7 @@ public final class TernClient implements AutoCloseable {
       var response = http.sendAsync(request, BodyHandlers.ofByteArray()).join();
       return new Answer(response.statusCode(), response.body(), Proof.of("GET", path));
     } catch (CompletionException e) {
-      throw new UnavailableException(request.uri() + ": " + e.getCause(), false, false);
+      throw new UnavailableException(request.uri() + ": " + e.getCause(), false, false, null);
     }
   }
 

@@ -3,12 +3,11 @@ package dev.tern.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
 import dev.tern.node.http.Response;
 import java.io.IOException;
@@ -108,26 +107,47 @@ class TernClientTest {
     assertThat(keys).hasSize(again ? 2 : 1);
   }
 
-  @Test
-  @KnownBug("late-try-outlives-its-key")
-  void norIsARepeatThatBeganLateInItsKeysLife() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"8, true", "11, false"})
+  void norIsARepeatThatBeganLateInItsKeysLife(int minutes, boolean again) throws IOException {
     var now = new AtomicReference<>(Instant.EPOCH);
     URI lost =
         serve(exchange -> answer(exchange, now.get().equals(Instant.EPOCH) ? 504 : 200, SAVED));
     var access = new ApiAccess(List.of(lost), "token", null);
+    String told;
     try (var first = new TernClient(access, Patience.atMost(BRIEF), now::get)) {
-      assertThatThrownBy(() -> first.send("POST", "/v1/changes", "{}", "earlier"))
-          .isInstanceOf(UnavailableException.class);
+      told = catchThrowable(() -> first.send("POST", "/v1/changes", "{}", "earlier")).getMessage();
     }
 
-    now.set(Instant.EPOCH.plus(Duration.ofMinutes(11)));
+    now.set(Instant.EPOCH.plus(Duration.ofMinutes(minutes)));
     try (var second = new TernClient(access, Patience.atMost(AMPLE), now::get)) {
-      second.repeats("earlier");
-      KnownBugs.demand(
-          () ->
-              assertThatThrownBy(() -> second.send("POST", "/v1/changes", "{}", "earlier"))
-                  .isInstanceOf(UnavailableException.class));
+      second.repeats(told.replaceFirst("(?s).*idempotency key (\\S+).*", "$1"));
+      if (again) {
+        assertThat(second.send("POST", "/v1/changes", "{}", "earlier").ok()).isTrue();
+      } else {
+        assertUnknown(true, () -> second.send("POST", "/v1/changes", "{}", "earlier"));
+      }
     }
+  }
+
+  @Test
+  void aTrySaysHowLongItIsGoodByTheClockOfAControllerThatCalledOneLate() throws IOException {
+    var ends = new CopyOnWriteArrayList<String>();
+    String late =
+        """
+        {"type": "urn:tern:problem:late", "title": "", "status": 408, "detail": "",
+         "now": "1970-01-02T00:00:00Z"}""";
+    URI ahead =
+        serve(
+            exchange -> {
+              ends.add(exchange.getRequestHeaders().getFirst("Tern-Not-After"));
+              answer(exchange, ends.size() == 1 ? 408 : 200, ends.size() == 1 ? late : SAVED);
+            });
+    var access = new ApiAccess(List.of(ahead), "token", null);
+    try (var client = new TernClient(access, Patience.atMost(AMPLE), () -> Instant.EPOCH)) {
+      client.change(List.of());
+    }
+    assertThat(ends).containsExactly("1970-01-01T00:09:00Z", "1970-01-02T00:09:00Z");
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.tern.cli.common.Parallel;
 import dev.tern.cli.common.ResourceFinder;
 import dev.tern.cli.common.TenantOption;
 import dev.tern.cli.file.OperationFiles;
+import dev.tern.client.RepeatedKey;
 import dev.tern.client.TernClient;
 import dev.tern.config.field.ResourceName;
 import dev.tern.model.Kind;
@@ -122,7 +123,7 @@ public final class ApplyCommand implements Callable<Integer> {
         change.waits() && !change.dryRun && pruned == null
             ? Restated.among(ops, finder)
             : List.of();
-    String given = key == null ? FileChange.newKey() : key;
+    String given = key == null ? FileChange.newKey() : RepeatedKey.parse(key).key();
     List<JsonNode> answers =
         inParts
             ? sender.sendInParts(manifest.ops(), pruned, given)

@@ -10,6 +10,7 @@ import dev.tern.cli.parts.PartKey;
 import dev.tern.cli.parts.Parts;
 import dev.tern.cli.parts.StartingQuotas;
 import dev.tern.client.RefusedException;
+import dev.tern.client.RepeatedKey;
 import dev.tern.client.TernClient;
 import dev.tern.client.UnavailableException;
 import dev.tern.config.field.Limits;
@@ -18,6 +19,7 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.daemon.ExitCode;
 import dev.tern.node.Json;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -262,19 +264,20 @@ final class FileChange {
         from = to;
       } catch (RefusedException refused) {
         if (!advisesSplitting(refused) || to <= parts.soonestEnd(from)) {
-          sayStopped(unused.apply(from, from), quotas, answers);
+          sayStopped(unused.apply(from, from), null, quotas, answers);
           throw refused;
         }
         most = (to - from) / 2;
         to = from;
       } catch (UnavailableException | IllegalStateException stop) {
-        sayStopped(key, quotas, answers);
+        Instant since = stop instanceof UnavailableException gone ? gone.inDoubtSince() : null;
+        sayStopped(key, since, quotas, answers);
         throw stop;
       }
     }
   }
 
-  private void sayStopped(PartKey next, StartingQuotas quotas, List<JsonNode> answers) {
+  private void sayStopped(PartKey next, @Nullable Instant inDoubtSince, StartingQuotas quotas, List<JsonNode> answers) {
     if (change.dryRun && !answers.isEmpty()) {
       output.warn(
           "this takes several changes, and a dry run checks each with only what it refers to in those before");
@@ -293,7 +296,7 @@ final class FileChange {
               + " of "
               + manifest.ops().size()
               + " operations; to do the rest, run the command again with --idempotency-key "
-              + next);
+              + new RepeatedKey(next.toString(), inDoubtSince));
     }
   }
 

@@ -18,6 +18,7 @@ import dev.tern.input.http.Responses;
 import dev.tern.input.http.Routes;
 import dev.tern.input.replica.Configuration;
 import dev.tern.node.http.AdminRoutes;
+import dev.tern.node.http.NotAfter;
 import dev.tern.node.http.Request;
 import dev.tern.node.http.RequestHandler;
 import dev.tern.node.http.Response;
@@ -176,6 +177,10 @@ public final class Api implements RequestHandler {
   }
 
   private CompletableFuture<Response> answer(Routes.Match match, Request request, Identity who) {
+    Response late = request.reads() ? null : NotAfter.refusal(request);
+    if (late != null) {
+      return completedFuture(late);
+    }
     Routes.Route route = match.route();
     boolean revocable = !who.caller.equals(Caller.OPERATOR);
     if (route.check() == Routes.Check.CLUSTER_TOKEN) {

@@ -88,6 +88,15 @@ class ConditionalRequestsTest {
   }
 
   @Test
+  void aTryThatWasHeldForTooLongSavesNothing() {
+    String url = PORTS + "held";
+    api.send("PUT", url, PORT, "Tern-Not-After", "2020-01-01T00:00:00Z").expect(408);
+    api.send("PUT", url, PORT, "Tern-Not-After", "soon").expect(400);
+    api.get(url).expect(404);
+    api.send("PUT", url, PORT, "Tern-Not-After", "2999-01-01T01:00:00+01:00").ok();
+  }
+
+  @Test
   void ofManyWritersWithOneTagOneWins() {
     String url = PORTS + "raced";
     String tag = etag(api.send("PUT", url, PORT));
