@@ -11,6 +11,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -141,6 +144,38 @@ class ClientCommandsTest {
       cluster.cli("get", "port", tenant + "/vm").ok();
       cluster.cli("delete", "tenant", tenant, "--cascade").ok();
     }
+  }
+
+  @Test
+  void anEditedExportGoesOnOverWhatItsEarlierPartRevised() throws IOException {
+    var tenant =
+        new StringBuilder(
+            """
+            - {kind: tenant, name: edited}
+            - {kind: network, name: n}
+            - {kind: subnet, name: s, network: n, cidr: 10.0.0.0/16}
+            """);
+    for (int i = 10_000; i <= 20_000; i++) {
+      tenant.append("- {kind: port, name: p%d, subnet: s}\n".formatted(i));
+    }
+    cluster.cli("apply", "-f", file(tenant.toString()), "-t", "edited", "--in-parts").ok();
+    JsonNode export = cluster.cli("get", "all", "-t", "edited", "-o", "json").json();
+    Function<String, ObjectNode> named =
+        name -> (ObjectNode) export.get("items").valueStream().filter(it -> it.get("name").asString().equals(name)).findFirst().orElseThrow();
+    named.apply("s").put("cidr6", "fd00:64::/64");
+    named.apply("p20000").put("description", "mine").putArray("security_groups").add("none");
+    String err = cluster.cli("apply", "-f", file(export.toString())).err();
+    assertThat(err).contains("run the command again");
+
+    named.apply("p20000").putArray("security_groups");
+    String key = err.replaceFirst("(?s).*--idempotency-key (\\S+).*", "$1");
+    cluster.cli("apply", "-f", file(export.toString()), "--idempotency-key", key).ok();
+    JsonNode port = cluster.client().get("/v1/tenants/edited/ports/p20000");
+    assertThat(port.path("description").asString()).isEqualTo("mine");
+    String ip6 = port.get("ip6").asString();
+    assertThat(cluster.cli("get", "ports", "-t", "edited", "--ip", ip6, "-o", "json").json().get("items"))
+        .containsExactly(port);
+    cluster.cli("delete", "tenant", "edited", "--cascade").ok();
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.tern.cli.common.OutputOptions;
 import dev.tern.cli.common.ResourceFinder;
 import dev.tern.cli.file.OperationFiles;
 import dev.tern.cli.file.YamlValue;
+import dev.tern.cli.parts.Handover;
 import dev.tern.cli.parts.LaterValues;
 import dev.tern.cli.parts.OwnRevisions;
 import dev.tern.cli.parts.PartKey;
@@ -19,6 +20,7 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.daemon.ExitCode;
 import dev.tern.node.Json;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +58,9 @@ final class FileChange {
 
   /** Those of the parts that an earlier command saved under the same key. */
   private List<ObjectNode> savedEarlier = List.of();
+
+  /** The key with which this command goes on from an earlier one, until its parts are saved. */
+  private @Nullable PartKey resumedAt;
 
   FileChange(
       OperationFiles manifest, ChangeOptions change, OutputOptions output, TernClient client) {
@@ -167,6 +172,7 @@ final class FileChange {
       throw new IllegalArgumentException(
           "the files differ from those whose first parts were saved under this key; apply them without it");
     }
+    resumedAt = change.dryRun ? null : resumed.orElse(null);
     savedEarlier = parts.ops().subList(0, first.from());
     if (first.from() > 0) {
       output.warn(
@@ -247,7 +253,7 @@ final class FileChange {
     var revisions =
         new OwnRevisions(
             parts.ops().subList(change.dryRun ? parts.ops().size() : from, parts.ops().size()),
-            new ResourceFinder(client)::saved);
+            new ResourceFinder(client)::saved, resumedAt == null ? Handover.NONE : Handover.leftFor(resumedAt));
     while (from < parts.ops().size()) {
       to = from < to && to <= parts.ops().size() ? to : parts.end(from, most);
       PartKey key = keys.apply(from, to);
@@ -263,17 +269,37 @@ final class FileChange {
         revisions.saved(answers.getLast().path("resources"));
         from = to;
       } catch (RefusedException refused) {
+        revisions.refused();
         if (!advisesSplitting(refused) || to <= parts.soonestEnd(from)) {
-          sayStopped(unused.apply(from, from), null, quotas, answers);
+          PartKey next = unused.apply(from, from);
+          handOver(revisions.handover(), from == 0 ? null : next);
+          sayStopped(next, null, quotas, answers);
           throw refused;
         }
         most = (to - from) / 2;
         to = from;
       } catch (UnavailableException | IllegalStateException stop) {
         Instant since = stop instanceof UnavailableException gone ? gone.inDoubtSince() : null;
+        handOver(revisions.handover(), key);
         sayStopped(key, since, quotas, answers);
         throw stop;
       }
+    }
+    handOver(Handover.NONE, null);
+  }
+
+  /** Takes the place of what an earlier command left. A failure here must not hide the outcome. */
+  private void handOver(Handover known, @Nullable PartKey next) {
+    try {
+      if (resumedAt != null) {
+        Handover.forget(resumedAt);
+        resumedAt = null;
+      }
+      if (next != null && !known.atStart().isEmpty()) {
+        known.leaveFor(next);
+      }
+    } catch (IOException e) {
+      output.warn("cannot keep notes for a command that goes on from this one: " + e);
     }
   }
 

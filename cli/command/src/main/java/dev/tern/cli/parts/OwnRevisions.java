@@ -2,6 +2,8 @@ package dev.tern.cli.parts;
 
 import dev.tern.cli.common.ResourceFinder;
 import dev.tern.config.field.ResourceName;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -24,22 +27,31 @@ public final class OwnRevisions {
    */
   private final IdentityHashMap<ObjectNode, List<String>> edits = new IdentityHashMap<>();
 
-  private final Map<ResourceName, JsonNode> atStart;
+  private final Map<ResourceName, JsonNode> atStart = new HashMap<>();
 
   private final Set<Long> own = new HashSet<>();
 
+  /** What the last part had in place of its operations. A repeat of it must have the same. */
+  private Map<String, ObjectNode> inDoubt;
+
   /** Call before the first part is sent. */
   public OwnRevisions(
-      List<ObjectNode> later, Function<List<ObjectNode>, Map<ResourceName, JsonNode>> reader) {
+      List<ObjectNode> later, Function<List<ObjectNode>, Map<ResourceName, JsonNode>> reader, Handover earlier) {
     this.reader = reader;
+    own.addAll(earlier.own());
+    inDoubt = earlier.inDoubt();
+    Map<ResourceName, JsonNode> readEarlier = new HashMap<>();
+    earlier.atStart().forEach(old -> readEarlier.put(ResourceFinder.nameOf(old), old));
     List<ObjectNode> guarded =
         later.stream()
             .filter(op -> op.has("revision") && !ResourceFinder.is("delete", op))
             .toList();
-    atStart = reader.apply(guarded);
+    Map<ResourceName, JsonNode> readNow = reader.apply(guarded);
     for (ObjectNode op : guarded) {
-      JsonNode old = atStart.get(ResourceFinder.nameOf(op));
+      ResourceName name = ResourceFinder.nameOf(op);
+      JsonNode old = readEarlier.get(name) instanceof JsonNode then && revision(then) == revision(op) ? then : readNow.get(name);
       if (old != null && revision(old) == revision(op)) {
+        atStart.put(name, old);
         edits.put(
             op,
             Stream.concat(op.propertyNames().stream(), old.propertyNames().stream())
@@ -52,32 +64,51 @@ public final class OwnRevisions {
   /** Takes the resources of a part's answer. */
   public void saved(JsonNode resources) {
     resources.valueStream().mapToLong(OwnRevisions::revision).max().ifPresent(own::add);
+    inDoubt = Map.of();
+  }
+
+  /** Notes that the last part was refused. */
+  public void refused() {
+    inDoubt = Map.of();
+  }
+
+  /** For the command that goes on. */
+  public Handover handover() {
+    return new Handover(List.copyOf(atStart.values()), Set.copyOf(own), inDoubt);
   }
 
   /** The part, as it is to be sent now. */
   public List<ObjectNode> followedIn(List<ObjectNode> part) {
     Map<ResourceName, JsonNode> saved =
         reader.apply(part.stream().filter(edits::containsKey).toList());
-    return part.stream()
-        .map(
-            op -> {
-              JsonNode now = saved.get(ResourceFinder.nameOf(op));
-              List<String> edited = edits.get(op);
-              JsonNode old = atStart.get(ResourceFinder.nameOf(op));
-              if (now == null
-                  || old == null
-                  || edited == null
-                  || revision(now) == revision(op)
-                  || !own.contains(revision(now))
-                  || edited.stream()
-                      .anyMatch(field -> differ(now, old, field) && differ(now, op, field))) {
-                return op;
-              }
-              // A field that has been cleared since is absent from the read.
-              ObjectNode followed = ((ObjectNode) now).deepCopy().without(edited);
-              return followed.setAll(op.deepCopy().retain(edited));
-            })
-        .toList();
+    List<ObjectNode> sent = new ArrayList<>();
+    Map<String, ObjectNode> replaced = new HashMap<>();
+    for (ObjectNode op : part) {
+      String digest = PartKey.digest(List.of(op));
+      ObjectNode followed = inDoubt.getOrDefault(digest, followed(op, saved.get(ResourceFinder.nameOf(op))));
+      if (!followed.equals(op)) {
+        replaced.put(digest, followed);
+      }
+      sent.add(followed);
+    }
+    inDoubt = replaced;
+    return sent;
+  }
+
+  private ObjectNode followed(ObjectNode op, @Nullable JsonNode now) {
+    List<String> edited = edits.get(op);
+    JsonNode old = atStart.get(ResourceFinder.nameOf(op));
+    if (now == null
+        || old == null
+        || edited == null
+        || revision(now) == revision(op)
+        || !own.contains(revision(now))
+        || edited.stream().anyMatch(field -> differ(now, old, field) && differ(now, op, field))) {
+      return op;
+    }
+    // A field that has been cleared since is absent from the read.
+    ObjectNode followed = ((ObjectNode) now).deepCopy().without(edited);
+    return followed.setAll(op.deepCopy().retain(edited));
   }
 
   private static boolean differ(JsonNode one, JsonNode other, String field) {

@@ -9,8 +9,6 @@ import dev.tern.config.command.Result;
 import dev.tern.config.field.ResourceName;
 import dev.tern.model.Kind;
 import dev.tern.node.Json;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import java.io.StringWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,14 +65,29 @@ class OwnRevisionsTest {
     assertThat(read(PORT).path("description").asString()).isEqualTo("edited");
   }
 
-  @Test
-  @KnownBug("resumed-export-fails-on-its-own-parts")
-  void soItIsByACommandThatGoesOnAfterAFailure() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItIsByACommandThatGoesOnAfterAFailure(boolean stranger) {
     List<ObjectNode> second = editedExportOfAPort();
-    var _ = save(ResourceFinder.op("patch", SUBNET).put("cidr6", "fd00::/64"));
+    OwnRevisions first = commandFor(second);
+    first.saved(save(ResourceFinder.op("patch", SUBNET).put("cidr6", "fd00::/64")));
+    disableIf(stranger);
 
-    Result result = cluster.submit(Caller.OPERATOR, commandFor(second).followedIn(second));
-    KnownBugs.demand(() -> assertThat(result).isInstanceOf(Result.Accepted.class));
+    List<ObjectNode> mended = List.of(second.getFirst().deepCopy().put("hostname", "mended"));
+    Result result = cluster.submit(Caller.OPERATOR, commandFor(mended, first.handover()).followedIn(mended));
+    assertThat(result).isInstanceOf(stranger ? Result.Refused.class : Result.Accepted.class);
+    assertThat(read(PORT).path("hostname").asString("").equals("mended")).isEqualTo(!stranger);
+  }
+
+  @Test
+  void aPartInDoubtIsRepeatedAsItWasSent() {
+    List<ObjectNode> second = editedExportOfAPort();
+    OwnRevisions first = commandFor(second);
+    first.saved(save(ResourceFinder.op("patch", SUBNET).put("cidr6", "fd00::/64")));
+    List<ObjectNode> sent = first.followedIn(second);
+    save(sent.getFirst());
+
+    assertThat(commandFor(second, first.handover()).followedIn(second)).isEqualTo(sent);
   }
 
   private List<ObjectNode> editedExportOfAPort() {
@@ -87,9 +100,13 @@ class OwnRevisionsTest {
   }
 
   private OwnRevisions commandFor(List<ObjectNode> later) {
+    return commandFor(later, Handover.NONE);
+  }
+
+  private OwnRevisions commandFor(List<ObjectNode> later, Handover earlier) {
     return new OwnRevisions(
         later,
-        ops -> ops.stream().map(ResourceFinder::nameOf).collect(toMap(it -> it, this::read)));
+        ops -> ops.stream().map(ResourceFinder::nameOf).collect(toMap(it -> it, this::read)), earlier);
   }
 
   private void disableIf(boolean now) {
