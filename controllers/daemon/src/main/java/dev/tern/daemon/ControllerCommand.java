@@ -10,6 +10,7 @@ import dev.tern.node.LogQueue;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.NettyHost;
+import dev.tern.node.OwnCertificate;
 import dev.tern.node.Tls;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.HttpLimits;
@@ -98,16 +99,8 @@ public abstract class ControllerCommand implements Callable<Integer> {
   private void requireSecure(ClusterFile cluster) {
     Tls tls = Tls.of(cluster, name);
     if (tls != null) {
-      for (Path file : List.of(tls.authority(), tls.certificate(), tls.key())) {
-        if (!Files.isReadable(file)) {
-          throw new IllegalArgumentException("cannot read " + file + ", which 'tern certs' makes");
-        }
-      }
-      Instant end = tls.certificateExpires();
-      if (end.isBefore(Instant.now())) {
-        throw new IllegalArgumentException(Expiries.warning(name, end).orElseThrow());
-      }
-      Expiries.watch(name, end);
+      OwnCertificate.requireUsable(tls, name);
+      Expiries.watch(name, tls.certificateExpires());
       Expiries.watch("the authority", tls.authorityExpires());
     } else if (!cluster.plaintext()) {
       for (Member member : cluster.members()) {

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 class LauncherTest {
@@ -107,6 +109,31 @@ class LauncherTest {
         .containsPattern("(input-[012]) ended.*/\\1\\.log")
         .contains("NoSuchOption");
     assertThat(Processes.running(LocalCluster.open(dir).nodes())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+      cp input-0.key logical-0.key                | logical-0.key does not belong to the certificate
+      openssl genpkey -algorithm RSA >logical-0.key | logical-0.key does not belong to the certificate
+      cp logical-0.pem logical-0.key              | logical-0.key is not a PEM key
+      FUTURE | logical-0.pem is not valid before 2049-01
+      """)
+  void aNodeWhoseTlsFilesCannotWorkSaysWhy(String slip, String cause) throws Exception {
+    String host = "192.0.2.1"; // Never dialed or bound: the node stops before that.
+    Cli.run("init", "--dir=" + dir, "--inputs=" + host, "--logical=" + host, "--chassis=" + host)
+        .ok();
+    String future =
+        """
+        %s/bin/keytool -genkeypair -keyalg EC -dname CN=logical-0 -startdate 2049/01/02 STORE &&
+        %<s/bin/keytool -exportcert -rfc STORE >logical-0.pem"""
+            .formatted(System.getProperty("java.home"))
+            .replace("STORE", "-keystore store -storepass secret");
+    var shell = new ProcessBuilder("sh", "-c", slip.replace("FUTURE", future));
+    assertThat(shell.directory(dir.resolve("tls").toFile()).start().waitFor()).isZero();
+
+    Cli.Result node = Cli.run("logical", "--cluster=" + dir.resolve("deployment.json"), "--name=logical-0");
+    assertThat(node.exitCode()).isEqualTo(2);
+    assertThat(node.err()).contains(cause);
   }
 
   @Test
