@@ -88,6 +88,16 @@ class ConditionalRequestsTest {
   }
 
   @Test
+  void aWeakTagIsRefusedAsSuch() {
+    String url = PORTS + "weak";
+    String weak = "W/" + etag(api.send("PUT", url, PORT));
+    for (String method : List.of("GET", "DELETE")) {
+      assertThat(api.send(method, url, "", "If-Match", weak).expect(412).path("detail").asString())
+          .contains("If-Match: a weak ETag never matches");
+    }
+  }
+
+  @Test
   void aTryThatWasHeldForTooLongSavesNothing() {
     String url = PORTS + "held";
     api.send("PUT", url, PORT, "Tern-Not-After", "2020-01-01T00:00:00Z").expect(408);

@@ -1,5 +1,6 @@
 package dev.tern.node.http;
 
+import dev.tern.node.Json;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A request's {@code If-Match} and {@code If-None-Match}, as in RFC 9110, section 13. Each is null
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public record Conditions(@Nullable Tags ifMatch, @Nullable Tags ifNoneMatch) {
   public static final String ETAG = "ETag";
 
+  private static final String WEAK =
+      "a weak ETag never matches; a proxy that compresses adds the W/, so send the tag without it";
   private static final Conditions NONE = new Conditions(null, null);
   private static final Pattern NEXT_TAG =
       Pattern.compile("\\G[\\s,]*+(W/)?\"([^\\x00-\\x20\"\\x7f]*+)\"\\s*+(?:,[\\s,]*+|$)");
@@ -65,6 +69,23 @@ public record Conditions(@Nullable Tags ifMatch, @Nullable Tags ifNoneMatch) {
     return ifMatch != null || ifNoneMatch != null;
   }
 
+  private boolean onlyWeak() {
+    return ifMatch != null && !ifMatch.any && ifMatch.values.isEmpty();
+  }
+
+  /** Gives a write's 412 its true cause, if that is a weak tag. Its handler saw no such tag. */
+  public Response explain(Response answer) {
+    if (answer.status() != 412 || !onlyWeak()) {
+      return answer;
+    }
+    var problem = (ObjectNode) Json.MAPPER.readTree(answer.body());
+    if (problem.path("field").asString("").equals("If-Match")) {
+      String detail = problem.path("detail").asString().replace(problem.path("cause").asString(), WEAK);
+      problem.put("detail", detail).put("cause", WEAK);
+    }
+    return new Response(412, answer.contentType(), answer.headers(), Json.MAPPER.writeValueAsBytes(problem));
+  }
+
   /** The answer to a read, or the 412 or 304 that takes its place. */
   Response applyTo(Response read) {
     if (!any() || read.status() != 200) {
@@ -72,7 +93,7 @@ public record Conditions(@Nullable Tags ifMatch, @Nullable Tags ifNoneMatch) {
     }
     String etag = read.headers().get(ETAG);
     if (ifMatch != null && !ifMatch.match(etag)) {
-      String cause = etag == null ? "this answer has no ETag" : "the ETag is now " + etag;
+      String cause = etag == null ? "this answer has no ETag" : onlyWeak() ? WEAK : "the ETag is now " + etag;
       return Response.problem(
           412, "If-Match: " + cause, Map.of("field", "If-Match", "cause", cause));
     }
