@@ -56,7 +56,7 @@ with ExitStack() as stack:
     call(f"{session}/goog/cdp/execute", {"cmd": "Emulation.setDeviceMetricsOverride", "params": size})
     leader = call(cluster["api"][0] + "/v1/status", token=cluster["token"])["leader"]
     call(f"{session}/url", {"url": cluster["api"][1 if leader == "input-0" else 0]})
-    sign_in = "sessionStorage.token = arguments[0]; location.reload()"
+    sign_in = "sessionStorage['token /'] = arguments[0]; location.reload()"
     call(f"{session}/execute/sync", {"script": sign_in, "args": [cluster["token"]]})
 
     tern("chaos", "kill", leader, "logical-1", "chassis-2")

@@ -4,6 +4,10 @@ import {drawChart, drawMap, rate} from './charts.js';
 const POLL_MS = 1000;
 const LISTED_OPERATIONS = 100;
 
+// Several clusters may lie behind one proxy, and each has its own token.
+const TOKEN = `token ${location.pathname}`;
+const WORKED = `worked ${location.pathname}`;
+
 const $ = id => document.getElementById(id);
 const number = value => value.toLocaleString('en');
 const count = (value, one, many = `${one}s`) => `${number(value)} ${value === 1 ? one : many}`;
@@ -20,6 +24,9 @@ let pointed;
 let level;
 let watched;
 let others = [];
+let lastStatus;
+let lastInstalls;
+let groupLookups = 0;
 let pickedGroup = '';
 let shownGroup;
 let openedGroup;
@@ -64,7 +71,7 @@ function row(mood, name, state, figure, detail = '') {
 
 async function get(path) {
   const response = await fetch(path, {
-    headers: {Authorization: `Bearer ${sessionStorage.token}`},
+    headers: {Authorization: `Bearer ${sessionStorage[TOKEN]}`},
     signal: AbortSignal.timeout(3000),
   });
   const body = await response.json();
@@ -76,14 +83,20 @@ function say(mood, text) {
   if ($('verdict').textContent !== text) Object.assign($('verdict'), {className: mood, textContent: text});
 }
 
+/** A node that takes on a shard is not ready, but serves those that it had. */
+const serves = (status, node) => node.healthy ||
+  status.shards.some(shard => shard.replicas.some(each => each.node === node.name && each.serving));
+
 function showVerdict(status) {
-  const down = status.nodes.filter(node => !node.healthy).length;
+  const drained = status.nodes.filter(node => node.drained).length;
+  const down = status.nodes.filter(node => !node.drained && !serves(status, node)).length;
   const unknown = status.lagging_switches.filter(each => each.unknown).length;
   const late = status.lagging_switches.length - unknown;
   const troubles = [
     !status.leader && 'No leader: changes are not being saved',
     status.leader && !status.installing && 'Changes are not being installed',
     down && `${count(down, 'controller')} not serving`,
+    drained && `${count(drained, 'controller')} drained`,
     unknown && `nothing known of ${count(unknown, 'switch', 'switches')}`,
     late && `${count(late, 'switch', 'switches')} lagging`,
   ].filter(Boolean);
@@ -95,9 +108,14 @@ function showVerdict(status) {
 function showFigures(status, seconds) {
   const last = (own(status).healthy && seconds.at(-1)) || {};
   write($('rate'), last.changes === undefined ? '–' : number(rate(seconds, seconds.length - 1)));
-  const time = ms => ms === undefined && last.overdue ? 'over 10 s' : millis(ms);
-  write($('p50'), time(last.install_p50_ms));
-  write($('p99'), time(last.install_p99_ms));
+  lastInstalls = own(status).healthy
+    ? seconds.findLast(each => each.install_p50_ms !== undefined || each.overdue) ?? lastInstalls : undefined;
+  const age = Math.round((last.time_ms - lastInstalls?.time_ms) / 1000);
+  for (const figure of ['p50', 'p99']) {
+    const ms = lastInstalls?.[`install_${figure}_ms`];
+    fill($(figure), document.createTextNode(ms === undefined && lastInstalls?.overdue ? 'over 10 s' : millis(ms)),
+      element('small', '', age > 0 ? `${age < 120 ? `${age} s` : `${number(Math.floor(age / 60))} min`} ago` : ''));
+  }
   for (const figure of ['committed', 'installed']) {
     write($(figure), status[figure] ? (status.at_least ? '≥ ' : '') + number(status[figure]) : '–');
   }
@@ -108,7 +126,8 @@ function showLayers(status) {
   for (const role of ['input', 'logical', 'chassis']) {
     const state = node => node.drained ? (node.healthy ? 'drained' : `${node.state}, drained`) : node.state;
     fill($(role), ...status.nodes.filter(node => node.role === role).map(node => row(
-      node.healthy ? 'good' : node.state === 'unreachable' ? 'bad' : 'warn', node.name,
+      node.drained || node.state === 'not known' ? 'quiet' : node.healthy ? 'good' : node.state === 'unreachable' ? 'bad' : 'warn',
+      node.name,
       status.zones.length > 1 && node.zone ? `${state(node)} · ${node.zone}` : state(node),
       node.lag === undefined ? '' : `${count(node.lag, 'group')} behind`, node.detail)));
   }
@@ -153,12 +172,14 @@ function showSpread({survives, zones, shards}) {
 
 function showSwitches(status) {
   // The status takes a second to list the switches of controllers that have just frozen.
-  watched = status.installing || status.nodes.some(node => node.role === 'chassis' && node.state !== 'unreachable');
+  watched = status.installing || status.nodes.some(node => node.role === 'chassis' && !node.drained && node.state !== 'unreachable');
   showLevel(own(status).healthy || own(status).group >= status.committed);
   const gone = [...status.gone_switches, ...(status.former_datapaths ?? []).map(each => `a former datapath of ${each.name}`)];
   write($('gone'), gone.length === 0 ? '' : `Never emptied, and replaced at their address: ${gone.join(', ')}. See tern forget.`);
   const worst = [...lagging.values()].sort((a, b) => (b.lag ?? 0) - (a.lag ?? 0)).slice(0, listed);
-  write($('lagging-count'), lagging.size ? number(lagging.size) : '');
+  const unknown = status.lagging_switches.filter(each => each.unknown).length;
+  write($('lagging-count'), [lagging.size > unknown && number(lagging.size - unknown),
+    unknown && `nothing known of ${number(unknown)}`].filter(Boolean).join(', '));
   $('show-all').hidden = lagging.size === worst.length;
   write($('show-all'), `Show all ${number(lagging.size)}`);
   $('none-lagging').hidden = lagging.size > 0;
@@ -169,7 +190,7 @@ function showSwitches(status) {
     element('td', ''), element('td', ''))]));
   for (const each of worst) {
     const [, when, why] = rows.get(each.name).children;
-    write(when, each.since ? since(each.since) : each.unknown || !each.lag ? '–' : `${each.prefix}${count(each.lag, 'group')} ago`);
+    write(when, each.since || each.noticed ? since(each.since ?? each.noticed) : each.unknown || !each.lag ? '–' : `${each.prefix}${count(each.lag, 'group')} ago`);
     write(why, each.reason);
   }
   arrange($('lagging'), [...rows.values()]);
@@ -234,6 +255,7 @@ const hasSelection = card => !getSelection().isCollapsed && card.contains(getSel
 async function showGroup(status) {
   const wanted = pickedGroup || (hasSelection($('progress')) && shownGroup) ||
     Math.min(status.installed + 1, status.committed) || status.committed;
+  const lookup = ++groupLookups;
   let group;
   try {
     if (/\D/.test(pickedGroup)) throw new Error(`“${pickedGroup}” is not a group number: use digits only.`);
@@ -241,14 +263,17 @@ async function showGroup(status) {
     if (wanted === 0) throw new Error('No change has been saved yet.');
     group = await get(`v1/groups/${wanted}`);
   } catch (error) {
-    return showNoGroup(error.message);
+    const installed = error.status === 410 && wanted <= status.installed;
+    return lookup === groupLookups && showNoGroup(error.message +
+      (installed ? `. Every change through group ${number(status.installed)} is installed.` : ''));
   }
+  if (lookup !== groupLookups) return;
   shownGroup = group.group;
   const operations = group.changes.flatMap(change => change.ops);
   write($('group-title'), `Group ${number(group.group)}: ` +
     `${count(group.changes.length, 'change')}, ${count(operations.length, 'operation')}`);
   const stage = (name, role) => {
-    const nodes = status.nodes.filter(node => node.role === role);
+    const nodes = status.nodes.filter(node => node.role === role && !node.drained);
     const past = new Set(nodes.filter(node => node.group >= group.group).map(node => node.name));
     const done = group.installed ||
       status.shards.every(shard => shard.role !== role || shard.replicas.some(each => past.has(each.node)));
@@ -276,12 +301,13 @@ async function listSwitches(version) {
 async function refresh() {
   const [status, {seconds}] = await Promise.all([get('v1/status'), get('v1/status/timing')]);
   if (fleet.version !== status.switches_changed) await listSwitches(status.switches_changed);
-  if (!sessionStorage.token) return;
+  if (!sessionStorage[TOKEN]) return;
   lagging = new Map(status.lagging_switches.map(each => [each.name, {...each, prefix: status.at_least ? 'at least ' : ''}]));
-  sessionStorage.worked = sessionStorage.token;
+  sessionStorage[WORKED] = sessionStorage[TOKEN];
   $('sign-in').hidden = true;
   $('board').hidden = $('sign-out').hidden = false;
   $('board').className = '';
+  lastStatus = status;
   showVerdict(status);
   showFigures(status, seconds);
   showLayers(status);
@@ -293,8 +319,8 @@ async function refresh() {
 }
 
 function signOut(why) {
-  delete sessionStorage.token;
-  delete sessionStorage.worked;
+  delete sessionStorage[TOKEN];
+  delete sessionStorage[WORKED];
   $('board').hidden = $('sign-out').hidden = $('advice').hidden = true;
   $('sign-in').hidden = false;
   $('sign-in-error').textContent = why;
@@ -306,24 +332,29 @@ function signOut(why) {
 /** Until a token has worked, it may be a wrong one that nobody can check without a majority. */
 function fail(error) {
   if (error.status === 401 || error.status === 403) return signOut(error.message);
-  if (error.status === 503 && sessionStorage.worked !== sessionStorage.token) {
+  if (error.status === 503 && sessionStorage[WORKED] !== sessionStorage[TOKEN]) {
     return signOut(`This token could not be checked (${error.message}). Without a leader, only a token that this ` +
       'controller already knows works, so look for a typing mistake.');
   }
   $('board').className = 'stale';
   say('bad', error.status ? error.message : 'This input controller is not answering. Retrying.');
   showAdvice([], others);
+  if (lastStatus) {
+    showLayers({zones: lastStatus.zones, nodes: lastStatus.nodes.map(({name, role, zone}) => (
+      {name, role, zone, state: name === lastStatus.node && !error.status ? 'unreachable' : 'not known'}))});
+  }
   showLevel(false);
   showSpread({survives: {summary: 'Not known.', fatal: []}, zones: [], shards: []});
   write($('shard-count'), 'Who runs each shard is not known');
+  groupLookups++;
   showNoGroup('Not known.');
   if (chosen !== undefined && !lagging.has(chosen)) showChosen();
 }
 
 async function poll() {
-  if (!sessionStorage.token) return;
-  const token = sessionStorage.token;
-  await refresh().catch(error => token === sessionStorage.token && fail(error));
+  if (!sessionStorage[TOKEN]) return;
+  const token = sessionStorage[TOKEN];
+  await refresh().catch(error => token === sessionStorage[TOKEN] && fail(error));
   clearTimeout(timer);
   timer = setTimeout(poll, POLL_MS);
 }
@@ -344,8 +375,8 @@ function choose(name) {
 
 $('sign-in').onsubmit = event => {
   event.preventDefault();
-  sessionStorage.token = $('token').value.replace(/[^!-~]|"/g, '');
-  if (!sessionStorage.token) return signOut('That is no token. Paste the operator token.');
+  sessionStorage[TOKEN] = $('token').value.replace(/[^!-~]|"/g, '');
+  if (!sessionStorage[TOKEN]) return signOut('That is no token. Paste the operator token.');
   $('sign-in-error').textContent = '';
   poll();
 };
@@ -375,4 +406,4 @@ $('map').onkeydown = event => {
   choose(fleet.names[Math.max(0, Math.min(fleet.names.length - 1, fleet.names.indexOf(chosen) + step))]);
 };
 
-if (sessionStorage.token) poll(); else signOut('');
+if (sessionStorage[TOKEN]) poll(); else signOut('');

@@ -3,9 +3,14 @@ package dev.tern.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Waiting;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -196,7 +201,8 @@ class StatusPageTruthTest {
   @ValueSource(
       strings = {
         "Object.assign(status.nodes.find(node => node.name === status.node), {healthy: false, group: 0})",
-        "status.nodes.filter(node => node.role === 'chassis').forEach(node => node.state = 'unreachable')"
+        "status.nodes.filter(node => node.role === 'chassis').forEach(node => node.state = 'unreachable')",
+        "status.nodes.filter(node => node.role === 'chassis').forEach((node, i) => i ? node.state = 'unreachable' : node.drained = true)"
       })
   void theMapIsGreenOnlyIfTheSwitchesAreKnownToBeWell(String trouble) {
     choose(Keys.HOME);
@@ -212,10 +218,119 @@ class StatusPageTruthTest {
         status.nodes.find(node => node.role === 'logical').drained = true;
         status.zones = ['a', 'b'].map(name => ({name, switches: 3, lagging: 3, unknown: 2}))""");
     browser.awaitText("#logical", "drained");
+    assertThat(browser.text("#verdict")).isEqualTo("1 controller drained");
     browser.awaitText("#zones", "1 lagging, nothing known of 2");
     editStatus("throw new TypeError('Failed to fetch')");
     browser.awaitText("#survives", "Not known");
     assertThat(browser.text("#zones")).isEmpty();
+    assertThat(browser.text("#input"))
+        .contains("input-0 unreachable", "input-1 not known")
+        .doesNotContain("behind");
+  }
+
+  @Test
+  void aNodeThatTakesOnAShardStillServes() {
+    editStatus(
+        """
+        Object.assign(status.nodes.find(node => node.role === 'logical'), {healthy: false, state: 'loading'});
+        status.lagging_switches = [{name: 'hv-0', unknown: true, reason: 'edited'}]""");
+    browser.awaitText("#lagging", "edited");
+    assertThat(browser.text("#verdict")).isEqualTo("nothing known of 1 switch");
+    assertThat(browser.text("#lagging-count")).isEqualTo("nothing known of 1");
+  }
+
+  @Test
+  void noTextMovesTheMapOrWidensThePage() {
+    editStatus("status.lagging_switches = [{name: 'hv-0', reason: 'a long reason '.repeat(20)}]");
+    choose(Keys.HOME, Keys.RIGHT);
+    browser.awaitText("#lagging", "a long reason");
+    var map = browser.driver.findElement(By.id("map"));
+    int top = map.getRect().y;
+    choose(Keys.HOME);
+    browser.awaitText("#pointed", "hv-0: a long");
+    assertThat(map.getRect().y).isEqualTo(top);
+
+    browser.enter("#group", "x".repeat(300));
+    browser.awaitText("#group-title", "is not a group number");
+    Object wide =
+        browser.driver.executeScript("return document.documentElement.scrollWidth > innerWidth");
+    browser.enter("#group", "");
+    assertThat(wide).isEqualTo(false);
+  }
+
+  @Test
+  void aQuietClusterTellsItsLastInstallTimeAndWhenASwitchWentAway() {
+    renumber("t0", "?wait=installed");
+    browser.awaitText("#p50", " ms", " s ago");
+    cluster.chaos().inflict(Fault.KILL, cluster.select("hv-1"));
+    try {
+      browser.awaitText("#lagging", "hv-1");
+      assertThat(
+              Waiting.until(
+                  Duration.ofSeconds(30),
+                  () -> browser.text("#lagging").matches("hv-1 .*\\d:\\d\\d:\\d\\d .*")))
+          .isTrue();
+    } finally {
+      cluster.chaos().mend(cluster.select("hv-1"));
+    }
+  }
+
+  @Test
+  void aLateAnswerDoesNotReplaceTheGroupThatWasAskedForSince() {
+    browser.driver.executeScript(
+        """
+        window.plainFetch ??= fetch;
+        window.held = [];
+        window.fetch = (path, options) => path !== 'v1/groups/900001' ? plainFetch(path, options)
+          : new Promise(answer => held.push(answer));
+        """);
+    browser.enter("#group", "900001");
+    assertThat(
+            Waiting.until(
+                Duration.ofSeconds(30),
+                () -> (Boolean) browser.driver.executeScript("return held.length > 0")))
+        .isTrue();
+    browser.enter("#group", "900002");
+    browser.awaitText("#group-title", "900002");
+    Object title =
+        browser.driver.executeAsyncScript(
+            """
+            held.forEach(answer => answer({ok: false, status: 404, json: () => ({detail: 'late'})}));
+            setTimeout(() => arguments[0](document.getElementById('group-title').textContent));
+            """);
+    browser.enter("#group", "");
+    assertThat(title).asString().contains("900002");
+  }
+
+  @Test
+  void itWorksUnderAProxysPrefix() throws IOException {
+    URI api = cluster.local().access().api().getFirst();
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/tern/",
+        exchange -> {
+          String path = exchange.getRequestURI().toString().substring("/tern".length());
+          var link = api.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+          link.setRequestProperty(
+              "Authorization", exchange.getRequestHeaders().getFirst("Authorization"));
+          try (exchange;
+              var body = link.getInputStream()) {
+            exchange.getResponseHeaders().add("Content-Type", link.getContentType());
+            exchange.sendResponseHeaders(200, 0);
+            body.transferTo(exchange.getResponseBody());
+          }
+        });
+    proxy.start();
+    try {
+      browser.driver.get("http://127.0.0.1:" + proxy.getAddress().getPort() + "/tern/");
+      browser.enter("#token", cluster.local().access().token());
+      browser.awaitText("#stages", "Saved");
+      assertThat(browser.driver.findElement(By.id("board")).getCssValue("display"))
+          .isEqualTo("grid");
+    } finally {
+      proxy.stop(0);
+      browser.driver.get(api.toString());
+    }
   }
 
   /** Alters each status as the page gets it, for states that a real cluster holds too briefly. */

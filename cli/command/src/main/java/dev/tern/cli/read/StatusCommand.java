@@ -153,7 +153,7 @@ public final class StatusCommand implements Callable<Integer> {
                 switches.row(
                     cell(each, "name"),
                     lag(status, each),
-                    cell(each, "since"),
+                    cell(each, each.has("since") ? "since" : "noticed"),
                     cell(each, "reason")));
     switches.print(out);
     if (lagging.size() > MOST_SWITCHES_SHOWN) {

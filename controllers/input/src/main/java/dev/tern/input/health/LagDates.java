@@ -3,7 +3,9 @@ package dev.tern.input.health;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.input.history.GroupHistory;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -16,8 +18,16 @@ import org.jspecify.annotations.Nullable;
 public final class LagDates {
   private record Dated(long group, Instant saved) {}
 
+  private record Seen(InstallStatus status, Instant time) {}
+
+  /** After a longer gap, as in a pause, a switch may have been in trouble for long. */
+  private static final Duration WATCHED = Duration.ofSeconds(5);
+
   private final GroupHistory history;
   private final Map<Integer, Dated> bySwitch = new ConcurrentHashMap<>();
+
+  private final Map<Integer, Instant> noticed = new ConcurrentHashMap<>();
+  private volatile @Nullable Seen last;
 
   LagDates(GroupHistory history) {
     this.history = history;
@@ -25,13 +35,31 @@ public final class LagDates {
 
   /** Call now and then. */
   void follow(InstallStatus status) {
-    bySwitch.keySet().removeIf(key -> status.knows(key) && !status.laggingByKey().containsKey(key));
+    bySwitch.keySet().removeIf(key -> isSound(status, key));
+    noticed.keySet().removeIf(key -> isSound(status, key));
+    Instant now = Instant.now();
+    Seen before = last;
+    last = new Seen(status, now);
     for (LaggingSwitch entry : status.laggingByKey().values()) {
+      if (before != null
+          && isSound(before.status, entry.key())
+          && now.isBefore(before.time.plus(WATCHED))) {
+        noticed.put(entry.key(), now.truncatedTo(ChronoUnit.MILLIS));
+      }
       Instant saved = saved(entry.key(), entry.firstLacking());
       if (saved != null) {
         bySwitch.put(entry.key(), new Dated(entry.firstLacking(), saved));
       }
     }
+  }
+
+  private static boolean isSound(InstallStatus status, int key) {
+    return status.knows(key) && !status.laggingByKey().containsKey(key);
+  }
+
+  /** When a switch stopped being sound, if this controller saw that. */
+  public @Nullable Instant noticed(int switchKey) {
+    return noticed.get(switchKey);
   }
 
   public @Nullable Instant saved(int switchKey, long firstLacking) {

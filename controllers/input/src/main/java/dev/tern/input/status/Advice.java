@@ -23,7 +23,12 @@ final class Advice {
         names(nodes, node -> node.role().equals("input") && node.state().equals("unreachable"));
     String waiting = names(nodes, node -> node.state().equals("waiting"));
     String lower =
-        names(nodes, node -> !node.role().equals("input") && node.state().equals("unreachable"));
+        names(
+            nodes,
+            node ->
+                !node.role().equals("input")
+                    && !node.drained()
+                    && node.state().equals("unreachable"));
     String stalled =
         names(
             nodes,
@@ -66,6 +71,10 @@ final class Advice {
           "Check that "
               + stalled
               + " can reach the layer above and the input controllers, with the same release and cluster file.");
+    }
+    String stopped = names(nodes, node -> node.drained() && node.state().equals("unreachable"));
+    if (!stopped.isEmpty() && !replaced) {
+      advice.add("Drained and stopped: " + stopped + ". 'tern node remove' forgets such a node.");
     }
     String drained = names(nodes, node -> node.drained() && node.healthy());
     if (!drained.isEmpty() && lacksShard && !replaced) {

@@ -125,13 +125,18 @@ record Spread(List<Place> places, List<String> voters, List<Runners> shards) {
     if (report == null || !report.has("shards")) {
       return serves(report);
     }
-    return saidOf(report, shard)
-        .anyMatch(
-            it ->
-                serves(report)
-                    || (!report.hasNonNull("detail")
-                        && it.path("loaded").asBoolean(false)
-                        && it.path("inputs_connected").asInt(1) > 0));
+    return saidOf(report, shard).anyMatch(it -> servesIn(report, it));
+  }
+
+  static boolean servesAShard(JsonNode report) {
+    return report.path("shards").valueStream().anyMatch(it -> servesIn(report, it));
+  }
+
+  private static boolean servesIn(JsonNode report, JsonNode shard) {
+    return serves(report)
+        || (!report.hasNonNull("detail")
+            && shard.path("loaded").asBoolean(false)
+            && shard.path("inputs_connected").asInt(1) > 0);
   }
 
   /** Until the log has a map, a node's own word counts, since it may be of an older release. */

@@ -157,11 +157,20 @@ public record StatusRoutes(
     return nodes;
   }
 
-  private static String stateIn(JsonNode report) {
+  private static String stateIn(JsonNode report, boolean servesAShard) {
     boolean ready = report.path("ready").asBoolean(false);
     return report
         .path("state")
-        .stringValue(ready ? "ready" : report.path("group").asLong(0) > 0 ? "stalled" : "loading");
+        .stringValue(
+            ready
+                ? "ready"
+                : report.path("group").asLong(0) > 0 && !(servesAShard && takesOneOn(report))
+                    ? "stalled"
+                    : "loading");
+  }
+
+  private static boolean takesOneOn(JsonNode report) {
+    return report.path("shards").valueStream().anyMatch(it -> !it.path("loaded").asBoolean(false));
   }
 
   /** In an upgrade the old tier still answers, but takes no switch back. */
@@ -275,7 +284,7 @@ public record StatusRoutes(
         member.name(),
         role,
         zone,
-        stateIn(report),
+        stateIn(report, Spread.servesAShard(report)),
         ready,
         drained,
         loaded ? group : null,

@@ -27,6 +27,7 @@ final class SwitchListing {
    * A switch that is not known to be right. If it is {@code unknown}, its lag is a bound.
    *
    * @param since when the oldest change that it lacks was saved, if that is still known
+   * @param noticed when this controller saw it go from sound to listed, if it did
    * @param away whether it is known that no replica reaches it
    */
   record Lagging(
@@ -36,6 +37,7 @@ final class SwitchListing {
       boolean unknown,
       @Nullable String foreignCluster,
       @Nullable String since,
+      @Nullable String noticed,
       boolean away,
       boolean deleted) {}
 
@@ -82,12 +84,14 @@ final class SwitchListing {
       int key = node.key();
       if (overdue.containsKey(key)) {
         Long lag = lag(configuration, committed, Math.max(installed, overdue.get(key) - 1));
-        byKey.put(key, new Lagging(node.name(), lag, WAITING, true, null, null, false, false));
+        byKey.put(
+            key, new Lagging(node.name(), lag, WAITING, true, null, null, null, false, false));
       } else if (!heard.knows(key)) {
         Long lag =
             lag(configuration, committed, Math.max(installed, shortfalls.confirmedThrough(key)));
         String since = savedAt(key, shortfalls.lacksFrom(key));
-        byKey.put(key, new Lagging(node.name(), lag, UNKNOWN, true, null, since, false, false));
+        byKey.put(
+            key, new Lagging(node.name(), lag, UNKNOWN, true, null, since, null, false, false));
       }
     }
     long written =
@@ -125,6 +129,7 @@ final class SwitchListing {
         unknown,
         hex(entry.foreignCluster()),
         savedAt(entry.key(), unknown ? shortfalls.lacksFrom(entry.key()) : entry.firstLacking()),
+        Objects.toString(dates.noticed(entry.key()), null),
         heard.presence(entry.key()) == Presence.AWAY,
         entry.deleted());
   }

@@ -47,4 +47,16 @@ class StatusRoutesTest {
     assertThat(String.join(" ", Advice.on(List.of(node), false, true, false, false)))
         .contains("not being installed", "Check that chassis can reach");
   }
+
+  @Test
+  void aDrainedNodeThatWasStoppedNeedNotBeStarted() {
+    var node =
+        new StatusRoutes.Node(
+            "old", "chassis", null, "unreachable", false, true, null, null, null, null);
+    assertThat(Advice.on(List.of(node), false, false, false, false))
+        .singleElement()
+        .asString()
+        .contains("old", "tern node remove")
+        .doesNotContain("Start");
+  }
 }

@@ -19,8 +19,8 @@ class ZoneStatusTest {
             .map(name -> new Switch(1, name, 1, address, 1, 1, 1, 0, false, null, "east"));
     var lagging =
         List.of(
-            new Lagging("late", 1L, "", false, null, null, false, false),
-            new Lagging("unheard", 1L, "", true, null, null, false, false));
+            new Lagging("late", 1L, "", false, null, null, null, false, false),
+            new Lagging("unheard", 1L, "", true, null, null, null, false, false));
     assertThat(ZoneStatus.of(Stream.empty(), switches, lagging))
         .containsExactly(new ZoneStatus("east", 0, 0, 3, 2, 1));
   }
