@@ -128,7 +128,8 @@ final class Failover {
     int first = lastAnswered.get();
     repeats = repeatedKey != null;
     // Once that change is answered, the later ones have ages of their own.
-    if (repeatedKey != null && repeatedKey.since() instanceof Instant since && savedEarlier.get() == 0 && since.isBefore(doubtBegan)) {
+    Instant since = repeatedKey == null || savedEarlier.get() > 0 ? null : repeatedKey.since();
+    if (since != null && since.isBefore(doubtBegan)) {
       doubtBegan = since;
     }
     try {
@@ -236,7 +237,8 @@ final class Failover {
     if (effect != CallEffect.ONCE) {
       return copies.get(controller);
     }
-    Instant end = doubtBegan.plus(KEY_LIFE).plus(clockAhead.getOrDefault(controller, Duration.ZERO));
+    Instant end =
+        doubtBegan.plus(KEY_LIFE).plus(clockAhead.getOrDefault(controller, Duration.ZERO));
     return HttpRequest.newBuilder(copies.get(controller), (_, _) -> true)
         .header(NotAfter.HEADER, end.toString())
         .build();

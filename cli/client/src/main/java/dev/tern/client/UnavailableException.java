@@ -9,7 +9,11 @@ public final class UnavailableException extends RuntimeException {
   private final boolean savedEarlier;
   private final @Nullable Instant inDoubtSince;
 
-  UnavailableException(String message, boolean outcomeUnknown, boolean savedEarlier, @Nullable Instant inDoubtSince) {
+  UnavailableException(
+      String message,
+      boolean outcomeUnknown,
+      boolean savedEarlier,
+      @Nullable Instant inDoubtSince) {
     super(message);
     this.inDoubtSince = inDoubtSince;
     this.outcomeUnknown = outcomeUnknown;

@@ -33,7 +33,8 @@ public final class OwnCertificate {
     Instant start = own.getNotBefore().toInstant();
     if (start.isAfter(now)) {
       throw new IllegalArgumentException(
-          "%s is not valid before %s, and this machine's clock says %s".formatted(tls.certificate(), start, now));
+          "%s is not valid before %s, and this machine's clock says %s"
+              .formatted(tls.certificate(), start, now));
     }
     if (!arePair(Keys.read(tls.key()), own)) {
       throw new IllegalArgumentException(

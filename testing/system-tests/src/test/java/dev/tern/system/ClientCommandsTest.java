@@ -7,16 +7,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import java.util.function.Function;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The client commands and the examples, each test starting from the three-tier tenant. */
 class ClientCommandsTest {
@@ -161,7 +160,14 @@ class ClientCommandsTest {
     cluster.cli("apply", "-f", file(tenant.toString()), "-t", "edited", "--in-parts").ok();
     JsonNode export = cluster.cli("get", "all", "-t", "edited", "-o", "json").json();
     Function<String, ObjectNode> named =
-        name -> (ObjectNode) export.get("items").valueStream().filter(it -> it.get("name").asString().equals(name)).findFirst().orElseThrow();
+        name ->
+            (ObjectNode)
+                export
+                    .get("items")
+                    .valueStream()
+                    .filter(it -> it.get("name").asString().equals(name))
+                    .findFirst()
+                    .orElseThrow();
     named.apply("s").put("cidr6", "fd00:64::/64");
     named.apply("p20000").put("description", "mine").putArray("security_groups").add("none");
     String err = cluster.cli("apply", "-f", file(export.toString())).err();
@@ -173,7 +179,11 @@ class ClientCommandsTest {
     JsonNode port = cluster.client().get("/v1/tenants/edited/ports/p20000");
     assertThat(port.path("description").asString()).isEqualTo("mine");
     String ip6 = port.get("ip6").asString();
-    assertThat(cluster.cli("get", "ports", "-t", "edited", "--ip", ip6, "-o", "json").json().get("items"))
+    assertThat(
+            cluster
+                .cli("get", "ports", "-t", "edited", "--ip", ip6, "-o", "json")
+                .json()
+                .get("items"))
         .containsExactly(port);
     cluster.cli("delete", "tenant", "edited", "--cascade").ok();
   }

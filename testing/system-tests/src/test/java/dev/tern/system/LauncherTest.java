@@ -112,7 +112,10 @@ class LauncherTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       cp input-0.key logical-0.key                | logical-0.key does not belong to the certificate
       openssl genpkey -algorithm RSA >logical-0.key | logical-0.key does not belong to the certificate
       cp logical-0.pem logical-0.key              | logical-0.key is not a PEM key
@@ -131,7 +134,8 @@ class LauncherTest {
     var shell = new ProcessBuilder("sh", "-c", slip.replace("FUTURE", future));
     assertThat(shell.directory(dir.resolve("tls").toFile()).start().waitFor()).isZero();
 
-    Cli.Result node = Cli.run("logical", "--cluster=" + dir.resolve("deployment.json"), "--name=logical-0");
+    Cli.Result node =
+        Cli.run("logical", "--cluster=" + dir.resolve("deployment.json"), "--name=logical-0");
     assertThat(node.exitCode()).isEqualTo(2);
     assertThat(node.err()).contains(cause);
   }

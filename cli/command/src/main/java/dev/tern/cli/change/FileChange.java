@@ -253,7 +253,8 @@ final class FileChange {
     var revisions =
         new OwnRevisions(
             parts.ops().subList(change.dryRun ? parts.ops().size() : from, parts.ops().size()),
-            new ResourceFinder(client)::saved, resumedAt == null ? Handover.NONE : Handover.leftFor(resumedAt));
+            new ResourceFinder(client)::saved,
+            resumedAt == null ? Handover.NONE : Handover.leftFor(resumedAt));
     while (from < parts.ops().size()) {
       to = from < to && to <= parts.ops().size() ? to : parts.end(from, most);
       PartKey key = keys.apply(from, to);
@@ -303,7 +304,8 @@ final class FileChange {
     }
   }
 
-  private void sayStopped(PartKey next, @Nullable Instant inDoubtSince, StartingQuotas quotas, List<JsonNode> answers) {
+  private void sayStopped(
+      PartKey next, @Nullable Instant inDoubtSince, StartingQuotas quotas, List<JsonNode> answers) {
     if (change.dryRun && !answers.isEmpty()) {
       output.warn(
           "this takes several changes, and a dry run checks each with only what it refers to in those before");

@@ -46,6 +46,7 @@ public record Handover(List<JsonNode> atStart, Set<Long> own, Map<String, Object
 
   private static Path folder() {
     String usual = System.getProperty("user.home") + "/.cache";
-    return Path.of(Objects.requireNonNullElse(System.getenv("XDG_CACHE_HOME"), usual), "tern", "parts");
+    return Path.of(
+        Objects.requireNonNullElse(System.getenv("XDG_CACHE_HOME"), usual), "tern", "parts");
   }
 }

@@ -36,7 +36,9 @@ public final class OwnRevisions {
 
   /** Call before the first part is sent. */
   public OwnRevisions(
-      List<ObjectNode> later, Function<List<ObjectNode>, Map<ResourceName, JsonNode>> reader, Handover earlier) {
+      List<ObjectNode> later,
+      Function<List<ObjectNode>, Map<ResourceName, JsonNode>> reader,
+      Handover earlier) {
     this.reader = reader;
     own.addAll(earlier.own());
     inDoubt = earlier.inDoubt();
@@ -49,7 +51,8 @@ public final class OwnRevisions {
     Map<ResourceName, JsonNode> readNow = reader.apply(guarded);
     for (ObjectNode op : guarded) {
       ResourceName name = ResourceFinder.nameOf(op);
-      JsonNode old = readEarlier.get(name) instanceof JsonNode then && revision(then) == revision(op) ? then : readNow.get(name);
+      JsonNode then = readEarlier.get(name);
+      JsonNode old = then != null && revision(then) == revision(op) ? then : readNow.get(name);
       if (old != null && revision(old) == revision(op)) {
         atStart.put(name, old);
         edits.put(
@@ -85,7 +88,8 @@ public final class OwnRevisions {
     Map<String, ObjectNode> replaced = new HashMap<>();
     for (ObjectNode op : part) {
       String digest = PartKey.digest(List.of(op));
-      ObjectNode followed = inDoubt.getOrDefault(digest, followed(op, saved.get(ResourceFinder.nameOf(op))));
+      ObjectNode followed =
+          inDoubt.getOrDefault(digest, followed(op, saved.get(ResourceFinder.nameOf(op))));
       if (!followed.equals(op)) {
         replaced.put(digest, followed);
       }

@@ -74,7 +74,8 @@ class OwnRevisionsTest {
     disableIf(stranger);
 
     List<ObjectNode> mended = List.of(second.getFirst().deepCopy().put("hostname", "mended"));
-    Result result = cluster.submit(Caller.OPERATOR, commandFor(mended, first.handover()).followedIn(mended));
+    Result result =
+        cluster.submit(Caller.OPERATOR, commandFor(mended, first.handover()).followedIn(mended));
     assertThat(result).isInstanceOf(stranger ? Result.Refused.class : Result.Accepted.class);
     assertThat(read(PORT).path("hostname").asString("").equals("mended")).isEqualTo(!stranger);
   }
@@ -106,7 +107,8 @@ class OwnRevisionsTest {
   private OwnRevisions commandFor(List<ObjectNode> later, Handover earlier) {
     return new OwnRevisions(
         later,
-        ops -> ops.stream().map(ResourceFinder::nameOf).collect(toMap(it -> it, this::read)), earlier);
+        ops -> ops.stream().map(ResourceFinder::nameOf).collect(toMap(it -> it, this::read)),
+        earlier);
   }
 
   private void disableIf(boolean now) {

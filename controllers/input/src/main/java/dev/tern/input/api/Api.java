@@ -88,7 +88,9 @@ public final class Api implements RequestHandler {
       identify(request)
           .thenCompose(identity -> dispatch(request, identity))
           .exceptionally(Responses::failure)
-          .thenAccept(answer -> send(excuse(request.conditions().explain(answer), request), request, respond));
+          .thenAccept(
+              answer ->
+                  send(excuse(request.conditions().explain(answer), request), request, respond));
     } else {
       admin.handle(request, respond);
     }

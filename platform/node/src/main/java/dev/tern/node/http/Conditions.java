@@ -80,10 +80,12 @@ public record Conditions(@Nullable Tags ifMatch, @Nullable Tags ifNoneMatch) {
     }
     var problem = (ObjectNode) Json.MAPPER.readTree(answer.body());
     if (problem.path("field").asString("").equals("If-Match")) {
-      String detail = problem.path("detail").asString().replace(problem.path("cause").asString(), WEAK);
+      String detail =
+          problem.path("detail").asString().replace(problem.path("cause").asString(), WEAK);
       problem.put("detail", detail).put("cause", WEAK);
     }
-    return new Response(412, answer.contentType(), answer.headers(), Json.MAPPER.writeValueAsBytes(problem));
+    return new Response(
+        412, answer.contentType(), answer.headers(), Json.MAPPER.writeValueAsBytes(problem));
   }
 
   /** The answer to a read, or the 412 or 304 that takes its place. */
@@ -93,7 +95,8 @@ public record Conditions(@Nullable Tags ifMatch, @Nullable Tags ifNoneMatch) {
     }
     String etag = read.headers().get(ETAG);
     if (ifMatch != null && !ifMatch.match(etag)) {
-      String cause = etag == null ? "this answer has no ETag" : onlyWeak() ? WEAK : "the ETag is now " + etag;
+      String cause =
+          etag == null ? "this answer has no ETag" : onlyWeak() ? WEAK : "the ETag is now " + etag;
       return Response.problem(
           412, "If-Match: " + cause, Map.of("field", "If-Match", "cause", cause));
     }
