@@ -213,6 +213,14 @@ class IdentityTest {
   }
 
   @Test
+  void aSwitchsIpv6AddressWaitsForItsLevel() {
+    String change = "patch switch hv-1 {address: 'ssl:[2001:DB8:0::5]:6653'}";
+    driver.accept(change);
+    driver = Driver.ofRelease020().addTenants();
+    assertThat(driver.refuse(change)).contains("address: this needs feature level 9");
+  }
+
+  @Test
   void oldPortsGetIdsAtOnceAndSeatsWithTheDatabase() {
     driver = Driver.ofRelease020().addTenants();
     driver.accept("put port acme/a" + ON_1, "put port acme/b" + ON_1, "put port bolt/c" + ON_1);

@@ -4,6 +4,7 @@ import dev.tern.chassis.ChassisController;
 import dev.tern.input.InputController;
 import dev.tern.logical.LogicalController;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
 import dev.tern.node.Expiries;
 import dev.tern.node.Fatal;
 import dev.tern.node.LogQueue;
@@ -25,10 +26,8 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
@@ -70,7 +69,7 @@ public abstract class ControllerCommand implements Callable<Integer> {
     requireSecure(cluster);
     start(cluster);
     LoggerFactory.getLogger("tern")
-        .info("{} is listening on {}:{}", name, self.host(), self.port());
+        .info("{} is listening on {}", name, Endpoint.spell(self.host(), self.port()));
     describeProcess();
     ApplyPriority.raise();
     for (long second = 0; ; second++) {

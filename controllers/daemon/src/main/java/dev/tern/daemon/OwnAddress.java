@@ -3,11 +3,13 @@ package dev.tern.daemon;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
 import java.io.IOException;
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,9 +63,12 @@ final class OwnAddress {
     String move =
         "%s listens on %s, but %s has moved to %s"
             .formatted(self.name(), listening.getHostAddress(), self.host(), next.getHostAddress());
-    if (next.isLoopbackAddress()
-        ? listening.isLoopbackAddress()
-        : NetworkInterface.getByInetAddress(next) != null) {
+    // A look-up whose IPv4 half has failed gives the IPv6 half alone.
+    boolean halfAnswer = listening instanceof Inet4Address && !(next instanceof Inet4Address);
+    if (!halfAnswer
+        && (next.isLoopbackAddress()
+            ? listening.isLoopbackAddress()
+            : NetworkInterface.getByInetAddress(next) != null)) {
       return Optional.of(move + "; start it again");
     }
     if (!warned) {
@@ -73,9 +78,11 @@ final class OwnAddress {
     return Optional.empty();
   }
 
+  /** Those of the family that everyone dials, which is IPv4 if the host has both. */
   private List<InetAddress> find(String host) {
     try {
-      return List.of(names.find(host));
+      InetAddress[] all = names.find(host);
+      return Stream.of(all).filter(all[0].getClass()::isInstance).toList();
     } catch (UnknownHostException _) {
       return List.of();
     }

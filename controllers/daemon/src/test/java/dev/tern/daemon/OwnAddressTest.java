@@ -12,6 +12,7 @@ import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OwnAddressTest {
@@ -41,6 +42,18 @@ class OwnAddressTest {
     assertThat(address.moved()).isEmpty();
   }
 
+  @Test
+  void aNameWithBothFamiliesStandsForItsIpv4Address() throws IOException {
+    hosts.put("ctl1", "127.0.1.1 fe80::1");
+    OwnAddress address = start();
+    hosts.put("ctl1", "::1");
+    assertThat(address.moved()).isEmpty();
+
+    address = start();
+    hosts.put("ctl1", "127.0.1.1 ::1");
+    assertThat(address.moved().orElseThrow()).contains("moved to 127.0.1.1");
+  }
+
   private OwnAddress start() {
     var self = new Member("input-0", "ctl1", 8400);
     var cluster =
@@ -60,7 +73,9 @@ class OwnAddressTest {
           if (!hosts.containsKey(host)) {
             throw new UnknownHostException(host);
           }
-          return new InetAddress[] {InetAddress.ofLiteral(hosts.get(host))};
+          return Stream.of(hosts.get(host).split(" "))
+              .map(InetAddress::ofLiteral)
+              .toArray(InetAddress[]::new);
         });
   }
 }

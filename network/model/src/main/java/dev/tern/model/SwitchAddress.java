@@ -1,5 +1,6 @@
 package dev.tern.model;
 
+import dev.tern.node.Endpoint;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 
@@ -8,7 +9,11 @@ public record SwitchAddress(boolean tls, String host, int port) {
   /** The address as Open vSwitch spells it: {@code tcp:HOST:PORT} or {@code ssl:HOST:PORT}. */
   @Override
   public String toString() {
-    return (tls ? "ssl:" : "tcp:") + host + ":" + port;
+    return (tls ? "ssl:" : "tcp:") + Endpoint.spell(host, port);
+  }
+
+  public boolean isIpv6() {
+    return host.contains(":");
   }
 
   ByteBuf writeTo(ByteBuf out) {

@@ -56,7 +56,7 @@ public record ClusterFile(
               "the zones %s and %s differ only in case".formatted(quote(spelt), quote(zone)));
         }
         require(
-            member.host() != null && member.host().matches("(?U)\\S+"),
+            member.host().matches("(?U)\\S+"),
             member.name() + " needs a host, with no spaces in it");
         require(names.add(member.name()), "two nodes are named " + member.name());
         require(

@@ -1,6 +1,7 @@
 package dev.tern.node;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Member(String name, String host, int port, @Nullable String zone) {
   public static final int PORTS = 4;
+
+  public Member {
+    // A cluster file may lack the host, and then says so itself.
+    host = Endpoint.plainHost(Objects.requireNonNullElse(host, ""));
+  }
 
   public Member(String name, String host, int port) {
     this(name, host, port, null);

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tern.client.ApiAccess;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
 import dev.tern.node.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -83,6 +84,7 @@ public final class Deployment {
   }
 
   static URI address(Member controller, boolean tls) {
-    return URI.create((tls ? "https://" : "http://") + controller.host() + ":" + controller.port());
+    return URI.create(
+        (tls ? "https://" : "http://") + Endpoint.spell(controller.host(), controller.port()));
   }
 }

@@ -3,6 +3,7 @@ package dev.tern.cli.operate;
 import static dev.tern.node.Suggestions.quote;
 
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,7 +22,7 @@ final class HostZones {
       }
       String zone = parts[0].strip();
       for (String host : List.of(parts[1].strip().split("[,\\s]+"))) {
-        String other = byHost.put(host, zone);
+        String other = byHost.put(Endpoint.plainHost(host), zone);
         if (other != null && !other.equals(zone)) {
           throw new IllegalArgumentException(host + " is in both " + other + " and " + zone);
         }

@@ -12,6 +12,7 @@ import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.LocalNodes;
 import dev.tern.launcher.NodeCalls;
 import dev.tern.launcher.Role;
+import dev.tern.node.Endpoint;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
 import dev.tern.node.map.Layer;
@@ -64,7 +65,7 @@ public final class NodeCommand {
         table.row(
             node.path("name").asString(),
             node.path("role").asString(),
-            node.path("host").asString() + ":" + node.path("port").asInt(),
+            Endpoint.spell(node.path("host").asString(), node.path("port").asInt()),
             node.path("zone").asString(),
             state(node, listing.path("map").asLong(0) != 0),
             numbers(node.path("shards")),

@@ -22,7 +22,7 @@ public final class Literals {
       Pattern.compile("\\p{XDigit}{2}([:-])\\p{XDigit}{2}(?:\\1\\p{XDigit}{2}){4}");
   private static final Pattern HEX_ID = Pattern.compile("(?:0[xX])?(\\p{XDigit}{16})");
   private static final Pattern LISTENER =
-      Pattern.compile("(?i)(tcp|ssl):([a-z0-9_][a-z0-9_.-]{0,252}):([0-9]{1,5})");
+      Pattern.compile("(?i)(tcp|ssl):([a-z0-9_][a-z0-9_.-]{0,252}|\\[(.+)]):([0-9]{1,5})");
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{M}\\p{N}_.-]*");
   private static final Pattern IFACE_ID =
       Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.:-]{0," + (Limits.NAME_LENGTH - 1) + "}");
@@ -244,20 +244,27 @@ public final class Literals {
   static SwitchAddress listener(String text) {
     int first = text.indexOf(':');
     int last = text.lastIndexOf(':');
-    if (first < last) {
-      refuseIpv6(text.substring(first + 1, last), text);
+    if (first < last && isIpv6(text.substring(first + 1, last))) {
+      throw invalid(
+          quote(text) + " needs brackets around its IPv6 address, as in ssl:[2001:db8::5]:6653");
     }
     Matcher parts = LISTENER.matcher(text);
-    int port = parts.matches() ? Integer.parseInt(parts.group(3)) : 0;
+    int port = parts.matches() ? Integer.parseInt(parts.group(4)) : 0;
     if (port < 1 || port > 65_535) {
       throw invalid(
           quote(text) + " is not tcp:HOST:PORT or ssl:HOST:PORT with a port from 1 to 65535");
     }
-    return new SwitchAddress(parts.group(1).equalsIgnoreCase("ssl"), parts.group(2), port);
+    String host =
+        parts.group(3) == null ? parts.group(2) : Ipv6Literals.ip(parts.group(3)).toString();
+    return new SwitchAddress(parts.group(1).equalsIgnoreCase("ssl"), host, port);
+  }
+
+  private static boolean isIpv6(String text) {
+    return text.indexOf(':') >= 0 && IpAddress.parse(text) != null;
   }
 
   private static void refuseIpv6(String address, String whole) {
-    if (IpAddress.parse(address) instanceof IpAddress ip && ip.isV6()) {
+    if (isIpv6(address)) {
       throw invalid(quote(whole) + " is IPv6, and only IPv4 is supported here");
     }
   }

@@ -91,7 +91,10 @@ public record ValueType<T>(
                 int port = in.readUnsignedShort();
                 return new SwitchAddress(tls, Wire.readString(in), port);
               })
-          .with("pattern", "^(tcp|ssl):[A-Za-z0-9_][A-Za-z0-9_.-]*:[0-9]{1,5}$");
+          .with(
+              "pattern",
+              "^(tcp|ssl):([A-Za-z0-9_][A-Za-z0-9_.-]*|\\[[0-9A-Fa-f:.]+\\]):[0-9]{1,5}$")
+          .needing(FeatureLevel.STEADY, SwitchAddress::isIpv6);
   public static final ValueType<Boolean> FLAG =
       new ValueType<>(
           ValueType::flag,
@@ -274,13 +277,17 @@ public record ValueType<T>(
 
   /** Older releases cannot read such values. */
   private ValueType<T> ipv6If(Predicate<T> isV6) {
+    return needing(FeatureLevel.REGION, isV6);
+  }
+
+  private ValueType<T> needing(int needed, Predicate<T> which) {
     return new ValueType<>(
         parse,
         print,
         encode,
         decode,
         describe,
-        value -> isV6.test(value) ? FeatureLevel.REGION : FeatureLevel.FIRST);
+        value -> which.test(value) ? needed : FeatureLevel.FIRST);
   }
 
   private static ObjectNode keyword(String name, String value) {

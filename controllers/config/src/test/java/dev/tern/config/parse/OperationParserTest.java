@@ -58,7 +58,8 @@ class OperationParserTest {
       patch subnet a/s {cidr: 'fd00::/64'}                    | is IPv6
       patch subnet a/s {cidr: '10.0.0.0/31'}                  | from /8 to /30
       patch subnet a/s {cidr: '224.0.0.0/24'}                 | is reserved
-      patch switch s {address: 'tcp:[::1]:6653'}              | is IPv6
+      patch switch s {address: 'tcp:fd00::1:6653'}            | needs brackets
+      patch switch s {address: 'tcp:[10.0.0.1]:6653'}         | is not an IPv6 address
       patch switch s {address: 'tcp:h:70000'}                 | is not tcp:HOST:PORT
       patch switch s {datapath_id: '2a'}                      | is not 16 hex digits
       put security_group a/g {rules: [{}]}                    | rules[0].direction: is required

@@ -10,9 +10,11 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSna
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.Inet6Address;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.channels.ServerSocketChannel;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -27,6 +29,8 @@ final class MetricsPage {
   private static final Pattern RULE =
       Pattern.compile(
           "n_packets=(?<packets>\\d+), n_bytes=(?<bytes>\\d+),.* actions=note:(?<note>[0-9a-f.]+)");
+
+  private static final byte[] ALL_OF_IPV4 = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, -1, -1, 0, 0, 0, 0};
 
   static {
     System.setProperty("jdk.httpserver.maxConnections", "16");
@@ -62,7 +66,15 @@ final class MetricsPage {
   private HttpServer listen(URI place) throws IOException {
     var local = new InetSocketAddress(place.getHost(), place.getPort());
     // A server that cannot bind would leave its socket open.
-    new ServerSocket(local.getPort(), 0, local.getAddress()).close();
+    try (var probe = ServerSocketChannel.open().bind(local)) {
+      // Java widens 0.0.0.0 to both families, but not its form in IPv6.
+      if (local.getAddress() instanceof Inet4Address
+          && ((InetSocketAddress) probe.getLocalAddress()).getAddress() instanceof Inet6Address) {
+        local =
+            new InetSocketAddress(
+                Inet6Address.getByAddress(null, ALL_OF_IPV4, null), local.getPort());
+      }
+    }
     HttpServer made = HttpServer.create(local, 0, "/metrics", this::answer);
     made.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     made.start();

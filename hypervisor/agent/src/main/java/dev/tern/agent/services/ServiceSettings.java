@@ -3,6 +3,7 @@ package dev.tern.agent.services;
 import dev.tern.universal.ServedPort;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -34,12 +35,12 @@ record ServiceSettings(String metadata, String secret, String resolvers) {
   List<InetSocketAddress> resolverAddresses() {
     return Stream.of(resolvers.split(","))
         .filter(each -> !each.isEmpty())
-        .map(each -> each.split(":", 2))
+        .map(each -> URI.create("//" + each))
         .map(
-            parts ->
+            place ->
                 new InetSocketAddress(
-                    InetAddress.ofLiteral(parts[0]),
-                    parts.length == 1 ? ServedPort.DNS : Integer.parseInt(parts[1])))
+                    InetAddress.ofLiteral(place.getHost()),
+                    place.getPort() < 0 ? ServedPort.DNS : place.getPort()))
         .toList();
   }
 }

@@ -47,7 +47,7 @@ public record ShardMap(
 
     /** Its layer and address, in words. */
     public String whereabouts() {
-      return "a %s controller at %s:%d".formatted(layer, member.host(), member.port());
+      return "a %s controller at %s".formatted(layer, Endpoint.spell(member.host(), member.port()));
     }
 
     public boolean standsLike(Node other) {

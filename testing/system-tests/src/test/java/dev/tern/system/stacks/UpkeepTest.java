@@ -143,6 +143,9 @@ class UpkeepTest {
       site.rack().attachWith("hv-0", "--no-tls", "--openflow-port", "7642");
       site.rack().attachWith("hv-0", "--no-tls");
       assertThat(shell("ss -Hltn")).contains("127.0.0.1:7642");
+      site.rack().attachWith("hv-0", "--no-tls", "--listen", "::");
+      site.rack().attachWith("hv-0", "--no-tls");
+      assertThat(shell("ss -Hltn6")).contains(":7642");
     } finally {
       site.rack().attachWith("hv-0", "--no-tls", "--listen", "0.0.0.0", "--openflow-port", "6653");
     }
