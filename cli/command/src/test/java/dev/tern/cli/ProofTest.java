@@ -36,7 +36,8 @@ class ProofTest {
   @EnumSource
   void soHasEachKind(Kind kind) {
     String item = KindName.path(kind, "t", "tokens");
-    assertThat(Proof.of("GET", KindName.path(kind, "t") + "?limit=1").fields()).contains("items");
+    assertThat(Proof.of("GET", item.replaceFirst("/tokens$", "?limit=1")).fields())
+        .contains("items");
     assertThat(Proof.of("GET", item).fields()).contains("kind");
     assertThat(Proof.of("DELETE", item + "?wait=installed").fields()).contains("group");
     assertThat(Proof.of("PUT", item + "?dry_run=true&cascade=true").fields()).contains("dry_run");
