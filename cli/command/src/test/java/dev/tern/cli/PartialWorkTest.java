@@ -118,8 +118,6 @@ class PartialWorkTest {
         exchange.getResponseHeaders().add("Retry-After", retryAfter);
       }
     }
-    exchange.sendResponseHeaders(status, body.length());
-    exchange.getResponseBody().write(body.getBytes(UTF_8));
-    exchange.close();
+    StandIn.answer(exchange, status, body);
   }
 }

@@ -1,6 +1,5 @@
 package dev.tern.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -140,10 +139,7 @@ class ProceduresTest {
             written.addAll(
                 Json.MAPPER.readTree(exchange.getRequestBody()).findValuesAsString("name"));
           }
-          exchange.sendResponseHeaders(
-              Json.MAPPER.readTree(body).path("status").asInt(200), body.length());
-          exchange.getResponseBody().write(body.getBytes(UTF_8));
-          exchange.close();
+          StandIn.answer(exchange, Json.MAPPER.readTree(body).path("status").asInt(200), body);
         });
     server.start();
     try {

@@ -84,8 +84,6 @@ class RunningGuestsTest {
     } else if (url.startsWith("/v1/changes") && body.equals("{}")) {
       saved = true;
     }
-    exchange.sendResponseHeaders(spares ? 409 : 200, body.length());
-    exchange.getResponseBody().write(body.getBytes(UTF_8));
-    exchange.close();
+    StandIn.answer(exchange, spares ? 409 : 200, body);
   }
 }

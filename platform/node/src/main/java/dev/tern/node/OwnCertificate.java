@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.InvalidKeyException;
+import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.security.cert.X509Certificate;
+import java.security.spec.InvalidKeySpecException;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.List;
 
@@ -45,13 +47,15 @@ public final class OwnCertificate {
 
   private static boolean arePair(PrivateKey key, X509Certificate certificate) {
     try {
-      String kind = key.getAlgorithm();
+      String kind = certificate.getPublicKey().getAlgorithm();
       var signature = Signature.getInstance("SHA256with" + (kind.equals("EC") ? "ECDSA" : kind));
-      signature.initSign(key);
+      // The reader may give another provider's kind of key.
+      signature.initSign(
+          KeyFactory.getInstance(kind).generatePrivate(new PKCS8EncodedKeySpec(key.getEncoded())));
       byte[] signed = signature.sign();
       signature.initVerify(certificate.getPublicKey());
       return signature.verify(signed);
-    } catch (InvalidKeyException | SignatureException _) {
+    } catch (InvalidKeySpecException | SignatureException _) {
       return false;
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("cannot sign with a key of " + key.getAlgorithm(), e);

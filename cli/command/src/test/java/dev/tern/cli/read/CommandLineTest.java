@@ -45,7 +45,8 @@ class CommandLineTest {
   void statusSaysWhyANodeWaits() throws IOException {
     String status =
         """
-        {"nodes": [{"name": "input-0", "state": "waiting", "detail": "its folder is empty"}]}""";
+        {"node": "input-0", "lagging_switches": [],
+         "nodes": [{"name": "input-0", "state": "waiting", "detail": "its folder is empty"}]}""";
     assertThat(against(200, status, "status").out)
         .containsPattern("input-0 .* its folder is empty");
   }
