@@ -68,7 +68,7 @@ class DoubtfulAnswersTest {
     "4, token revoke shop 0123456789abcdef",
     "1, token list shop",
     "4, members set a b c",
-    "4, members trust-disk a --force",
+    "1, members trust-disk a --force",
     "4, forget hv",
     "1, get tenants",
     "1, get network t/n",
