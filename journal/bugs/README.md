@@ -24,7 +24,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
 - [heir-can-have-its-forerunners-identity](heir-can-have-its-forerunners-identity.md): One heir of an address pair in 65,535 has its forerunner's identity
 - [kernel-loses-udp-lite](kernel-loses-udp-lite.md): On the kernel datapath, UDP-Lite passes no gateway
-- [late-try-outlives-its-key](late-try-outlives-its-key.md): A try that arrives after its key has expired saves its change again
 - [later-router-strands-dhclient](later-router-strands-dhclient.md): A running dhclient guest never gets a router or a route that is added later
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [lossy-replica-sets-up-back](lossy-replica-sets-up-back.md): A chassis controller on a lossy line can set a port's `up` back for a moment
@@ -49,7 +48,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
 - [respelled-address-stops-the-call-back](respelled-address-stops-the-call-back.md): A node whose file spells the input controllers' addresses otherwise calls no new leader back
 - [restarted-replicas-forget-who-lost-rules](restarted-replicas-forget-who-lost-rules.md): A lost change reads as installed after its tenant has left the switch and both replicas have restarted
-- [resumed-export-fails-on-its-own-parts](resumed-export-fails-on-its-own-parts.md): An edited export that goes on after a failure is refused for what its own earlier part changed
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
@@ -129,6 +127,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [contested-association-believes-a-new-gateway](contested-association-believes-a-new-gateway.md): A revoked SCTP association went on after a migration and a later failover
 - [contested-connection-loses-errors](contested-connection-loses-errors.md): A TCP connection that both switches had forgotten lost its ICMP errors
 - [contested-flow-passes-revoked-errors](contested-flow-passes-revoked-errors.md): A contested flow passed ICMP errors after its rule was revoked
+- [controller-starts-with-wrong-key](controller-starts-with-wrong-key.md): A controller started with a key that was not its certificate's
 - [copy-that-grows-hides-the-loss](copy-that-grows-hides-the-loss.md): An old copy whose members are changed before a witness is in reach can hide its loss
 - [crash-loop-is-never-replaced](crash-loop-is-never-replaced.md): A node that crashes in a loop keeps its shards
 - [crashed-client-cannot-reconnect-from-its-port](crashed-client-cannot-reconnect-from-its-port.md): A crashed client could not connect again from the same port
@@ -172,6 +171,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [disabling-file-drops-sparing](disabling-file-drops-sparing.md): A file that disabled one running port could cut off others with no `--force`
 - [distant-probe-never-redials](distant-probe-never-redials.md): With TLS and distant zones, a short cut ended healing for good
 - [dns-answers-are-lost-or-wrong](dns-answers-are-lost-or-wrong.md): Three kinds of DNS answer are lost or wrong
+- [dotted-ipv6-gets-500](dotted-ipv6-gets-500.md): An IPv6 address with a dotted end got a 500
 - [drain-ends-migration-early](drain-ends-migration-early.md): `drain` cut off a migrating guest, with no `--force`
 - [drain-leaves-only-a-cut-replica](drain-leaves-only-a-cut-replica.md): A drain leaves a shard to a replica that reaches no switch
 - [drain-prints-a-move-that-is-none](drain-prints-a-move-that-is-none.md): `drain --force` prints a cancelled migration as a move
@@ -280,6 +280,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [interface-ids-with-one-mark](interface-ids-with-one-mark.md): Two ports could have interface ids that rules cannot tell apart
 - [internal-device-reads-as-up](internal-device-reads-as-up.md): An internal device that was set down read as up
 - [ipv6-errors-go-by-their-source](ipv6-errors-go-by-their-source.md): An IPv6 error for a server is not judged exactly as its connection
+- [ipv6-host-is-called-missing](ipv6-host-is-called-missing.md): Nothing worked on a management network with only IPv6
 - [ipv6-misses-failover-after-new-address](ipv6-misses-failover-after-new-address.md): IPv6 misses a failover that follows a router's new address
 - [kept-answer-ends-inputs](kept-answer-ends-inputs.md): One tenant's long answer, kept for its key, ends the input controllers
 - [kept-answers-outgrow-a-small-heap](kept-answers-outgrow-a-small-heap.md): The room for kept answers did not shrink with the heap
@@ -301,6 +302,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [late-fragments-end-an-heirs-flows](late-fragments-end-an-heirs-flows.md): Late fragments for a former port ended its heir's flows through the router's address
 - [late-news-hides-switches-behind](late-news-hides-switches-behind.md): An input controller that had just learned of an old change omitted the switches that lacked it
 - [late-sharer-gets-owners-packets](late-sharer-gets-owners-packets.md): A port that joined a shared address got all of the owner's packets
+- [late-try-outlives-its-key](late-try-outlives-its-key.md): A try that arrives after its key has expired saves its change again
 - [leader-cannot-be-replaced](leader-cannot-be-replaced.md): The manual's replacement of an input controller failed if that one led
 - [leader-with-hung-disk-goes-on-leading](leader-with-hung-disk-goes-on-leading.md): A leader whose disk hangs goes on leading a quiet cluster
 - [leaver-blocks-elections](leaver-blocks-elections.md): One crash in the removal of a member can end elections for good
@@ -442,6 +444,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [parts-give-away-outside-address](parts-give-away-outside-address.md): `apply --in-parts` gave one tenant an outside address that a later part named
 - [parts-put-network-before-its-tenants](parts-put-network-before-its-tenants.md): A large export could not be applied if an external network listed `tenants`
 - [passing-refusal-fails-boot](passing-refusal-fails-boot.md): A quota that was full for 3 s told Nova that a plug had failed
+- [path-of-api-is-dropped](path-of-api-is-dropped.md): The path of `--api` was dropped, so the token went to another service
 - [patience-not-kept-by-long-commands](patience-not-kept-by-long-commands.md): `backup` and `members set` outlasted `--patience`
 - [patient-change-is-saved-twice](patient-change-is-saved-twice.md): A client that tried for over ten minutes saved its change twice
 - [pause-returns-before-it-holds](pause-returns-before-it-holds.md): `tern chaos pause` returned before the node stood still
@@ -546,6 +549,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [restore-forgets-changed-zone](restore-forgets-changed-zone.md): A restore forgets the zones that were set later
 - [restore-in-mid-upgrade-raises-level](restore-in-mid-upgrade-raises-level.md): A restore in the middle of an upgrade ended the older members for good
 - [restore-on-other-machines-fails-tls](restore-on-other-machines-fails-tls.md): A restore onto other machines never started with TLS
+- [resumed-export-fails-on-its-own-parts](resumed-export-fails-on-its-own-parts.md): An edited export that goes on after a failure is refused for what its own earlier part changed
 - [resumed-gateway-draws-traffic-it-drops](resumed-gateway-draws-traffic-it-drops.md): A gateway that woke from a pause drew its former tenants' traffic
 - [resumed-leader-appends-to-its-own-log](resumed-leader-appends-to-its-own-log.md): A leader that resumed from its memory kept entries that conflicted with the true log
 - [resumed-upgrade-loses-the-old-tier](resumed-upgrade-loses-the-old-tier.md): After `tern up`, a local cluster's interrupted upgrade from 0.6.0 never ends
@@ -649,12 +653,14 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [status-installed-passes-deleted-switch](status-installed-passes-deleted-switch.md): The status's `installed` passed a group that waited for a deleted switch
 - [status-installed-skips-unconfirmed-group](status-installed-skips-unconfirmed-group.md): The status's `installed` passed a group that a switch had not confirmed
 - [status-misses-expiring-certificates](status-misses-expiring-certificates.md): The status did not warn of a switch's expiring certificate, nor of the answering node's
+- [status-page-counts-wrongly](status-page-counts-wrongly.md): The status page called drained and dead nodes serving, and loading ones down
 - [status-page-misleads](status-page-misleads.md): The status page called a paused or deleted switch up to date, and hid that nothing was installed
 - [status-says-refused-changes-are-saved](status-says-refused-changes-are-saved.md): Beside a dead logical shard, the status said that changes were saved, while nearly all got a 429
 - [status-wrong-after-replacing-input](status-wrong-after-replacing-input.md): After an input controller was replaced, the status advised starting the removed one
 - [stopped-cluster-is-reported-as-a-crash](stopped-cluster-is-reported-as-a-crash.md): `upgrade` and `resize` report a stopped local cluster as a crash
 - [stranded-claim-is-not-followed](stranded-claim-is-not-followed.md): A shared address forgets its owner if no agent can repeat the claim
 - [strangers-get-revocation-refused](strangers-get-revocation-refused.md): Four tenants within their limits kept another from revoking for ten minutes
+- [strangers-json-counts-as-success](strangers-json-counts-as-success.md): Commands believed any JSON object that came with a 200
 - [stray-external-ip-is-refused-only-when-repeated](stray-external-ip-is-refused-only-when-repeated.md): An outside address that a put named was dropped or replaced, and the repeat got a 400
 - [stray-in-version-table-blocks-changes](stray-in-version-table-blocks-changes.md): A rule in the version's table that no dump can spell kept its switch from getting changes
 - [stuck-heir-stops-all-moves](stuck-heir-stops-all-moves.md): An heir that cannot load stops all moves of its layer
@@ -732,6 +738,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [waiting-read-shows-unbound-port-up](waiting-read-shows-unbound-port-up.md): A read with `wait=up` could show a disabled, unbound port as up
 - [watched-tap-stays-dark](watched-tap-stays-dark.md): A rebooted guest stayed dark if tcpdump watched its tap
 - [way-out-reaches-tunnels](way-out-reaches-tunnels.md): A tenant could reach a tunnel's end through its way out
+- [weak-etag-gets-untrue-412](weak-etag-gets-untrue-412.md): A weak ETag got a 412 that said the resource had changed
 - [wide-change-starves-on-unsettled](wide-change-starves-on-unsettled.md): A change that moved many ports got 503 for as long as other tenants moved theirs
 - [widening-needs-force-at-030](widening-needs-force-at-030.md): At a member of 0.3.0, widening a subnet asks for `--force`
 - [woken-controller-says-overloaded](woken-controller-says-overloaded.md): An input controller that woke from a pause answered 429

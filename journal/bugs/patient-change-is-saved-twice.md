@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The client retried until its deadline, though a cluster keeps a key for 10 minutes. A long run of 429s, or a laptop's sleep, could do the same with the default patience.
 
-**Fix.** Ten minutes after the first try that may have been applied, the Java client sends no more. It then says that the outcome is unknown, and offers no key. It goes by the wall clock, which also runs during sleep. A repeat with a given key counts from its own start. [Two ways remain](late-try-outlives-its-key.md).
+**Fix.** Ten minutes after the first try that may have been applied, the Java client sends no more. It then says that the outcome is unknown, and offers no key. It goes by the wall clock, which also runs during sleep. A repeat with a given key counts from its own start. [Two more ways were closed later](late-try-outlives-its-key.md).
 
 **Test.** `TernClientTest.aChangeInDoubtIsNotSentOnceItsKeyMayBeForgotten`.
