@@ -8,7 +8,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Answers as the API does, for tests that give only the fields that they care about. */
-final class StandIn {
+public final class StandIn {
   private static final JsonNode USUAL =
       Json.MAPPER.readTree(
           """
@@ -17,7 +17,7 @@ final class StandIn {
 
   private StandIn() {}
 
-  static void answer(HttpExchange exchange, int status, String fields) throws IOException {
+  public static void answer(HttpExchange exchange, int status, String fields) throws IOException {
     var body = (ObjectNode) Json.MAPPER.readTree(fields);
     if (status == 200) {
       Proof.of(exchange.getRequestMethod(), exchange.getRequestURI().toString())

@@ -1,9 +1,11 @@
 package dev.tern.cli.change;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tern.cli.StandIn;
 import dev.tern.cli.Tern;
 import dev.tern.config.schema.Operation;
 import dev.tern.daemon.ExitCode;
@@ -323,9 +325,7 @@ class ApplyCommandTest {
                 reply.detail,
                 Map.of("installed", installed, "up", exchange.getRequestMethod().equals("POST")))
             .body();
-    exchange.sendResponseHeaders(reply.status, body.length);
-    exchange.getResponseBody().write(body);
-    exchange.close();
+    StandIn.answer(exchange, reply.status, new String(body, UTF_8));
   }
 
   private Reply save(JsonNode ops) {
