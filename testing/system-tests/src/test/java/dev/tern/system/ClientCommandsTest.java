@@ -169,11 +169,12 @@ class ClientCommandsTest {
                     .findFirst()
                     .orElseThrow();
     named.apply("s").put("cidr6", "fd00:64::/64");
-    named.apply("p20000").put("description", "mine").putArray("security_groups").add("none");
+    JsonNode ip = named.apply("p20000").get("ip");
+    named.apply("p20000").put("description", "mine").put("ip", "192.0.2.1");
     String err = cluster.cli("apply", "-f", file(export.toString())).err();
     assertThat(err).contains("run the command again");
 
-    named.apply("p20000").putArray("security_groups");
+    named.apply("p20000").set("ip", ip);
     String key = err.replaceFirst("(?s).*--idempotency-key (\\S+).*", "$1");
     cluster.cli("apply", "-f", file(export.toString()), "--idempotency-key", key).ok();
     JsonNode port = cluster.client().get("/v1/tenants/edited/ports/p20000");

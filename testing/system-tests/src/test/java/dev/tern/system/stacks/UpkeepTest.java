@@ -137,6 +137,19 @@ class UpkeepTest {
   }
 
   @Test
+  void metricsAreServedInIpv6OnlyIfThatIsAskedFor() {
+    try {
+      site.rack().attachWith("hv-0", "--limits-only", "--metrics", "0.0.0.0:9472");
+      Site.await("it listens", () -> shell("ss -Hltn").contains(":9472"));
+      assertThat(shell("ss -Hltn")).containsPattern("0\\.0\\.0\\.0]?:9472");
+      site.rack().attachWith("hv-0", "--limits-only", "--metrics", "[::]:9473");
+      Site.await("it listens in IPv6", () -> shell("ss -Hltn").contains("*:9473"));
+    } finally {
+      site.rack().attachWith("hv-0", "--limits-only", "--metrics", "none");
+    }
+  }
+
+  @Test
   void attachingAgainKeepsTheListenerOrMovesItAsTold() {
     try {
       site.rack().attachWith("hv-0", "--no-tls", "--listen", "127.0.0.1");
