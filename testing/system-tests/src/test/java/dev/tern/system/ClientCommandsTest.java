@@ -153,9 +153,11 @@ class ClientCommandsTest {
             - {kind: tenant, name: edited}
             - {kind: network, name: n}
             - {kind: subnet, name: s, network: n, cidr: 10.0.0.0/16}
+            - {kind: port, name: vm, subnet: s}
             """);
-    for (int i = 10_000; i <= 20_000; i++) {
-      tenant.append("- {kind: port, name: p%d, subnet: s}\n".formatted(i));
+    for (int i = 0; i < 9_999; i++) {
+      tenant.append(
+          "- {kind: network, name: n%d}\n- {kind: security_group, name: g%<d}\n".formatted(i));
     }
     cluster.cli("apply", "-f", file(tenant.toString()), "-t", "edited", "--in-parts").ok();
     JsonNode export = cluster.cli("get", "all", "-t", "edited", "-o", "json").json();
@@ -169,15 +171,15 @@ class ClientCommandsTest {
                     .findFirst()
                     .orElseThrow();
     named.apply("s").put("cidr6", "fd00:64::/64");
-    JsonNode ip = named.apply("p20000").get("ip");
-    named.apply("p20000").put("description", "mine").put("ip", "192.0.2.1");
+    JsonNode ip = named.apply("vm").get("ip");
+    named.apply("vm").put("description", "mine").put("ip", "192.0.2.1");
     String err = cluster.cli("apply", "-f", file(export.toString())).err();
     assertThat(err).contains("run the command again");
 
-    named.apply("p20000").set("ip", ip);
+    named.apply("vm").set("ip", ip);
     String key = err.replaceFirst("(?s).*--idempotency-key (\\S+).*", "$1");
     cluster.cli("apply", "-f", file(export.toString()), "--idempotency-key", key).ok();
-    JsonNode port = cluster.client().get("/v1/tenants/edited/ports/p20000");
+    JsonNode port = cluster.client().get("/v1/tenants/edited/ports/vm");
     assertThat(port.path("description").asString()).isEqualTo("mine");
     String ip6 = port.get("ip6").asString();
     assertThat(
