@@ -3,7 +3,6 @@ package dev.tern.launcher;
 import static java.util.stream.Collectors.joining;
 
 import dev.tern.client.TernClient;
-import dev.tern.node.Endpoint;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,7 +48,7 @@ record OvsRange(int first, int count, Sites sites, int firstPort, Path folder, @
     command.addAll(
         List.of(
             own.toString(),
-            "p" + scheme() + ":" + port(number) + ":" + Endpoint.bracketed(site.host()),
+            "p" + scheme() + ":" + port(number) + ":" + site.host(),
             SwitchRange.datapathId(number),
             tls == null ? "" : tls.toString(),
             SwitchRange.tunnelIp(number),

@@ -1,7 +1,6 @@
 package dev.tern.launcher;
 
 import dev.tern.client.TernClient;
-import dev.tern.node.Endpoint;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -82,7 +81,7 @@ public record SwitchRange(
 
   static Map<String, String> put(int number, String scheme, Node node) {
     var op = new HashMap<>(Map.of("op", "put", "kind", "switch", "name", node.name()));
-    op.put("address", scheme + ":" + Endpoint.spell(node.host(), node.port()));
+    op.put("address", scheme + ":" + node.host() + ":" + node.port());
     op.put("datapath_id", datapathId(number));
     op.put("tunnel_ip", tunnelIp(number));
     if (node.zone() != null) {
