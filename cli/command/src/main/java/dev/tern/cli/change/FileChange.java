@@ -4,10 +4,10 @@ import dev.tern.cli.common.OutputOptions;
 import dev.tern.cli.common.ResourceFinder;
 import dev.tern.cli.file.OperationFiles;
 import dev.tern.cli.file.YamlValue;
-import dev.tern.cli.parts.Handover;
 import dev.tern.cli.parts.LaterValues;
 import dev.tern.cli.parts.OwnRevisions;
 import dev.tern.cli.parts.PartKey;
+import dev.tern.cli.parts.PartNotes;
 import dev.tern.cli.parts.Parts;
 import dev.tern.cli.parts.StartingQuotas;
 import dev.tern.client.RefusedException;
@@ -254,7 +254,7 @@ final class FileChange {
         new OwnRevisions(
             parts.ops().subList(change.dryRun ? parts.ops().size() : from, parts.ops().size()),
             new ResourceFinder(client)::saved,
-            resumedAt == null ? Handover.NONE : Handover.leftFor(resumedAt));
+            resumedAt == null ? PartNotes.NONE : PartNotes.leftFor(resumedAt));
     while (from < parts.ops().size()) {
       to = from < to && to <= parts.ops().size() ? to : parts.end(from, most);
       PartKey key = keys.apply(from, to);
@@ -273,7 +273,7 @@ final class FileChange {
         revisions.refused();
         if (!advisesSplitting(refused) || to <= parts.soonestEnd(from)) {
           PartKey next = unused.apply(from, from);
-          handOver(revisions.handover(), from == 0 ? null : next);
+          leaveNotes(revisions.notes(), from == 0 ? null : next);
           sayStopped(next, null, quotas, answers);
           throw refused;
         }
@@ -281,19 +281,19 @@ final class FileChange {
         to = from;
       } catch (UnavailableException | IllegalStateException stop) {
         Instant since = stop instanceof UnavailableException gone ? gone.inDoubtSince() : null;
-        handOver(revisions.handover(), key);
+        leaveNotes(revisions.notes(), key);
         sayStopped(key, since, quotas, answers);
         throw stop;
       }
     }
-    handOver(Handover.NONE, null);
+    leaveNotes(PartNotes.NONE, null);
   }
 
   /** Takes the place of what an earlier command left. A failure here must not hide the outcome. */
-  private void handOver(Handover known, @Nullable PartKey next) {
+  private void leaveNotes(PartNotes known, @Nullable PartKey next) {
     try {
       if (resumedAt != null) {
-        Handover.forget(resumedAt);
+        PartNotes.forget(resumedAt);
         resumedAt = null;
       }
       if (next != null && !known.atStart().isEmpty()) {

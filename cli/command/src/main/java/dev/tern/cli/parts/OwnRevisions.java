@@ -38,7 +38,7 @@ public final class OwnRevisions {
   public OwnRevisions(
       List<ObjectNode> later,
       Function<List<ObjectNode>, Map<ResourceName, JsonNode>> reader,
-      Handover earlier) {
+      PartNotes earlier) {
     this.reader = reader;
     own.addAll(earlier.own());
     inDoubt = earlier.inDoubt();
@@ -76,8 +76,8 @@ public final class OwnRevisions {
   }
 
   /** For the command that goes on. */
-  public Handover handover() {
-    return new Handover(List.copyOf(atStart.values()), Set.copyOf(own), inDoubt);
+  public PartNotes notes() {
+    return new PartNotes(List.copyOf(atStart.values()), Set.copyOf(own), inDoubt);
   }
 
   /** The part, as it is to be sent now. */

@@ -75,7 +75,7 @@ class OwnRevisionsTest {
 
     List<ObjectNode> mended = List.of(second.getFirst().deepCopy().put("hostname", "mended"));
     Result result =
-        cluster.submit(Caller.OPERATOR, commandFor(mended, first.handover()).followedIn(mended));
+        cluster.submit(Caller.OPERATOR, commandFor(mended, first.notes()).followedIn(mended));
     assertThat(result).isInstanceOf(stranger ? Result.Refused.class : Result.Accepted.class);
     assertThat(read(PORT).path("hostname").asString("").equals("mended")).isEqualTo(!stranger);
   }
@@ -88,7 +88,7 @@ class OwnRevisionsTest {
     List<ObjectNode> sent = first.followedIn(second);
     save(sent.getFirst());
 
-    assertThat(commandFor(second, first.handover()).followedIn(second)).isEqualTo(sent);
+    assertThat(commandFor(second, first.notes()).followedIn(second)).isEqualTo(sent);
   }
 
   private List<ObjectNode> editedExportOfAPort() {
@@ -101,10 +101,10 @@ class OwnRevisionsTest {
   }
 
   private OwnRevisions commandFor(List<ObjectNode> later) {
-    return commandFor(later, Handover.NONE);
+    return commandFor(later, PartNotes.NONE);
   }
 
-  private OwnRevisions commandFor(List<ObjectNode> later, Handover earlier) {
+  private OwnRevisions commandFor(List<ObjectNode> later, PartNotes earlier) {
     return new OwnRevisions(
         later,
         ops -> ops.stream().map(ResourceFinder::nameOf).collect(toMap(it -> it, this::read)),

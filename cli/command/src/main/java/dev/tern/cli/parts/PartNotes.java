@@ -22,12 +22,12 @@ import tools.jackson.databind.node.ObjectNode;
  * @param own the revisions that the parts gave out
  * @param inDoubt what was sent for operations that may have been saved, by their digests
  */
-public record Handover(List<JsonNode> atStart, Set<Long> own, Map<String, ObjectNode> inDoubt) {
-  public static final Handover NONE = new Handover(List.of(), Set.of(), Map.of());
+public record PartNotes(List<JsonNode> atStart, Set<Long> own, Map<String, ObjectNode> inDoubt) {
+  public static final PartNotes NONE = new PartNotes(List.of(), Set.of(), Map.of());
 
-  public static Handover leftFor(PartKey key) {
+  public static PartNotes leftFor(PartKey key) {
     Path file = file(key);
-    return Files.exists(file) ? Json.MAPPER.readValue(file, Handover.class) : NONE;
+    return Files.exists(file) ? Json.MAPPER.readValue(file, PartNotes.class) : NONE;
   }
 
   public void leaveFor(PartKey key) throws IOException {
