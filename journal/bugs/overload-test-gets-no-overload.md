@@ -15,17 +15,27 @@ Status: fixed
 | A narrow line to the layer | Not tried. It delays heartbeats too, which is another fault |
 | **Slow the layer until it is seen to fall behind** | Chosen |
 
-**Fix.** The layer still begins by running 10 ms in every 100. Each second the test counts the changes that were installed. If they are over a third of the load, the 10 ms shrink in that ratio, threefold at most.
-The 12 s start again after each second in which half of the load was installed.
+**Fix.** The layer still begins by running 10 ms in every 100. Every 4 s the test counts the changes that were installed. If they are half of the load or more, it halves the layer's time, and the 12 s start again.
+The first form judged each second, and slowed by up to three. A slowed layer installs in steps, so that form overshot, to a tenth of the load. At 2,000 a second it failed both cases, one of them by the checker.
 
-**Why it always overloads.** The faults end only after 12 s in which under half of the load was installed. Each new start cuts the layer's time by a third or more, and with no time nothing is installed.
-In those 12 s over 120,000 changes are due that are not installed, and admission may hold only a few seconds of work. A Tern that is three times quicker costs one more step. The two signals take some tens of microseconds, so the steps end at about a hundredth of the first time.
-It goes by what is installed, since what is saved lags behind a slowdown, and would make it overshoot.
+**Why it always overloads.** The fault ends only after 12 s in which under half of the load was installed. Each new start halves the layer's time, and with no time nothing is installed.
+In those 12 s over 120,000 changes are due that are not installed, and admission may hold only a few seconds of work. A Tern that is three times quicker costs two more steps at most.
+The two signals probably take some tens of microseconds, which leaves about seven steps. The test goes by what is installed, since what is saved lags behind a slowdown.
 
 **Why it is as strict.** The rate, the heaps, the checker, the 1,000 refusals and the second at p99 are unchanged, and the p99 still covers the whole run with its onset. The layer never gets more time than it did, nor for a shorter while.
-Where it installs a third or less, the fault is the old one. The second run is gone, so a first run without refusals now fails.
+Where it installs under half, the fault is the old one. The second run is gone, so a first run without refusals now fails.
 
-**Other tests.** All were read, and none was changed.
+**Runs.** All were on 16 cores that other work also filled. None was on a quiet machine. A lower rate stands for a quicker Tern.
+
+| Form; rate | Layer | Steps | 429s | Their p99; worst | |
+| --- | --- | --- | --- | --- | --- |
+| first; 20,000 | logical | 0 | 440,305 | 705; 4,260 ms | passed |
+| first; 20,000 | chassis | 0 | 478,595 | 668; 4,172 ms | passed |
+| first; 20,000 | logical | 0 | 590,557 | 1,021; 4,764 ms | **failed**, with a load average of up to 87. The other case was cut short |
+| final; 1,500 | logical | 3 | 26,746 | 420; 723 ms | passed |
+| final; 1,500 | chassis | 2 | 17,990 | 450; 1,375 ms | passed |
+
+**Other tests.** Those that expect a 429 or slow a node were searched for the same assumption, and none was changed.
 The audit's `overload` checks each 429 that comes, and needs none: `write_over_limit` gets its own by holding requests open. `ObservationTest` pauses the layer. `BenchTest`'s stutter is one of fixed times.
 `BenchTest`'s toggling bully must save fewer changes than a bystander that pauses for 50 ms. That does rest on speed, but on busy cores it saved 2 against 60.
 

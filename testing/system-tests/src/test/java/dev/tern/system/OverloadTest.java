@@ -30,8 +30,8 @@ class OverloadTest {
   private static final Duration OVERLOAD = Duration.ofSeconds(12);
   private static final int LEAST_REFUSALS = 1000;
 
-  /** The load is to be at least so many times what the slowed layer installs. */
-  private static final int EXCESS = 3;
+  /** A slowed layer installs in steps, so a shorter time would overrate it. */
+  private static final Duration WINDOW = Duration.ofSeconds(4);
 
   @TempDir Path dir;
 
@@ -55,17 +55,19 @@ class OverloadTest {
   }
 
   /**
-   * Slows the layer further after each second in which it installs too much. Returns only once it
-   * has installed under half of the load in every second of {@link #OVERLOAD}, however quick it is.
+   * Halves the layer's time whenever it has installed half of the load. So this returns only after
+   * a whole {@link #OVERLOAD} of twice the capacity or more, however quick the layer is.
    */
   private static void overload(LoadedCluster run, String slowed) {
     var installed = new Installed(run);
     try (var throttle = new Throttle(run.cluster.select(slowed))) {
       for (long since = System.nanoTime(); System.nanoTime() - since < OVERLOAD.toNanos(); ) {
-        double share = installed.inTheNextSecond() / run.load.rate;
+        double share = installed.perSecondOver(WINDOW) / run.load.rate;
         System.out.printf("awake for %s: installed %.2f of the load%n", throttle.awake(), share);
-        throttle.slowBy(Math.clamp(share * EXCESS, 1, EXCESS));
-        since = share < 0.5 ? since : System.nanoTime();
+        if (share >= 0.5) {
+          throttle.halve();
+          since = System.nanoTime();
+        }
       }
     }
   }
@@ -82,10 +84,10 @@ class OverloadTest {
       look();
     }
 
-    double inTheNextSecond() {
+    double perSecondOver(Duration time) {
       long before = changes;
       long start = System.nanoTime();
-      while (System.nanoTime() - start < 1_000_000_000) {
+      while (System.nanoTime() - start < time.toNanos()) {
         Pause.sleep(Duration.ofMillis(50));
         look();
       }

@@ -52,8 +52,8 @@ final class Throttle implements AutoCloseable {
     return Duration.ofNanos(awakeNanos);
   }
 
-  void slowBy(double factor) {
-    awakeNanos = (long) (awake().toNanos() / factor);
+  void halve() {
+    awakeNanos = awake().toNanos() / 2;
   }
 
   @Override
