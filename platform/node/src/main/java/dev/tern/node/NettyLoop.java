@@ -19,9 +19,12 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +38,6 @@ final class NettyLoop implements Loop {
 
   private static final WriteBufferWaterMark QUEUE = new WriteBufferWaterMark(256 << 10, 1 << 20);
 
-  private static final int MOST_LOOKUPS = 8;
-
   private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Finds a host's address, and may block. */
@@ -48,8 +49,11 @@ final class NettyLoop implements Loop {
   private final EventLoop thread;
   private final Names names;
 
-  /** Netty would look names up on the loop. Its queue holds at most one task for each dial. */
-  private final ThreadPoolExecutor lookups;
+  /** Netty would look names up on the loop. Each name gets a thread, so none waits for another. */
+  private final Executor lookups;
+
+  /** The look-ups under way, which all dials of a name share. */
+  private final Map<String, CompletableFuture<InetAddress>> sought = new ConcurrentHashMap<>();
 
   private final NettyHost.@Nullable Contexts tls;
   private volatile long pulseNanos = System.nanoTime();
@@ -58,15 +62,7 @@ final class NettyLoop implements Loop {
     this.name = name;
     this.tls = tls;
     this.names = names;
-    this.lookups =
-        new ThreadPoolExecutor(
-            MOST_LOOKUPS,
-            MOST_LOOKUPS,
-            10,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(name + "-names", true));
-    lookups.allowCoreThreadTimeOut(true);
+    this.lookups = Executors.newCachedThreadPool(new DefaultThreadFactory(name + "-names", true));
     this.thread =
         new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory(name), EpollIoHandler.newFactory())
@@ -114,17 +110,34 @@ final class NettyLoop implements Loop {
     if (literal != null) {
       dial(remote, literal, framing, link);
     } else {
-      lookups.execute(() -> lookUp(remote, framing, link));
+      var _ =
+          lookUp(remote.host())
+              .whenComplete(
+                  (address, failure) ->
+                      execute(
+                          failure == null
+                              ? () -> dial(remote, address, framing, link)
+                              : () -> link.ended(NettyLink.describe(failure))));
     }
   }
 
-  private void lookUp(Endpoint remote, Framing framing, NettyLink link) {
-    try {
-      InetAddress address = names.find(remote.host());
-      execute(() -> dial(remote, address, framing, link));
-    } catch (UnknownHostException e) {
-      execute(() -> link.ended(NettyLink.describe(e)));
+  private CompletableFuture<InetAddress> lookUp(String host) {
+    var found = new CompletableFuture<InetAddress>();
+    CompletableFuture<InetAddress> underWay = sought.putIfAbsent(host, found);
+    if (underWay != null) {
+      return underWay;
     }
+    lookups.execute(
+        () -> {
+          try {
+            found.complete(names.find(host));
+          } catch (UnknownHostException e) {
+            found.completeExceptionally(e);
+          } finally {
+            sought.remove(host);
+          }
+        });
+    return found;
   }
 
   private void dial(Endpoint remote, InetAddress address, Framing framing, NettyLink link) {

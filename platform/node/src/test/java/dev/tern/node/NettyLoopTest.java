@@ -13,6 +13,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +40,39 @@ class NettyLoopTest {
       assertThat(slow).isNotDone();
       nameServerGivesUp.complete(null);
       assertThat(slow.get(30, SECONDS)).isEqualTo("gone: no answer");
+    } finally {
+      nameServerGivesUp.complete(null);
+      loop.stop();
+    }
+  }
+
+  @Test
+  void noNumberOfHangingNamesDelaysAnotherAndEachIsLookedUpOnce() throws Exception {
+    var nameServerGivesUp = new CompletableFuture<Void>();
+    var asked = new AtomicInteger();
+    NettyLoop.Names names =
+        host -> {
+          if (host.startsWith("gone")) {
+            asked.incrementAndGet();
+            nameServerGivesUp.join();
+            throw new UnknownHostException("no answer");
+          }
+          return InetAddress.getLoopbackAddress();
+        };
+    var loop = new NettyLoop("test", null, names);
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      int port = server.getLocalPort();
+      var slow =
+          IntStream.range(0, 600)
+              .mapToObj(i -> dial(loop, new Endpoint("gone" + i % 300, port, false)))
+              .toList();
+      assertThat(dial(loop, new Endpoint("here", port, false)).get(30, SECONDS))
+          .isEqualTo("opened");
+      nameServerGivesUp.complete(null);
+      for (var each : slow) {
+        assertThat(each.get(30, SECONDS)).isEqualTo("no answer");
+      }
+      assertThat(asked).hasValue(300);
     } finally {
       nameServerGivesUp.complete(null);
       loop.stop();
