@@ -1,6 +1,6 @@
 # After a restore, a lost gateway that nobody lists again serves its old tenant if it cannot hear the new one
 
-Status: open
+Status: fixed, but for a limit that [the guarantees](../../docs/guarantees.md#switches) state
 
 **Found by** the author of [the fix for lost gateways](lost-gateway-keeps-an-address.md), at its limit.
 
@@ -28,7 +28,10 @@ From level 8, no address or prefix is allocated until every switch has confirmed
 **Cost** After a restore or a recovery, one dead hypervisor stops allocations until it is forgotten. An operator can still name addresses.
 A restored cluster's gateways broadcast twice as many frames.
 
-**What is left** A gateway whose switch was registered after the backup, is not registered again, and hears none of the new gateway's broadcasts.
+**At adoption** Step 3 of the proof below is false where the old tenant has a port on a known switch, whose rules then name the lost gateway's tunnel address.
+The dry run of an adoption now lists such addresses, and `tern adopt` refuses unless it is forced. It costs one more reading of each table. A plain patch of `adopt_from` is not checked, nor is a switch that is down, nor a recovery that keeps the cluster's id.
+
+**What is left** A gateway whose switch was registered after the backup, is named by no table that is read, is not registered again, and hears none of the new gateway's broadcasts.
 So [the manual](../../docs/recovery.md#restore) has the operator register such switches again.
 
 **Why no fix can be whole** Let no frame pass between that gateway and any part of the restored cluster, and compare three runs.
@@ -40,6 +43,18 @@ So [the manual](../../docs/recovery.md#restore) has the operator register such s
 Only the operator can tell 2 from 3. A step to confirm the gateways would ask what adopting the switches asks already.
 A lease on a gateway's rules would break 1.
 
+A later reading tried to break what is left of the proof.
+
+| Attack | Result |
+| --- | --- |
+| Name every gateway on every switch | It narrows the case, but a gateway can come while all the others are cut off, or after they have been replaced. The runs are then as before |
+| Let a new gateway serve only once a backup knows it | An older backup can be restored |
+| Allocate only addresses that the lost history cannot have reached | An operator can name any address, and a pool is finite |
+| Ask on the uplink before allocating | By the premise, no frame passes |
+| Have the physical router choose | It is no part of Tern. One that takes routes from the gateways could, and would be the witness that the premise excludes |
+
+It stands.
+
 **Test** In `CutOffGatewayTest`, a real switch with no agent obeys a notice for an address, for a prefix, and after it became a gateway without its agent. `RivalsTest` has a gateway send one.
 `LostGatewayTest` restores a cluster and gives the address away, with both agents dead and only plain ARP passing. It fails without the controller's part, and without the plain forms. `SignedClaimsTest` has a controller's signature.
-`itYieldsAnAddressThoughItMissesTheNotice` is expected to fail. In one whole restore on real switches, with the lost gateway's agent dead, the former tenant got none of 20 flooded datagrams, and the new one all.
+`itServesUntilANoticeReachesIt` shows the limit, and `RecoveryTest.aTableThatNamesAnUnregisteredSwitchIsAdoptedOnlyByForceOrOnceThatIsRegistered` the refusal. In one whole restore on real switches, with the lost gateway's agent dead, the former tenant got none of 20 flooded datagrams, and the new one all.

@@ -135,7 +135,7 @@ class ProceduresTest {
           String body = "{}";
           if (exchange.getRequestMethod().equals("GET")) {
             body = reads.apply(exchange.getRequestURI().toString()).replace('\'', '"');
-          } else {
+          } else if (!exchange.getRequestURI().toString().contains("dry_run=true")) {
             written.addAll(
                 Json.MAPPER.readTree(exchange.getRequestBody()).findValuesAsString("name"));
           }

@@ -177,6 +177,45 @@ class RecoveryTest {
   }
 
   @Test
+  void aTableThatNamesAnUnregisteredSwitchIsAdoptedOnlyByForceOrOnceThatIsRegistered() {
+    TernClient client = cluster.client();
+    client.changeAndWait(
+        List.of(
+            Ledger.create("shop"),
+            put("network", "net", Map.of()),
+            put("subnet", "web", Map.of("network", "net", "cidr", "10.0.0.0/24")),
+            port("kept")));
+    String backup = dir.resolve("monday.tern").toString();
+    cluster.cli("backup", backup).ok();
+    String later = "/v1/switches/later";
+    var settings =
+        Map.of(
+            "address", "tcp:127.0.0.1:1",
+            "datapath_id", "00000000000000f1",
+            "tunnel_ip", "192.0.2.77");
+    client.call("PUT", later, settings);
+    client.call("PUT", "/v1/tenants/shop/ports/far", Map.of("subnet", "web", "switch", "later"));
+    client.call(
+        "PUT",
+        "/v1/tenants/shop/ports/near?wait=reachable&timeout=20s",
+        Map.of("subnet", "web", "switch", "hv-0"));
+
+    cluster.chaos().inflict(Fault.KILL, cluster.local().controllers());
+    cluster.local().nodes(Role.INPUT).forEach(node -> Folders.delete(Path.of(node.data())));
+    String file = "--cluster=" + dir.resolve(Deployment.FILE);
+    String data = "--data=" + cluster.local().node("input-0").data();
+    Cli.run("restore", backup, file, "--name=input-0", data).ok();
+    cluster.cli("up").ok();
+
+    assertThat(cluster.cli("adopt", "--all").err()).contains("192.0.2.77", "--force");
+    assertThat(client.get("/v1/switches/hv-0").hasNonNull("adopt_from")).isFalse();
+    cluster.cli("adopt", "--all", "--force", "--dry-run").ok();
+    client.call("PUT", later, settings);
+    cluster.cli("adopt", "hv-0").ok();
+    assertThat(client.get("/v1/switches/hv-0").hasNonNull("adopt_from")).isTrue();
+  }
+
+  @Test
   void aRestoredClusterLeavesSwitchesAloneUntilTheyAreAdopted() throws IOException {
     TernClient client = cluster.client();
     client.changeAndWait(

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -27,7 +28,8 @@ import tools.jackson.databind.node.ObjectNode;
     name = "adopt",
     description = {
       "Let this cluster replace another cluster's rules on some switches.",
-      "After a restore or a new founding, switches keep their old rules until they are adopted. What this cluster does not know of is then removed from them."
+      "After a restore or a new founding, switches keep their old rules until they are adopted. What this cluster does not know of is then removed from them.",
+      "It needs --force if their rules name a tunnel address that no switch here has."
     },
     footerHeading = "%nExamples:%n",
     footer = {"  tern adopt hv-3 --wait", "  tern adopt --all"})
@@ -69,7 +71,7 @@ public final class AdoptCommand implements Callable<Integer> {
       List<String> ofOthers = ofOtherClusters();
       ofOthers.forEach(owners::remove);
       Set<String> live = Set.copyOf(catalog.names(Kind.SWITCH));
-      List<JsonNode> answers = new ArrayList<>();
+      List<List<ObjectNode>> changes = new ArrayList<>();
       // Deleted switches go apart, since a cluster in mid-upgrade refuses to adopt them.
       for (boolean deleted : new boolean[] {false, true}) {
         List<ObjectNode> ops =
@@ -82,9 +84,10 @@ public final class AdoptCommand implements Callable<Integer> {
                             .put("adopt_from", owner.getValue()))
                 .toList();
         if (!ops.isEmpty()) {
-          answers.add(change.submit(client, ops));
+          changes.add(ops);
         }
       }
+      List<JsonNode> answers = submit(client, changes);
       if (answers.isEmpty()) {
         output.print(
             Map.of("resources", List.of()),
@@ -112,6 +115,38 @@ public final class AdoptCommand implements Callable<Integer> {
       }
       return left.isEmpty() && ofOthers.isEmpty() ? code : ExitCode.NOT_INSTALLED;
     }
+  }
+
+  /** A table that names an unknown switch is the only sign of it, so that is looked for first. */
+  private List<JsonNode> submit(TernClient client, List<List<ObjectNode>> changes) {
+    if (change.dryRun) {
+      List<JsonNode> answers = changes.stream().map(ops -> change.submit(client, ops)).toList();
+      unregistered(answers).ifPresent(output::warn);
+      return answers;
+    }
+    if (!change.force) {
+      String path = "/v1/changes?dry_run=true";
+      Optional<String> refusal =
+          unregistered(
+              changes.stream().map(ops -> client.call("POST", path, Map.of("ops", ops))).toList());
+      if (refusal.isPresent()) {
+        throw new IllegalStateException(refusal.get());
+      }
+    }
+    return changes.stream().map(ops -> change.submit(client, ops)).toList();
+  }
+
+  private static Optional<String> unregistered(List<JsonNode> dryRuns) {
+    return dryRuns.stream()
+        .flatMap(answer -> answer.at("/dry_run/unregistered_tunnel_ips").valueStream())
+        .map(JsonNode::asString)
+        .distinct()
+        .reduce((some, next) -> some + " " + next)
+        .map(
+            ips ->
+                "the old rules name tunnel addresses that no registered switch has: "
+                    + ips
+                    + "\nSuch a switch may still serve its old tenants. Register it, or stop it and add --force.");
   }
 
   /** Those that {@code --from} would not free, and whose earlier adoption it would undo. */

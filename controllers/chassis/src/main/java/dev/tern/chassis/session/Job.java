@@ -94,19 +94,21 @@ public sealed interface Job {
    * @param difference what a repair found to differ, whether or not it could write that
    * @param checked whether the whole table has been read, and is right now
    * @param sealed whether it ended at the agent's seal
+   * @param tunnelIps for a preview, those to which the rules that it would remove send
    */
   record Outcome(
       List<EncodedRule> versionTable,
       @Nullable String refusal,
       @Nullable Delta difference,
       boolean checked,
-      boolean sealed) {
+      boolean sealed,
+      List<Integer> tunnelIps) {
     Outcome(
         List<EncodedRule> versionTable,
         @Nullable String refusal,
         @Nullable Delta difference,
         boolean checked) {
-      this(versionTable, refusal, difference, checked, false);
+      this(versionTable, refusal, difference, checked, false, List.of());
     }
 
     static Outcome holding(List<EncodedRule> versionTable) {

@@ -19,13 +19,17 @@ import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.ForeignSwitches;
 import dev.tern.input.waits.PortStates;
+import dev.tern.model.Addresses;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.http.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
@@ -84,7 +88,7 @@ record DryRunAnswers(
     RuleImpact impact = RuleImpact.of(run);
     List<Switch> adopted = adopted(run, catalog);
     if (adopted.isEmpty()) {
-      return completedFuture(print(run, json -> write(json, impact, List.of())));
+      return completedFuture(print(run, json -> write(json, impact)));
     }
     var effects = new CompletableFuture<Map<Integer, Adoption.Effect>>();
     installs.preview(
@@ -96,15 +100,28 @@ record DryRunAnswers(
     return effects.thenApplyAsync(
         found -> {
           List<String> uncounted = new ArrayList<>();
+          Set<Integer> named = new TreeSet<>(Integer::compareUnsigned);
           for (Switch node : adopted) {
             Adoption.Effect effect = found.get(node.key());
             if (effect == null) {
               uncounted.add(node.name());
             } else {
               impact.count(node.key(), effect.added(), effect.removed());
+              named.addAll(effect.tunnelIps());
             }
           }
-          return print(run, json -> write(json, impact, uncounted));
+          catalog
+              .all(Resource.SYSTEM_TENANT, Kind.SWITCH)
+              .forEach(node -> named.remove(((Switch) node).tunnelIp()));
+          adopted.forEach(node -> named.remove(node.tunnelIp()));
+          return print(
+              run,
+              json -> {
+                write(json, impact);
+                writeAny(json, "uncounted_switches", uncounted);
+                writeAny(
+                    json, "unregistered_tunnel_ips", named.stream().map(Addresses::ip).toList());
+              });
         },
         workers.bulk());
   }
@@ -122,13 +139,16 @@ record DryRunAnswers(
     return adopted;
   }
 
-  private static void write(JsonGenerator json, RuleImpact impact, List<String> uncounted) {
+  private static void write(JsonGenerator json, RuleImpact impact) {
     json.writeNumberProperty("rules_added", impact.added())
         .writeNumberProperty("rules_removed", impact.removed())
         .writeNumberProperty("switches", impact.switches());
-    if (!uncounted.isEmpty()) {
-      json.writeArrayPropertyStart("uncounted_switches");
-      uncounted.forEach(json::writeString);
+  }
+
+  private static void writeAny(JsonGenerator json, String name, List<String> values) {
+    if (!values.isEmpty()) {
+      json.writeArrayPropertyStart(name);
+      values.forEach(json::writeString);
       json.writeEndArray();
     }
   }

@@ -50,7 +50,7 @@ public final class AdoptionQuestions {
   /** Takes a {@code Frames.ADOPTION} frame. */
   void read(ByteBuf frame) {
     Adoption answered = Adoption.read(frame);
-    var effect = new Adoption.Effect(frame.readInt(), frame.readInt());
+    var effect = Adoption.Effect.read(frame);
     for (Inquiry inquiry : inquiries) {
       Adoption asked = inquiry.open.get(answered.switchKey());
       if (asked != null && asked.from() == answered.from() && asked.group() <= answered.group()) {

@@ -199,7 +199,7 @@ public final class InputLinks {
             Frames.ADOPTION,
             out -> {
               question.write(out);
-              out.writeInt(effect.added()).writeInt(effect.removed());
+              effect.write(out);
             });
       }
     }

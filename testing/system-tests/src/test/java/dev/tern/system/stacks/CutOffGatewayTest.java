@@ -6,8 +6,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Waiting;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram.End;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -149,8 +147,7 @@ class CutOffGatewayTest extends AtAGateway {
   }
 
   @Test
-  @KnownBug("unlisted-gateway-without-agent-keeps-serving")
-  void itYieldsAnAddressThoughItMissesTheNotice() {
+  void itServesUntilANoticeReachesIt() {
     RawFlow call = RawFlow.inward(17, outside, 9, floating(ALL_IN, ALL_OUT), FLOATING_AT_ALL);
     assertThat(call.arrives(1)).isTrue();
     outside.awaitRulesForNotices("hv-1");
@@ -159,9 +156,11 @@ class CutOffGatewayTest extends AtAGateway {
         () -> {
           // The outside's bridge passes on no frame for the sender's own MAC.
           send(NOTICE_FOR_THE_FLOATING_IP.replace("ffffffffffff", Outside.MAC.replace(":", "")));
-          boolean served = call.arrives(1);
-          KnownBugs.demand(() -> assertThat(served).isFalse());
+          assertThat(call.arrives(1)).isTrue();
+          send(NOTICE_FOR_THE_FLOATING_IP);
+          Site.await("it is shut", () -> !call.passes());
         });
+    Site.await("it serves again", call::passes);
   }
 
   @Test
