@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param onKernel whether the datapath is known to be the kernel's
  * @param protocols the versions of OpenFlow that it is limited to, if any
  * @param geneve the interfaces of any bridge that receive Geneve on the usual UDP port
+ * @param controllers the targets of its controllers, such as {@code pssl:6653}
  * @param keys null unless the bridge listens with TLS
  */
 public record Bridge(
@@ -22,6 +23,7 @@ public record Bridge(
     Map<String, String> externalIds,
     List<Interface> interfaces,
     List<Interface> geneve,
+    List<String> controllers,
     @Nullable Tls keys) {
   /** Its datapath, as {@code dpctl} names it. */
   public String datapath() {

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -89,6 +90,12 @@ public record LocalSwitch(Path folder, String bridge) {
             List.of("ovs-vsctl", "--timeout=10", "--no-wait", "--db=unix:" + database()));
     command.addAll(arguments);
     Program.run(command);
+  }
+
+  /** Names the files of the switch's own key and certificate. */
+  public void setKeyPair(Path key, Path certificate) throws IOException {
+    var row = Map.of("private_key", key.toString(), "certificate", certificate.toString());
+    transact(List.of(Map.of("op", "update", "table", "SSL", "where", List.of(), "row", row)));
   }
 
   /** Runs operations on the database as one transaction, and gives the result of each. */

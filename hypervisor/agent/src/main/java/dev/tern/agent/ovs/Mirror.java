@@ -71,9 +71,11 @@ final class Mirror {
   private Bridge bridge(JsonNode row) {
     String type = Datum.text(row.path("datapath_type"));
     String version = Datum.text(row.path("datapath_version"));
-    boolean tls =
+    List<String> controllers =
         Datum.uuids(row.path("controller")).stream()
-            .anyMatch(uuid -> listeners.getOrDefault(uuid, "").startsWith("pssl:"));
+            .map(uuid -> listeners.getOrDefault(uuid, ""))
+            .toList();
+    boolean tls = controllers.stream().anyMatch(target -> target.startsWith("pssl:"));
     return new Bridge(
         type.isEmpty() ? "system" : type,
         (type.isEmpty() || type.equals("system")) && !NO_MODULE.contains(version),
@@ -90,6 +92,7 @@ final class Mirror {
             .filter(each -> each.type().equals("geneve"))
             .filter(each -> each.options().getOrDefault("dst_port", "6081").equals("6081"))
             .toList(),
+        controllers,
         tls ? keys.values().stream().findFirst().orElse(null) : null);
   }
 }

@@ -34,7 +34,15 @@ class UplinksTest {
 
   private static Bridge bridge(List<Interface> rows) {
     return new Bridge(
-        "system", /* onKernel= */ true, "secure", List.of(), Map.of(), rows, List.of(), null);
+        "system",
+        /* onKernel= */ true,
+        "secure",
+        List.of(),
+        Map.of(),
+        rows,
+        List.of(),
+        List.of(),
+        null);
   }
 
   /** What a controller hears. */
