@@ -3,6 +3,8 @@
 Two faults had one shape: a device was in the map, and the right guest was not behind it.
 [A migration's destination](bugs/migrated-guest-gets-old-packets.md) kept old packets for a guest that had not arrived, and [a namesake](bugs/namesake-gets-old-labels-traffic.md) got a former guest's.
 
+The second hold below ended with 0.7.0, since a forged MAC passed it. Such a device is [now refused](bugs/namesake-gets-old-labels-traffic.md).
+
 ## The design
 
 The agent adds a rule that drops what is for the device, and one that shows it the device's frames. The first fitting frame ends both.

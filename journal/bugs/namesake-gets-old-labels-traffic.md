@@ -9,16 +9,18 @@ Status: open
 **Cause.** Where the hypervisor gives taps random MACs, such a device looks just like the same guest's after a soft reboot, which nobody labels again.
 Release 0.3.0 refused both, and lost those guests. With no agent and no controller, nobody is there to tell at all.
 
-**Fix.** In part. A device that came after its label [gets nothing until it sends from one of the port's MACs](../holding-devices-back.md), so an honest stranger hears only ARP probes for the former's IPs.
-A row that has had libvirt's tap takes no device with another MAC at all. Both outlast the agent, though not a boot.
+**Fix.** In part. A label is for one device, which the agent knows by the kernel's index. A later one is left out of the map, unless libvirt made it for that port's MAC, or its name has the label's first 11 characters, as Nova's does.
+A label that the agent sees come before any device is for the first. The notes outlast the agent, though not a boot, after which a label with no device is for none.
 
-Two cases are left. A stranger that forges the former guest's MAC does just what that guest does after a soft reboot. And with no agent and no controller, nobody holds the device back.
-In the second case [feeders](replaced-tap-keeps-its-number.md) stop what it receives, but it can send as the former guest if it knows that one's addresses. So can a tap that is replaced before the switch has missed it, for some milliseconds.
+Up to 0.7.0 such a device [was served once it sent from the port's MAC](../holding-devices-back.md). A forger does just what the same guest does after a soft reboot, so Tern could serve both or neither.
+It now serves neither, and a soft reboot needs libvirt, such a name, or a new plugging. That removed the probes, and the map's reading of the admitting table.
+The row's own `ifindex` would not do: it can still be the former device's when a new label is read, and nothing would correct that any more.
+
+Two cases are left. The first is a device that is up under an old label before any agent has seen that label, as just after a boot. A mark in the row could outlast a boot, at one more write to the database for each guest. That was not built, and the case has no test.
+
+In the second, no agent and no controller runs. [Feeders](replaced-tap-keeps-its-number.md) stop what the namesake receives, but it can send as the former guest if it knows that one's addresses. So can a tap that is replaced before the switch has missed it, for some milliseconds.
 If the former device was only unplugged, the newcomer at its number also has it [fed again](unplugged-device-is-still-fed.md).
 Entries that expire without the agent would close that case, but then a dead agent cuts off every guest.
-
-**The first case has no fix that keeps soft reboots.** Take two runs on a hypervisor that gives taps random MACs. In both, the tap vanishes, one of its name comes up, no row changes, and a frame with the port's MAC arrives.
-In one it is the same guest, and in the other a forger. The switch, its database and the device are the same in both, so Tern serves both or neither.
 
 **The second has a prototype.** In `experiments/switch-alone/witness.py`, a guest may send only while a device that is stacked on its own, and so vanishes with it, is a live port. On a bare Open vSwitch 3.1, of 20 frames:
 
@@ -40,9 +42,21 @@ So it would close this case for taps, but not for devices that live on. `compani
 
 It was not taken. On the kernel a frame still crossed, and each guest gets a second way into the switch, whose effect on the guards against floods was not measured.
 Every guest would need a third port, and could send only while that is live. The patch also leaves out held devices, and the other forwarding tests have not run with it.
-So this case can be narrowed, and that is unfinished.
+
+**A second attempt needs no third port.** In `stacked_feeder.py` the feeder itself is the stacked device. On a bare Open vSwitch 3.1 and a busy machine, in one run of each:
+
+| | macvlan, in user space | VLAN, on the kernel under emulation |
+| --- | --- | --- |
+| The guest sends and gets, of 20 | 20 and 20 | 20 and 20 |
+| A namesake, if the former device was destroyed | 0 and 0 | 0 and 0 |
+| If it was renamed | **20** and 0 | **20** and 0 |
+| One that comes before the switch has missed the device sends, of 2,000, in five tries | 0 | **10, 7, 7, 7, 7** |
+| The rightful guest loses as its link returns, of 100, in five tries | 0, 1, 1, 1, 1 | 1, 1, 1, 0, 1 |
+| The same without the test of the feeder | 0 | 0 |
+
+So it is cheap in ports, but not sound: all windows stay, and one only gets narrower. It would also cost rightful guests a frame, need another kind of device for each datapath, and take one VLAN of each guest's. It is not in the agent.
 
 A filter on the tap could lead its frames in by the feeder. On the kernel, Open vSwitch deletes the tap's ingress qdisc whenever it sets its policing (`netdev_linux_set_policing`), so each restart would cut the guest off until an agent came.
 
-**Test.** `PluggingTest.anotherGuestsTapGetsNothingUnderTheLabelOfOneWithNoKnownMac`, which fails without the fix, and `anotherGuestsTapGetsNothingEvenIfItIsSetUpBeforeItIsLabelled`.
-`aNamesakeThatForgesTheFormerGuestsMacGetsNothing` and `withNeitherAgentNorControllerATapsNextUserGetsNothingOfItsLast` are expected to fail.
+**Test.** `PluggingTest.aNamesakeThatForgesTheFormerGuestsMacGetsNothingUntilItIsPluggedIn`, which fails without the fix, and `HoldsTest`. The tests of soft reboots name their devices as Nova does.
+`withNeitherAgentNorControllerATapsNextUserGetsNothingOfItsLast` is expected to fail.

@@ -29,7 +29,7 @@ class Guest:
     """A port, and the tap that libvirt makes for it."""
 
     def __init__(self, tenant, number):
-        self.tenant, self.name, self.label = tenant, f"p{number}", f"{tenant}-{number}"
+        self.tenant, self.name, self.label = tenant, f"p{number}", f"{number:08x}-{tenant}"
         self.mac, self.ip = f"52:54:00:00:{len(tenant):02x}:{number:02x}", f"10.0.0.{number + 10}"
         self.tap = self.end = None
 

@@ -86,7 +86,7 @@ def agent_paused(host):
 def soft_reboot(host):
     """Nova adds the row first, and labels no later tap."""
     guest, worked = host.bank[next(host.unused)], []
-    guest.tap = "tap3f2a9c1e-77"
+    guest.tap = "tap" + guest.label[:11]
     guest.add_port()
     for _ in range(3):
         guest.make(guest.tap)

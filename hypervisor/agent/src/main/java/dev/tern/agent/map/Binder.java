@@ -3,6 +3,7 @@ package dev.tern.agent.map;
 import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
+import dev.tern.agent.ovs.Interface;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.node.Pause;
@@ -46,6 +47,7 @@ public final class Binder implements Runnable {
   private final Bequest notes;
   private final NoFlooding noFlooding;
   private final Mapper mapper;
+  private final Holds holds;
   private final EntryRules entryRules;
   private final CachedVerdicts verdicts = new CachedVerdicts();
 
@@ -84,7 +86,8 @@ public final class Binder implements Runnable {
     this.noFlooding = new NoFlooding(ovs);
     this.notes = new Bequest(ovs.ownFile("guests"));
     this.mapper = new Mapper(notes.lines());
-    this.entryRules = new EntryRules(new Holds(new Bequest(ovs.ownFile("devices"))));
+    this.holds = new Holds(new Bequest(ovs.ownFile("devices")), DeviceIndexes::of);
+    this.entryRules = new EntryRules(holds);
     database.onNews(this::wake);
     database.onTicket(this::wake);
     complaints.onChange(this::wake);
@@ -143,7 +146,6 @@ public final class Binder implements Runnable {
             look(view, reading, reopener, latch);
             noFlooding.flag(view.takeNewcomers());
           }
-          entryRules.probe(view);
         }
         showLife();
       }
@@ -188,7 +190,9 @@ public final class Binder implements Runnable {
       SwitchView view, Database.@Nullable Reading reading, Reopener reopener, Latch latch)
       throws IOException {
     called = view.called();
-    entryRules.begin(reading);
+    if (reading != null) {
+      holds.read(reading.bridge().interfaces());
+    }
     verdicts.switchHas(view.ports());
     muted.accept(
         view.ports().values().stream()
@@ -207,7 +211,9 @@ public final class Binder implements Runnable {
     entries.removeIf(entry -> !entry.fits(view.ports().get(entry.number())));
     IntPredicate readSince = number -> reading != null && view.ticket(number) <= reading.ticket();
     if (reading != null) {
-      entries = mapper.entries(reading.bridge().interfaces(), view.ports(), readSince, entries);
+      List<Interface> rows = reading.bridge().interfaces();
+      entries =
+          mapper.entries(rows, holds.withoutNamesakes(rows, view.ports()), readSince, entries);
     }
     Set<EncodedRule> rules = new HashSet<>(standing);
     if (rollback.behind()) {

@@ -5,14 +5,30 @@ import dev.tern.agent.ovs.Interface;
 import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.Seat;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Decides on each mapped device's {@link Hold}. */
+/**
+ * Knows which device each label was written for, and decides on that one's {@link Hold}. A later
+ * device of its name may be the next guest's, which can send whatever the former did.
+ */
 final class Holds {
   private static final String SEPARATOR = " is for ";
   private static final String HEARD = ", which was heard";
+
+  /** In place of an index, for a label that was seen to come before any device. */
+  private static final int AWAITED = -1;
+
+  /** Nova's names are three letters, and this much of the label. */
+  private static final int LABEL_IN_NAME = 11;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Holds.class);
 
   /**
    * The device that one labelling of a row is meant for.
@@ -32,47 +48,97 @@ final class Holds {
   private final Bequest bequest;
   private final Map<String, Device> devices = new HashMap<>();
 
-  Holds(Bequest bequest) {
+  /** The index that each labelled row's device had at the last reading, or 0. */
+  private final Map<String, Integer> present = new HashMap<>();
+
+  private final ToIntFunction<String> indexes;
+  private Set<String> refused = Set.of();
+
+  /** Whether a label that has no note is known to be new. One from before a boot is not. */
+  private boolean watched;
+
+  /** {@code indexes} asks the kernel, since a row can still show its former device's index. */
+  Holds(Bequest bequest, ToIntFunction<String> indexes) {
     this.bequest = bequest;
+    this.indexes = indexes;
+    this.watched = !bequest.lines().isEmpty();
     bequest.lines().stream()
         .map(line -> line.split(SEPARATOR, -1))
-        .filter(parts -> parts.length == 2 && parts[1].matches("\\d{1,9}(" + HEARD + ")?"))
+        .filter(parts -> parts.length == 2 && parts[1].matches("-?\\d{1,9}(" + HEARD + ")?"))
         .forEach(parts -> devices.put(parts[0], Device.parse(parts[1])));
   }
 
-  /** A label is meant for the device that its row has when it is first seen. */
+  /** A label is for the device that has its row's name when it is first seen, or else the next. */
   void read(List<Interface> rows) {
     Map<String, Device> before = Map.copyOf(devices);
     devices.clear();
+    present.clear();
     for (Interface row : rows) {
-      if (row.mark() != Seat.UNMARKED && row.ofport() != 0) {
-        var first = new Device(row.ifindex(), false);
-        devices.put(labelling(row), before.getOrDefault(labelling(row), first));
+      if (row.mark() != Seat.UNMARKED && row.isDevice() && row.uplink().isEmpty()) {
+        String labelling = labelling(row);
+        int index = indexes.applyAsInt(row.name());
+        Device meant = before.get(labelling);
+        if (meant == null || meant.ifindex == AWAITED) {
+          meant = new Device(index == 0 && watched ? AWAITED : index, false);
+        }
+        devices.put(labelling, meant);
+        present.put(labelling, index);
       }
     }
+    watched = true;
+    keep();
+  }
+
+  /** The ports, but for those whose devices came after the labels that were last read. */
+  Map<Integer, SwitchPort> withoutNamesakes(List<Interface> rows, Map<Integer, SwitchPort> ports) {
+    Map<Integer, SwitchPort> left = new HashMap<>(ports);
+    Set<String> names = new HashSet<>();
+    for (Interface row : rows) {
+      SwitchPort port = ports.get(row.ofport());
+      if (port != null && port.isNamed(row.name()) && isNamesake(row, port)) {
+        left.remove(row.ofport());
+        if (!port.down() && present.getOrDefault(labelling(row), 0) != 0) {
+          names.add(row.name());
+        }
+      }
+    }
+    names.stream()
+        .filter(name -> !refused.contains(name))
+        .forEach(
+            name -> LOG.warn("{} came after its label; remove its port and add it again", name));
+    refused = names;
+    return left;
+  }
+
+  private boolean isNamesake(Interface row, SwitchPort port) {
+    Device meant = devices.get(labelling(row));
+    return meant != null
+        && meant.ifindex != AWAITED
+        && meant.ifindex != present.getOrDefault(labelling(row), 0)
+        && !Mapper.madeByLibvirtFor(row, port)
+        && !namedAfterItsLabel(row);
+  }
+
+  private static boolean namedAfterItsLabel(Interface row) {
+    return row.label().length() >= LABEL_IN_NAME
+        && row.name().contains(row.label().substring(0, LABEL_IN_NAME));
   }
 
   /**
-   * The hold for a row that has been {@link #read}.
+   * The hold for a row that has been {@link #read}, and whose device is no namesake.
    *
    * @param before the one that the switch has for the device. With no entry, it counts as silent
-   * @param ended the one that a frame from the device has just ended
+   * @param spoke whether a frame has just come from the device
    */
-  Hold of(Interface row, SwitchPort port, Hold before, Hold ended) {
-    if (!row.isDevice() || !row.uplink().isEmpty()) {
+  Hold of(Interface row, SwitchPort port, Hold before, boolean spoke) {
+    int index = present.getOrDefault(labelling(row), 0);
+    if (index == 0) {
       return Hold.NONE;
     }
     Device meant = devices.get(labelling(row));
-    boolean same = meant != null && meant.ifindex == row.ifindex();
-    if (!same && ended != Hold.STRANGE && !Mapper.madeByLibvirtFor(row, port)) {
-      return Hold.STRANGE;
-    }
     boolean heard =
-        port.linked()
-            && (before == Hold.NONE
-                || ended != Hold.NONE
-                || new Device(row.ifindex(), true).equals(meant));
-    devices.put(labelling(row), new Device(row.ifindex(), heard));
+        port.linked() && (before == Hold.NONE || spoke || new Device(index, true).equals(meant));
+    devices.put(labelling(row), new Device(index, heard));
     return row.tap() && !heard ? Hold.SILENT : Hold.NONE;
   }
 

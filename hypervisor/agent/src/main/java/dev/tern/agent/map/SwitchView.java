@@ -55,7 +55,6 @@ final class SwitchView {
           InterfaceMap.FROM,
           InterfaceMap.TO,
           InterfaceMap.HEAR,
-          InterfaceMap.ADMIT,
           InterfaceMap.PULSE,
           Latch.EMPTY,
           Latch.BEYOND,
@@ -68,8 +67,7 @@ final class SwitchView {
   private final Map<Integer, Long> ticketOfPort = new HashMap<>();
   private final List<SwitchPort> newcomers = new ArrayList<>();
   private final Set<EncodedRule> rules = new HashSet<>();
-  private final List<EncodedRule> admitting = new ArrayList<>();
-  private final Map<Integer, Hold> ended = new HashMap<>();
+  private final Set<Integer> spoke = new HashSet<>();
   private final Memo<EncodedRule, Optional<Entry>> entryIn =
       new Memo<>(rule -> Optional.ofNullable(Entry.of(rule)));
   private final Rollback rollback;
@@ -82,11 +80,6 @@ final class SwitchView {
 
   /** Whether to read again at the next beat, after a refusal or for want of a monitor. */
   private boolean doubtful;
-
-  /** Every port that comes or goes edits the rules that admit guests, but few looks need those. */
-  private boolean guestsWanted;
-
-  private boolean guestsOutdated;
 
   private boolean unmonitored;
   private long beatAt = System.nanoTime();
@@ -116,14 +109,12 @@ final class SwitchView {
         PacketIn.send(link.out(), UNCHECKED, TO_PULSE, EMPTY_FRAME);
       }
     }
-    if ((outdated || (guestsOutdated && guestsWanted)) && !reading) {
+    if (outdated && !reading) {
       outdated = false;
-      guestsOutdated = false;
       reading = true;
       called = false;
       sealed = false;
       rules.clear();
-      admitting.clear();
       TABLES.forEach(table -> Messages.dumpFlows(link.out(), READ, table));
       version.read();
       Messages.barrier(link.out(), READ);
@@ -156,8 +147,7 @@ final class SwitchView {
       }
       case Reply.PortStatus status -> put(status.port());
       case Reply.Flows part -> part.rules().forEach(this::put);
-      case PacketIn frame ->
-          ended.put((int) frame.fields().value(MatchField.IN_PORT), Hold.endedBy(frame));
+      case PacketIn frame -> spoke.add((int) frame.fields().value(MatchField.IN_PORT));
       case Reply.Barrier _ -> reading = false;
       case Reply.Edits edits -> edits.events().forEach(this::heard);
       case Reply.Bundle _ when !doubtful -> complaints.set(TOPIC, null);
@@ -174,18 +164,14 @@ final class SwitchView {
   }
 
   private void heard(FlowEvent event) {
-    if (event.table() == InterfaceMap.ADMIT && !guestsWanted) {
-      guestsOutdated = true;
-    } else {
-      outdated |= event.kind() != FlowEvent.Kind.OWN && event.table() != InterfaceMap.VERSION;
-    }
+    outdated |= event.kind() != FlowEvent.Kind.OWN && event.table() != InterfaceMap.VERSION;
   }
 
   private void put(SwitchPort port) {
     SwitchPort before = ports.put(port.number(), port);
     if (before == null || before.mac() != port.mac()) {
       newcomers.add(port);
-      ended.remove(port.number());
+      spoke.remove(port.number());
     }
     ticketOfPort.put(port.number(), tickets.getAsLong());
   }
@@ -193,8 +179,6 @@ final class SwitchView {
   private void put(EncodedRule rule) {
     if (InterfaceMap.hasTable(rule.table())) {
       rules.add(rule);
-    } else if (rule.table() == InterfaceMap.ADMIT) {
-      admitting.add(rule);
     } else if (rule.table() == 0) {
       sealed |= rule.equals(InterfaceMap.SEAL);
       called |= rule.decode().filter(InterfaceMap::calledBy).isPresent();
@@ -233,7 +217,7 @@ final class SwitchView {
         handle(reply);
       }
     } catch (IOException _) {
-      return version.current();
+      return version.unchanged();
     }
   }
 
@@ -271,24 +255,11 @@ final class SwitchView {
     return rules.contains(rule);
   }
 
-  /** The holds that frames have ended since the last call, by the numbers of their ports. */
-  Map<Integer, Hold> takeEnded() {
-    Map<Integer, Hold> taken = Map.copyOf(ended);
-    ended.clear();
+  /** The numbers of the held ports from which a frame has come since the last call. */
+  Set<Integer> takeHeard() {
+    Set<Integer> taken = Set.copyOf(spoke);
+    spoke.clear();
     return taken;
-  }
-
-  /**
-   * The switch's ports, by their marks, if they are wanted. There are none while they have yet to
-   * be read again, and news follows that.
-   */
-  Map<Long, Guest> guests(boolean wanted) {
-    guestsWanted = wanted;
-    return wanted && !guestsOutdated ? Guest.byMark(admitting) : Map.of();
-  }
-
-  void send(int number, byte[] frame) {
-    PacketIn.send(link.out(), UNCHECKED, List.of(Action.output(number)), frame);
   }
 
   Set<Entry> entries() {

@@ -21,6 +21,7 @@ public final class TableWatch {
 
   private boolean outdated;
   private boolean unmonitored;
+  private boolean editedSinceListed = true;
 
   /** The listener gets the rules and the time. Requests have the table's number as their xid. */
   public TableWatch(ByteBuf link, int table, ObjLongConsumer<List<EncodedRule>> listener) {
@@ -40,9 +41,17 @@ public final class TableWatch {
     return !busy() && asked == 0;
   }
 
+  /** The same, but a reading that no edit has called for leaves no doubt while it is under way. */
+  public boolean unchanged() {
+    return !unmonitored && !editedSinceListed;
+  }
+
   public void handle(Reply reply, long now) {
     switch (reply) {
-      case Reply.Edits edits -> outdated |= edits.events().stream().anyMatch(this::concerns);
+      case Reply.Edits edits when edits.events().stream().anyMatch(this::concerns) -> {
+        outdated = true;
+        editedSinceListed = true;
+      }
       case Reply.Failure failure -> unmonitored |= failure.xid() == table;
       case Reply.Flows part when part.xid() == table -> {
         part.asListed().forEach(rule -> reading.add(respelled.of(rule)));
@@ -51,6 +60,7 @@ public final class TableWatch {
           reading = new ArrayList<>();
           respelled.endRound();
           asked--;
+          editedSinceListed = !current();
         }
       }
       default -> {}

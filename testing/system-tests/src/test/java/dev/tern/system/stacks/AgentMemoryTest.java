@@ -371,7 +371,7 @@ class AgentMemoryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aGuestThatRebootsWhileTheAgentIsAwayWorksAgain(boolean watched) {
-    Vm vm = site.vm("red", "vm", "10.0.1.3", "hv-1", ALL_IN, ALL_OUT);
+    Vm vm = site.bootAsNova(site.port("red", "vm", "10.0.1.3", ALL_IN, ALL_OUT).bind("hv-1"));
     site.withoutAgent(
         "hv-1",
         () -> {

@@ -335,8 +335,7 @@ class PluggingTest {
   }
 
   /** The hypervisor gives its taps random MACs, and sets one up before it labels it. */
-  private Vm namesakeUnderTheOldLabel(Port addresses, boolean newAgent) {
-    Vm vm = running();
+  private Vm namesakeUnderTheOldLabel(Vm vm, Port addresses, boolean newAgent) {
     vm.crash();
     database.awaitDown();
     Runnable start =
@@ -350,7 +349,7 @@ class PluggingTest {
     } else {
       start.run();
     }
-    database.awaitUp();
+    site.vm("bank", "later", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT); // The agent has seen both.
     return vm;
   }
 
@@ -365,7 +364,7 @@ class PluggingTest {
   void anotherGuestsTapGetsNothingUnderTheLabelOfOneWithNoKnownMac(boolean newAgent) {
     Port twin = open("other", "twin", "10.0.1.3").bind("hv-1");
     twin.patch("'mac':'52:54:00:00:00:77'");
-    Vm vm = namesakeUnderTheOldLabel(twin, newAgent);
+    Vm vm = namesakeUnderTheOldLabel(running(), twin, newAgent);
     assertThat(Waiting.until(Duration.ofSeconds(3), () -> getsTheDatabasesPackets(vm))).isFalse();
 
     vm.relabel(twin.label());
@@ -375,29 +374,50 @@ class PluggingTest {
 
   @Test
   void aGuestThatOnlyListensIsServedAfterASoftReboot() {
-    Vm vm = namesakeUnderTheOldLabel(database, false);
+    Vm vm = namesakeUnderTheOldLabel(runningUnderNova(), database, false);
     Site.await("it gets its packets", () -> getsTheDatabasesPackets(vm));
   }
 
-  /** Every tenant's virtual routers have the same MACs, so those show nothing. */
   @ParameterizedTest
-  @CsvSource({"52:54:00:00:00:78, true", "00:00:5e:00:01:01, false"})
-  void aGuestThatHasOnlyAPairsAddressesIsServedAfterASoftReboot(String mac, boolean served) {
+  @ValueSource(strings = {"52:54:00:00:00:78", "00:00:5e:00:01:01"})
+  void aGuestThatHasOnlyAPairsAddressesIsServedAfterASoftReboot(String mac) {
     Port bond = open("other", "bond", "10.0.1.9");
     bond.patch("'mac':'" + mac + "'");
     database.patch("'allowed_address_pairs':[{'ip':'10.0.1.9','mac':'" + mac + "'}]");
-    Vm vm = namesakeUnderTheOldLabel(bond, false);
-    Duration wait = Duration.ofSeconds(served ? 30 : 3);
-    assertThat(Waiting.until(wait, () -> getsTheDatabasesPackets(vm))).isEqualTo(served);
+    Vm vm = namesakeUnderTheOldLabel(runningUnderNova(), bond, false);
+    Site.await("it gets its packets", () -> getsTheDatabasesPackets(vm));
   }
 
-  /** Nothing tells it from the same guest's device after a soft reboot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNamesakeThatForgesTheFormerGuestsMacGetsNothingUntilItIsPluggedIn(boolean newAgent) {
+    Vm vm = namesakeUnderTheOldLabel(running(), database, newAgent);
+    assertGetsNothing(vm);
+    assertThat(Waiting.until(Duration.ofSeconds(3), () -> getsTheDatabasesPackets(vm))).isFalse();
+    assertGetsNothing(vm);
+    assertThat(database.up()).isFalse();
+
+    vm.plug();
+    assertTogether(vm, app);
+  }
+
   @Test
-  @KnownBug("namesake-gets-old-labels-traffic")
-  void aNamesakeThatForgesTheFormerGuestsMacGetsNothing() {
-    Vm vm = namesakeUnderTheOldLabel(database, false);
-    boolean served = Waiting.until(Duration.ofSeconds(30), () -> getsTheDatabasesPackets(vm));
-    KnownBugs.demand(() -> assertThat(served).isFalse());
+  void aLabelThatComesBeforeAnyDeviceIsForTheFirst() {
+    Vm vm = site.unplugged(database.bind("hv-1"), "hv-1");
+    vm.crash();
+    site.shell(
+        "hv-1",
+        "ovs-vsctl add-port br-int %1$s -- set interface %1$s %2$s || true"
+            .formatted(vm.device(), labelled(database.label())));
+    site.vm("bank", "later", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
+    vm.startNamesake();
+    vm.setUp();
+    database.awaitUp();
+    Site.await("it is served", () -> passing(vm, app).size() == 2);
+  }
+
+  private Vm runningUnderNova() {
+    return site.bootAsNova(database.bind("hv-1"));
   }
 
   /**
@@ -555,7 +575,7 @@ class PluggingTest {
   /** Nova does not label a device again after a soft reboot. */
   @Test
   void aCrashedMachinesPortIsDownUntilItStartsAgainUnderAnyName() {
-    Vm first = running();
+    Vm first = runningUnderNova();
     first.crash();
     database.awaitDown();
     first.startNamesake();

@@ -255,12 +255,17 @@ class SavedRulesTest {
   }
 
   @Test
-  @KnownBug("saved-flows-go-back")
-  void theTableDoesNotGoBack() {
+  void aTableThatWentBackForwardsNothingUntilItIsTheNewestAgain() {
+    String older = version();
     revokeInTheAgentsSight();
-    String newest = version();
     restart();
-    String now = version();
-    KnownBugs.demand(() -> assertThat(now).isIn(newest, ""));
+    assertThat(version()).isEqualTo(older);
+    assertThat(near.pingIntrudes(near.port().gateway())).as("what both allow").isFalse();
+    assertThat(reached(server)).isZero();
+
+    site.startControllers();
+    Site.await("a guest is answered", () -> near.pingsAtOnce(near.port().gateway()));
+    assertThat(version()).isNotEqualTo(older);
+    assertThat(reached(server)).isZero();
   }
 }

@@ -132,6 +132,14 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
     return keep(new Vm(rack, "tap" + devices++, port, switchName, "add_machine"));
   }
 
+  /** Boots a VM whose device is named after its label, as under Nova. */
+  Vm bootAsNova(Port port) {
+    String device = "tap" + port.label().substring(0, 11);
+    Vm vm = keep(new Vm(rack, device, port, port.switchName(), "add_machine"));
+    vm.plug();
+    return vm;
+  }
+
   /** Boots a VM that can migrate live. */
   Vm migrant(Port port) {
     Vm vm = keep(new Vm(rack, "tap" + devices++, port, port.switchName(), "add_migrant"));

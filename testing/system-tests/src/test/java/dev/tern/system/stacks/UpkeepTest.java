@@ -4,9 +4,13 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.launcher.Waiting;
 import dev.tern.system.Rack;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -43,6 +47,110 @@ class UpkeepTest {
     shell(restore);
 
     assertThat(client.connect("tcp", server, 22).backwards().carries(100)).isTrue();
+  }
+
+  @Test
+  void savedRulesThatLackAFeederForwardToo() {
+    shell("ovs-vsctl br-set-external-id br-int tern-feeders off");
+    String restore;
+    try {
+      Site.await("no rule names a feeder", () -> !usesAFeeder());
+      site.killControllers();
+      restore = shell("/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
+    } finally {
+      shell("ovs-vsctl br-set-external-id br-int tern-feeders");
+    }
+    Site.await("the feeder is back", UpkeepTest::usesAFeeder);
+    site.awaitTheAgentsReading("hv-0");
+    site.rack().restart("hv-0");
+    shell(restore);
+
+    assertThat(client.connect("tcp", server, 22).backwards().carries(100)).isTrue();
+  }
+
+  private static boolean usesAFeeder() {
+    return shell("ovs-ofctl -O OpenFlow15 dump-flows br-int table=241").contains("bundle_load");
+  }
+
+  /** The agent hears of an edit of its own tables only once the switch can no longer list them. */
+  @Test
+  void savedRulesForwardThoughTheSwitchStoppedWhileTheAgentReadItsTables() {
+    Site.await("the guest has its feeder", UpkeepTest::usesAFeeder);
+    site.killControllers();
+    String restore = shell("/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
+    site.awaitTheAgentsReading("hv-0");
+    site.signalAgent("hv-0", "STOP");
+    try {
+      shell("ovs-ofctl add-flow br-int table=246,in_port=999,actions=drop");
+      site.rack().call("signal_switch", "hv-0", "SIGSTOP");
+    } finally {
+      site.signalAgent("hv-0", "CONT");
+    }
+    shell("sleep 0.5");
+    site.rack().restart("hv-0");
+    shell(restore);
+
+    assertThat(client.connect("tcp", server, 22).backwards().carries(100)).isTrue();
+  }
+
+  /** No device changes and nobody edits the database, so Open vSwitch alone would not try again. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ptcp:7643:198.51.100.9 | true | ip address add 198.51.100.9/32 dev lo
+          ptcp:7643:127.0.0.1    | ovs-appctl -t ovsdb-server ovsdb-server/add-remote ptcp:7643 | ovs-appctl -t ovsdb-server ovsdb-server/remove-remote ptcp:7643
+          """)
+  void aListenerThatCouldNotStartIsOpenedOnceItCan(String target, String hindrance, String cure) {
+    Site.await("the guest has its feeder", UpkeepTest::usesAFeeder);
+    shell(hindrance);
+    String listener = addListener(target);
+    BooleanSupplier listens = () -> shell("ss -Hltnp sport = :7643").contains("ovs-vswitchd");
+    try {
+      assertThat(Waiting.until(Duration.ofSeconds(1), listens)).isFalse();
+      shell(cure);
+      assertThat(Waiting.until(Duration.ofSeconds(15), listens)).isTrue();
+    } finally {
+      shell("ovs-vsctl remove bridge br-int controller " + listener);
+    }
+  }
+
+  private static String addListener(String target) {
+    return shell(
+            "ovs-vsctl --id=@c create controller 'target=\"%s\"' -- add bridge br-int controller @c"
+                .formatted(target))
+        .strip();
+  }
+
+  /** The key changes first, and Open vSwitch alone then takes up neither file. */
+  @Test
+  void aCertificateOnAReadOnlyMountMayComeLateAndBeRenewed() {
+    String pair =
+        """
+        cd "$OVS_RUNDIR"
+        openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=%s -keyout new.key -out new.pem
+        cat new.key >secret/hv.key; ovs-appctl -t "$(ls -t "$PWD"/ovs-vswitchd.*.ctl | head -1)" version
+        sleep 0.2; cat new.pem >secret/hv.pem
+        """;
+    shell("cd \"$OVS_RUNDIR\"; mkdir secret mounted");
+    String inAgentsMounts =
+        "nsenter --mount --target $(cat \"$OVS_RUNDIR/tern-agent-br-int.pid\") ";
+    shell(inAgentsMounts + "mount --bind -o ro \"$OVS_RUNDIR/secret\" \"$OVS_RUNDIR/mounted\"");
+    shell("cd \"$OVS_RUNDIR/mounted\"; ovs-vsctl set-ssl $PWD/hv.key $PWD/hv.pem $PWD/hv.pem");
+    String listener = addListener("pssl:7644:127.0.0.1");
+    Supplier<String> shown = () -> shell("openssl s_client 127.0.0.1:7644 </dev/null 2>&1 || true");
+    try {
+      Site.await("the files are missed", () -> site.troubles().contains("certif"));
+      shell(pair.formatted("first"));
+      Site.await("it shows the first", () -> shown.get().contains("first"));
+      Site.await("all is well", () -> !site.troubles().contains("certif"));
+      shell(pair.formatted("second"));
+      Site.await("it shows the second", () -> shown.get().contains("second"));
+    } finally {
+      shell("ovs-vsctl remove bridge br-int controller " + listener + " -- del-ssl");
+      shell(inAgentsMounts + "umount \"$OVS_RUNDIR/mounted\"");
+    }
   }
 
   @Test
