@@ -50,7 +50,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [restarted-replicas-forget-who-lost-rules](restarted-replicas-forget-who-lost-rules.md): A lost change reads as installed after its tenant has left the switch and both replicas have restarted
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
-- [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
 - [slow-disks-delay-the-election](slow-disks-delay-the-election.md): With a very slow disk, the first change after a leader's crash can miss the 10 s
@@ -60,7 +59,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
 - [unfiltered-member-loses-largest-udp](unfiltered-member-loses-largest-udp.md): On the user-space datapath, an unfiltered member of a balancer loses its own datagrams of over 32 fragments
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
-- [unlisted-gateway-without-agent-keeps-serving](unlisted-gateway-without-agent-keeps-serving.md): After a restore, a lost gateway that nobody lists again serves its old tenant if it cannot hear the new one
 - [unproven-echo-reply-contests-a-ping](unproven-echo-reply-contests-a-ping.md): An echo reply that nobody vouches for makes a running ping need an ingress rule
 - [unwitnessed-restart-needs-a-controller](unwitnessed-restart-needs-a-controller.md): After an `ovs-ctl restart` that no agent saw, guests wait for a controller
 - [virtio-gets-no-tcp-in-user-space](virtio-gets-no-tcp-in-user-space.md): On the user-space datapath, a virtio NIC with its default offloads gets no TCP
@@ -148,6 +146,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [database-reset-stops-delivery](database-reset-stops-delivery.md): After a reset of the database's machine, no change reached Tern
 - [dead-gateway-never-replaced](dead-gateway-never-replaced.md): A dead gateway was never replaced if its tenants were large
 - [dead-hypervisor-stops-outside-addresses](dead-hypervisor-stops-outside-addresses.md): After an upgrade from 0.4.0, one dead hypervisor stopped every allocation of an outside address
+- [dead-names-delay-a-sound-switch](dead-names-delay-a-sound-switch.md): Dead switches' names kept a sound switch empty
 - [dead-new-logical-layer-reads-as-installing](dead-new-logical-layer-reads-as-installing.md): In mid-upgrade, the status missed a dead new logical layer until a change was late
 - [dead-new-tier-pages-nobody](dead-new-tier-pages-nobody.md): In the middle of an upgrade, a dead shard of the new tier paged nobody
 - [dead-switch-moves-shards](dead-switch-moves-shards.md): A dead switch makes a sound chassis node count as stalled
@@ -311,6 +310,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [limit-removed-by-tc-stays-off](limit-removed-by-tc-stays-off.md): A limit that is removed with tc stays off
 - [limited-port-stalls-its-hypervisor](limited-port-stalls-its-hypervisor.md): In user space, one port's limit drops other tenants' packets
 - [limited-port-stops-others-names](limited-port-stops-others-names.md): One port's limit stops other tenants' DNS
+- [listener-is-lost-at-boot](listener-is-lost-at-boot.md): A hypervisor whose address came after Open vSwitch stayed empty
 - [living-switch-is-called-deleted](living-switch-is-called-deleted.md): After its datapath id was corrected, the status called a living switch deleted
 - [loading-leader-hands-over](loading-leader-hands-over.md): A leader that is loading a large snapshot can hand over needlessly
 - [local-switch-taken-for-the-kernels](local-switch-taken-for-the-kernels.md): On a local cluster's switches, a peer reached all of a guest's SCTP ports
@@ -478,6 +478,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [reachable-drain-waits-for-dead-switch](reachable-drain-waits-for-dead-switch.md): `drain --wait-reachable` waited for dead switches
 - [reached-on-a-cut-off-replicas-word](reached-on-a-cut-off-replicas-word.md): An input controller that hears only a cut-off chassis replica says reached too early
 - [reached-skips-busy-switch](reached-skips-busy-switch.md): `reached` left out a switch that was only busy
+- [read-only-certificate-raises-an-alarm](read-only-certificate-raises-an-alarm.md): A certificate on a read-only mount raised a lasting alarm
 - [ready-leader-hides-outage](ready-leader-hides-outage.md): A leader stays ready while hung disks leave no majority that can save
 - [reboot-while-agent-restarts-stays-dark](reboot-while-agent-restarts-stays-dark.md): A guest that rebooted while the agent was away stayed dark
 - [rebooted-member-hides-doubt](rebooted-member-hides-doubt.md): A rebooted member said that it was catching up, while the log was in doubt
@@ -540,6 +541,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [restart-after-failed-upgrade-cuts-old-tier-off](restart-after-failed-upgrade-cuts-old-tier-off.md): After a failed `tern upgrade`, restarting the input controllers cut the old tier off
 - [restart-erases-receipts](restart-erases-receipts.md): A restart of the lower layers erases the evidence against old disks
 - [restart-forgets-port-events](restart-forgets-port-events.md): After a rolling restart, a cursor that was seconds old got 410 everywhere
+- [restart-in-a-reading-seals-current-rules](restart-in-a-reading-seals-current-rules.md): A switch that stopped while its agent read its tables left the guests dark
 - [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client could not connect to the outside from its old port after a failover
 - [restarted-input-reports-no-fatal-loss](restarted-input-reports-no-fatal-loss.md): A restarted input controller reports no fatal loss
 - [restarted-table-differed-once](restarted-table-differed-once.md): Once, a restarted switch's table differed from its earlier copy
@@ -583,6 +585,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [rules-8-read-as-another-cluster](rules-8-read-as-another-cluster.md): Rules 8 read as another cluster's rules 4
 - [running-port-deleted-without-force](running-port-deleted-without-force.md): Deleting or patching a running port by name cut its guest off, with only a warning
 - [same-ping-id-shut-out-by-source-nat](same-ping-id-shut-out-by-source-nat.md): Of two guests that pinged one host with one id, the second got no answer
+- [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` puts back older rules, which forward nothing (a limit)
 - [saved-rules-pass-packets](saved-rules-pass-packets.md): Rules that `ovs-ctl restart` put back passed revoked packets, and gave a guest another's
 - [saved-rules-serve-ports-by-number](saved-rules-serve-ports-by-number.md): Older rules that `ovs-ctl restart` put back served ports that are plugged in by number
 - [scattered-late-changes-told-twice](scattered-late-changes-told-twice.md): With very many second events owed, the feed told some changes as installed twice
@@ -713,6 +716,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unfiltered-member-loses-large-datagrams](unfiltered-member-loses-large-datagrams.md): An unfiltered port lost its largest pings once it joined a balancer
 - [unheard-switch-counts-as-idle](unheard-switch-counts-as-idle.md): An input controller that had not heard of an unadopted switch let its running guests be cut off
 - [unknown-plugin-is-ignored](unknown-plugin-is-ignored.md): Under Neutron 29, isolated ports reached each other
+- [unlisted-gateway-without-agent-keeps-serving](unlisted-gateway-without-agent-keeps-serving.md): After a restore, a lost gateway served its old tenant (a limit if nothing names or hears it)
 - [unplugged-device-is-still-fed](unplugged-device-is-still-fed.md): A device that is taken off the bridge gets its port's packets while nobody can strike it out
 - [unread-table-confirms](unread-table-confirms.md): After a restart, a change was called installed on a table that nobody had read
 - [unread-tables-crowd-out-awaited-ones](unread-tables-crowd-out-awaited-ones.md): After a cold start, small changes stood behind tables that no change waited for

@@ -1,6 +1,6 @@
 # `ovs-ctl restart` undoes a change that arrived after it saved the rules
 
-Status: open
+Status: a limit, which [the guarantees](../../docs/guarantees.md#switches) state
 
 **Found by** the testers of faults on hypervisors.
 
@@ -35,4 +35,15 @@ A rule that spoils every dump, with the agent putting back its own copy, would k
 
 So it keeps old rules out, but `ovs-ctl` does not wait, and (2) would hang on a race. An agent that is a tenth of a second late would leave a whole hypervisor dark until a controller comes. That is worse than old rules that pass nothing, so it is not in the agent.
 
-**Test.** `SavedRulesTest.theTableDoesNotGoBack` is expected to fail.
+**A third reading** tried to break the proof that no system can keep the table from going back.
+
+| Attack | Result |
+| --- | --- |
+| Let the dump go back only with the agent's help | This is the gap in step 4, so the proof is of less than it seems: it holds for a switch that has only the dump and the database. With the agent's own copy the table need never go back |
+| Have controllers write the database | They could then raise a `flow_limit` only by a second protocol, with a write that each change waits for. And it would refuse a current dump too |
+| Have the agent empty an older table | The table has been back for a moment by then, and for good if the agent is down |
+| Let old rules expire | `ovs-save` drops their age, and an outage must flush nothing |
+
+So the limit stands for the rules that `ovs-ctl` is allowed to put back. The one way round it spoils every dump, and makes `ovs-ctl restart` report an error. No packet would fare otherwise, so the promise is that a switch never forwards by an older group.
+
+**Test.** `SavedRulesTest.aTableThatWentBackForwardsNothingUntilItIsTheNewestAgain`.
