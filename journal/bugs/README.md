@@ -541,7 +541,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [restart-after-failed-upgrade-cuts-old-tier-off](restart-after-failed-upgrade-cuts-old-tier-off.md): After a failed `tern upgrade`, restarting the input controllers cut the old tier off
 - [restart-erases-receipts](restart-erases-receipts.md): A restart of the lower layers erases the evidence against old disks
 - [restart-forgets-port-events](restart-forgets-port-events.md): After a rolling restart, a cursor that was seconds old got 410 everywhere
-- [restart-in-a-reading-seals-current-rules](restart-in-a-reading-seals-current-rules.md): A switch that stopped while its agent read its tables left the guests dark
+- [restart-in-a-reading-seals-current-rules](restart-in-a-reading-seals-current-rules.md): A restart at an unlucky moment left the guests dark, though the saved rules were current
 - [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client could not connect to the outside from its old port after a failover
 - [restarted-input-reports-no-fatal-loss](restarted-input-reports-no-fatal-loss.md): A restarted input controller reports no fatal loss
 - [restarted-table-differed-once](restarted-table-differed-once.md): Once, a restarted switch's table differed from its earlier copy

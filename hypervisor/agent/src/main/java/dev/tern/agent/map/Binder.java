@@ -151,7 +151,10 @@ public final class Binder implements Runnable {
       }
     } finally {
       boolean trusted = latch.tried() && !view.sealed();
-      rollback.lostSwitch(view.readToTheEnd(), trusted, System.nanoTime());
+      boolean allRead = view.readToTheEnd();
+      if (view.greeted()) {
+        rollback.lostSwitch(allRead, trusted, System.nanoTime());
+      }
     }
   }
 

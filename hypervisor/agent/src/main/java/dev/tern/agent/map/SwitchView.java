@@ -73,6 +73,7 @@ final class SwitchView {
   private final Rollback rollback;
   private final TableWatch version;
 
+  private boolean greeted;
   private boolean called;
   private boolean sealed;
   private boolean reading;
@@ -137,6 +138,7 @@ final class SwitchView {
   }
 
   private boolean handle(Reply reply) {
+    greeted = true;
     version.handle(reply, 0);
     switch (reply) {
       case Reply.Failure failure when failure.xid() == InterfaceMap.VERSION -> {}
@@ -203,6 +205,11 @@ final class SwitchView {
   void seal() {
     Messages.flowMod(link.out(), WRITE, FlowCommand.ADD, InterfaceMap.SEAL);
     sealed = true;
+  }
+
+  /** Whether the switch has said anything. One that is ending may leave a dial unanswered. */
+  boolean greeted() {
+    return greeted;
   }
 
   /** For a connection that has failed: whether the switch's last version has been read. */

@@ -93,6 +93,26 @@ class UpkeepTest {
     assertThat(client.connect("tcp", server, 22).backwards().carries(100)).isTrue();
   }
 
+  /** A switch that is ending can close its connections before the socket that takes new ones. */
+  @Test
+  void savedRulesForwardThoughTheAgentDialedTheSwitchAsItEnded() {
+    site.killControllers();
+    String restore = shell("/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
+    site.awaitTheAgentsReading("hv-0");
+    site.rack().call("stop", "hv-0");
+    shell(
+        """
+        cd "$OVS_RUNDIR"; rm -f br-int.mgmt
+        python3 -c 'import socket
+        ending = socket.create_server("br-int.mgmt", family=socket.AF_UNIX)
+        for _ in range(30): ending.accept()[0].close()'
+        """);
+    site.rack().restart("hv-0");
+    shell(restore);
+
+    assertThat(client.connect("tcp", server, 22).backwards().carries(100)).isTrue();
+  }
+
   /** No device changes and nobody edits the database, so Open vSwitch alone would not try again. */
   @ParameterizedTest
   @CsvSource(
