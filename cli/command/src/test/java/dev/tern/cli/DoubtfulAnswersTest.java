@@ -124,12 +124,13 @@ class DoubtfulAnswersTest {
   void aNamedSwitchIsNotAdoptedFromAClusterThatItDoesNotReport() throws IOException {
     String status =
         """
-        {"node": "n", "nodes": [], "items": [], "cursor": "c", "group": 7, "resources": [],
+        {"node": "n", "nodes": [], "items": [], "cursor": "c", "group": 7, "resources": [], "dry_run": {},
          "lagging_switches": [{"name": "hv", "foreign_cluster": "00000000000000aa"}]}""";
     var saved = new AtomicBoolean();
     HttpHandler api =
         exchange -> {
-          saved.compareAndSet(false, exchange.getRequestMethod().equals("POST"));
+          boolean dry = exchange.getRequestURI().toString().contains("dry_run=true");
+          saved.compareAndSet(false, exchange.getRequestMethod().equals("POST") && !dry);
           answer(exchange, 200, status);
         };
     assertThat(run(api, "adopt", "hv", "--from=00000000000000ab"))
