@@ -176,6 +176,8 @@ final class OpenGroup implements Transaction.Effects {
     }
     if (before < FeatureLevel.STEADY && level >= FeatureLevel.STEADY) {
       state.numbers.tenures.pastTheFirstRound().forEach(this::renewTenures);
+      // Until 0.7.0, a made-up event cursor could have groups recorded that were yet to come.
+      state.installed.endAt(state.position.group());
     }
     if (fresh) {
       distrustNumbers();

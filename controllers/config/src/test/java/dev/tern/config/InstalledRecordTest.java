@@ -7,6 +7,7 @@ import dev.tern.config.command.Command;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.InstalledChanges;
 import dev.tern.confirm.log.InstalledSpan;
+import dev.tern.node.FeatureLevel;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,5 +80,20 @@ class InstalledRecordTest {
     assertThat(installed.covers(new AwaitedChange(3000, 7))).isTrue();
     assertThat(installed.covers(new AwaitedChange(6002, 8))).isTrue();
     assertThat(installed.spans()).hasSizeLessThanOrEqualTo(2000 + 2 * 1024);
+  }
+
+  @Test
+  void levelNineDropsWhatAnOlderReleaseRecordedOfGroupsToCome() {
+    Driver member = Driver.atLevel(FeatureLevel.SOUND).addTenants();
+    long now = member.machine.position().group();
+    var reaching = new InstalledSpan(7, now, now + 9);
+    var ahead = new InstalledSpan(8, now + 5, now + 5);
+    var past = new InstalledSpan(9, now, now);
+    member.apply(new Command.Installed(0, List.of(reaching, ahead, past)));
+    member.reload();
+    assertThat(member.machine.appliedLog().installed().spans()).hasSize(3);
+    member.apply(new Command.RaiseLevel(FeatureLevel.STEADY));
+    assertThat(member.machine.appliedLog().installed().spans())
+        .containsExactlyInAnyOrder(new InstalledSpan(7, now, now), past);
   }
 }

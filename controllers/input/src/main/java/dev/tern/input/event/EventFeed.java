@@ -45,7 +45,9 @@ final class EventFeed {
    *
    * @param nextGroup gives the first group from one on that may have a change for this follower
    * @param wanted which changes this follower may see
-   * @param installed says whether a change is installed just now
+   * @param installed says whether a change is installed just now, and has the log record a yes. So
+   *     it takes a change from the history, and never what a cursor says
+   * @param confirmed a hint of the same, which leaves no record
    * @param installedThrough the group through which every change is, whoever follows
    * @param keepDates has the dates kept and brought up to the present
    * @param worker where the history may be searched at length
@@ -54,7 +56,8 @@ final class EventFeed {
       GroupHistory history,
       LongUnaryOperator nextGroup,
       Predicate<SavedChange> wanted,
-      Function<Reach, CompletableFuture<Boolean>> installed,
+      Function<SavedChange, CompletableFuture<Boolean>> installed,
+      Function<Reach, CompletableFuture<Boolean>> confirmed,
       LongSupplier installedThrough,
       InstallDates dates,
       Supplier<CompletableFuture<?>> keepDates,
@@ -179,8 +182,7 @@ final class EventFeed {
 
   private void consider(Entry entry, SavedChange change, List<Candidate> candidates) {
     if (source.wants(change)) {
-      candidates.add(
-          new Candidate(change, entry.appliedNanos(), source.installed.apply(change.reach())));
+      candidates.add(new Candidate(change, entry.appliedNanos(), source.installed.apply(change)));
     }
   }
 

@@ -16,6 +16,7 @@ import dev.tern.input.event.Followers.Mark;
 import dev.tern.input.event.Followers.Watch;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.Place;
+import dev.tern.input.history.Reach;
 import dev.tern.input.history.SavedChange;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
@@ -145,7 +146,8 @@ public record EventRoutes(
                 history,
                 group -> followers.index.nextGroup(interest, group),
                 wanted,
-                reach -> waits.installed(reach, asked.worker, EventRoutes::unheard),
+                change -> waits.installed(change.reach(), asked.worker, EventRoutes::unheard),
+                reach -> confirmed(reach, call.access(), asked.worker),
                 waits.recorder()::through,
                 state.installDates(),
                 () -> configuration.peek(_ -> state.keepInstallDates()),
@@ -176,6 +178,13 @@ public record EventRoutes(
                   : poll.pause(last);
             })
         .whenComplete((_, _) -> wake.run());
+  }
+
+  /** A tenant learns nothing of others by naming them. A yes drops them from its cursor. */
+  private CompletableFuture<Boolean> confirmed(Reach reach, Access reader, Executor worker) {
+    return reader.role() == Access.Role.TENANT && !reach.tenants().contains(reader.key())
+        ? CompletableFuture.completedFuture(true)
+        : waits.confirmed(reach, worker);
   }
 
   /** Such a member learns only what the log records, which a dead switch may stop. */

@@ -111,7 +111,7 @@ final class OwedTenants {
     List<Integer> some = tenants.takeTurn(EventCursor.MOST_AWAITED);
     List<CompletableFuture<Boolean>> answers =
         some.stream()
-            .map(key -> source.installed().apply(new Reach(until.group(), List.of(key), List.of())))
+            .map(key -> source.confirmed().apply(new Reach(until.group(), List.of(key), List.of())))
             .toList();
     return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
         .thenRun(
@@ -133,7 +133,7 @@ final class OwedTenants {
             () -> asked.size() == EventCursor.MOST_AWAITED,
             change -> {
               if (tenants.isRecovered(tenantOf(change)) && source.wants(change)) {
-                asked.add(new Asked(change, source.installed().apply(change.reach())));
+                asked.add(new Asked(change, source.installed().apply(change)));
               }
             });
     return CompletableFuture.allOf(

@@ -170,7 +170,7 @@ final class SecondEvents {
         change == null
             ? CompletableFuture.completedFuture(
                 place.group() <= source.installedThrough().getAsLong())
-            : source.installed().apply(change.reach()));
+            : source.installed().apply(change));
   }
 
   private @Nullable Asked askOfEnd(Run run, Place place) {

@@ -106,7 +106,7 @@ final class Sweeps {
   private void consider(SavedChange change) {
     long date = dates.of(change.reach());
     if (source.wants(change) && !haveTold(Place.of(change), date)) {
-      asked.add(new Asked(change, date <= current.date, source.installed().apply(change.reach())));
+      asked.add(new Asked(change, date <= current.date, source.installed().apply(change)));
     }
   }
 

@@ -118,6 +118,8 @@ public final class InstallRecorder {
   CompletableFuture<Boolean> record(Reach reach, BooleanSupplier givesUp) {
     if (mayBeCalledInstalled(reach)) {
       return completedFuture(true);
+    } else if (reach.group() > configuration.group()) {
+      return completedFuture(false); // It would vouch for whatever that group comes to hold.
     }
     List<InstalledSpan> spans = InstalledSpan.of(installs.marked(reach.awaited()));
     var saved = new CompletableFuture<Boolean>();
@@ -209,6 +211,9 @@ public final class InstallRecorder {
   }
 
   private CompletableFuture<List<InstalledSpan>> ifConfirmed(InstalledSpan gap) {
+    if (gap.through() > configuration.group()) {
+      return completedFuture(List.of()); // Below level 9, the log may have a span to come.
+    }
     return confirmed
         .apply(new Reach(gap.through(), gap.tenants(), gap.switches(), gap.from(), true))
         .thenApply(yes -> yes ? List.of(gap) : List.<InstalledSpan>of())

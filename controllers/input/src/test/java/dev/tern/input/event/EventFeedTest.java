@@ -43,6 +43,10 @@ class EventFeedTest {
   private EventFeed.Source source = sourceAt(members.getFirst());
   private long logIndex = 1;
 
+  private boolean confirmed(Reach reach) {
+    return !held.contains(reach.tenants().getFirst()) || reach.group() > heldThrough;
+  }
+
   private boolean record(Reach reach) {
     if (!recorded.covers(reach.awaited())) {
       List<InstalledSpan> spans = InstalledSpan.of(reach.awaited());
@@ -58,10 +62,8 @@ class EventFeedTest {
         groups.history,
         group -> group,
         _ -> true,
-        reach ->
-            completedFuture(
-                (!held.contains(reach.tenants().getFirst()) || reach.group() > heldThrough)
-                    && record(reach)),
+        change -> completedFuture(confirmed(change.reach()) && record(change.reach())),
+        reach -> completedFuture(confirmed(reach)),
         () ->
             held.stream()
                     .mapToLong(n -> groupOf.getOrDefault(n, Long.MAX_VALUE))

@@ -117,6 +117,7 @@ class EventIndexTest {
             nextGroup,
             change -> ++read > 0 && interest.wants(change, decoded),
             _ -> completedFuture(true),
+            _ -> completedFuture(true),
             history::newest,
             new InstallDates(),
             CompletableFuture::allOf,

@@ -38,8 +38,7 @@ class InstallRecorderTest {
             });
   }
 
-  @Test
-  void aClaimIsTriedAgainOnlyUntilItsWaitGivesUp() {
+  private CompletableFuture<Boolean> claim(long groupsAhead) {
     Driver driver = Driver.atLevel(FeatureLevel.STEADY);
     Result.Accepted change = driver.accept("put tenant acme");
     ConfigMachine machine = driver.machine;
@@ -52,10 +51,21 @@ class InstallRecorderTest {
             _ -> new CompletableFuture<>());
     var saved =
         recorder.record(
-            new Reach(change.group(), List.of(driver.key("tenant acme")), List.of()),
+            new Reach(change.group() + groupsAhead, List.of(driver.key("tenant acme")), List.of()),
             () -> tries >= 3);
     world.run(ofMillis(200));
-    assertThat(saved).isCompletedWithValue(false);
+    return saved;
+  }
+
+  @Test
+  void aGroupThatIsYetToComeIsNotClaimed() {
+    assertThat(claim(1)).isCompletedWithValue(false);
+    assertThat(tries).isZero();
+  }
+
+  @Test
+  void aClaimIsTriedAgainOnlyUntilItsWaitGivesUp() {
+    assertThat(claim(0)).isCompletedWithValue(false);
     assertThat(tries).isEqualTo(3);
   }
 }

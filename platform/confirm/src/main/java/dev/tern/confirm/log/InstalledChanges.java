@@ -141,6 +141,19 @@ public final class InstalledChanges {
     }
   }
 
+  /** Takes back all that is recorded of later groups. */
+  public void endAt(long group) {
+    for (NavigableMap<Long, InstalledSpan> own : bySubject.values()) {
+      Map.Entry<Long, InstalledSpan> later = own.higherEntry(group);
+      if (later != null && later.getValue().from() <= group) {
+        InstalledSpan span = later.getValue();
+        own.put(group, new InstalledSpan(span.subject(), span.from(), group));
+      }
+      own.tailMap(group, false).clear();
+    }
+    dropThrough(through);
+  }
+
   private void dropThrough(long group) {
     bySubject.values().forEach(own -> own.headMap(group, true).clear());
     bySubject.values().removeIf(Map::isEmpty);

@@ -1,0 +1,45 @@
+package dev.tern.input.event;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.confirm.log.InstalledSpan;
+import dev.tern.input.Inputs;
+import dev.tern.input.api.CheckedApi;
+import dev.tern.input.event.EventCursor.Awaited;
+import dev.tern.input.event.EventCursor.Debt;
+import dev.tern.input.history.Place;
+import dev.tern.input.replica.Configuration;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No chassis controller runs, so whatever concerns no switch counts as confirmed. */
+class MadeUpCursorTest {
+  @Test
+  void nothingThatACursorNamesIsSaved(@TempDir Path dir) throws IOException {
+    try (var inputs = new Inputs(dir, 1, Map.of())) {
+      CheckedApi operator = inputs.api(0);
+      operator.addTenant("victim");
+      operator.addTenant("reader");
+      CheckedApi reader = operator.as(operator.issueToken("reader"));
+      Configuration log = inputs.controller(0).configuration();
+      String untilShardsAreAway = "/v1/groups/1?wait=installed&timeout=60s";
+      assertThat(operator.get(untilShardsAreAway).ok().get("installed").asBoolean()).isTrue();
+      List<InstalledSpan> before = log.installed().spans();
+      var keys = new TenantSet("");
+      IntStream.rangeClosed(1, 100).forEach(keys::add);
+      for (long group : List.of(log.group(), log.group() + 5)) {
+        var owed = Collections.nCopies(3, new Awaited(new Place(group, 0), Debt.OF_TENANTS));
+        var cursor = new EventCursor(log.cluster(), new Place(group + 1, 0), owed, keys.toString());
+        reader.get("/v1/events?cursor=" + cursor).ok();
+        operator.get("/v1/events?cursor=" + cursor).ok();
+      }
+      assertThat(log.installed().spans()).isEqualTo(before);
+    }
+  }
+}
