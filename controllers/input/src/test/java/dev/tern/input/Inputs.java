@@ -15,8 +15,10 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Input controllers in this process, on real sockets and disks, with no layer below them. */
@@ -44,7 +46,7 @@ public final class Inputs implements AutoCloseable {
         members.stream()
             .map(
                 each -> InputController.start(cluster, each.name(), dir.resolve(each.name()), true))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     assertThat(
             Waiting.until(
                 Duration.ofSeconds(60),
@@ -64,6 +66,14 @@ public final class Inputs implements AutoCloseable {
 
   public InputController controller(int index) {
     return controllers.get(index);
+  }
+
+  void stop(int index) {
+    controllers.get(index).close();
+  }
+
+  void startAgain(int index, Path data) {
+    controllers.set(index, InputController.start(cluster, members.get(index).name(), data, false));
   }
 
   /** An operator's way to one of them. */

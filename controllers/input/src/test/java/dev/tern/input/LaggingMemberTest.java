@@ -132,6 +132,27 @@ class LaggingMemberTest {
     assertThat(read.join().status()).isIn(401, 503, 504);
   }
 
+  @Test
+  void theStatusIsRefusedToATokenThatTheOthersHaveRevoked() {
+    JsonNode issued = ahead.send("POST", "/v1/tokens?role=operator&name=gone", "").ok();
+    CheckedApi gone = inputs.api(laggard).as(issued.get("token").asString());
+    assertThat(Waiting.until(Duration.ofSeconds(20), () -> gone.get("/v1/events").status() == 200))
+        .isTrue();
+    hold();
+    ahead.send("DELETE", "/v1/tokens/" + issued.get("id").asString(), "").ok();
+    List<String> paths = List.of("/v1/members", "/v1/status", "/v1/status/timing");
+    var reads = paths.stream().map(path -> gone.start("GET", path, "")).toList();
+    reads.getFirst().join();
+    letGo();
+    assertThat(reads).map(read -> read.join().status()).isSubsetOf(401, 503);
+    assertThat(
+            Waiting.until(
+                Duration.ofSeconds(20),
+                () -> inputs.api(laggard).get("/v1/tokens").status() == 200))
+        .isTrue();
+    gone.get("/v1/status").expect(401);
+  }
+
   /** A read that is answered while the member is held cannot have seen the change. */
   @Test
   void everyReadButTheDocumentedOnesAwaitsWhatWasAcknowledged() {

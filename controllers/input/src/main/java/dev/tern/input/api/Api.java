@@ -26,6 +26,8 @@ import dev.tern.node.http.Room;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -194,6 +196,9 @@ public final class Api implements RequestHandler {
       }
       refuseIfGivenUp(request);
     }
+    if (route.check() == Routes.Check.OWN_VIEW) {
+      return ownView(route, new Call(request, who.caller, who.access, match.variables(), null));
+    }
     CompletableFuture<Void> barrier =
         route.check() == Routes.Check.BARRIER && (revocable || !request.reads())
             ? configuration.caughtUp(request)
@@ -201,9 +206,7 @@ public final class Api implements RequestHandler {
     var call = new Call(request, who.caller, who.access, match.variables(), barrier);
     if (request.reads()) {
       // Checked last, since it may wait for minutes, and must tell nothing that came after.
-      return route
-          .handler()
-          .answer(call)
+      return onceLevel(route, call)
           .exceptionally(Responses::failure)
           .thenCompose(
               found ->
@@ -222,12 +225,12 @@ public final class Api implements RequestHandler {
       return letIn.thenComposeAsync(
           yes -> {
             call.queuedNanos().addAndGet(System.nanoTime() - since);
-            return yes ? route.handler().answer(call) : completedFuture(STARTING);
+            return yes ? onceLevel(route, call) : completedFuture(STARTING);
           },
           request.thread());
     }
     return barrier == null
-        ? route.handler().answer(call)
+        ? onceLevel(route, call)
         : barrier.thenComposeAsync(
             _ -> {
               var _ = authenticate(who.caller);
@@ -235,6 +238,64 @@ public final class Api implements RequestHandler {
               return route.handler().answer(call);
             },
             request.thread());
+  }
+
+  /**
+   * No handler sees the state of a member that has yet to catch up. As a rule its barrier fails at
+   * once, with the reason.
+   */
+  private CompletableFuture<Response> onceLevel(Routes.Route route, Call call) {
+    return configuration.ready() || route.check() == Routes.Check.CLUSTER_TOKEN
+        ? route.handler().answer(call)
+        : configuration
+            .caughtUp(call)
+            .thenComposeAsync(_ -> route.handler().answer(call), call.request().thread());
+  }
+
+  /** An old view shows what it has. That something does not exist, only a fresh one may say. */
+  private CompletableFuture<Response> ownView(Routes.Route route, Call call) {
+    Executor thread = call.request().thread();
+    CompletableFuture<Void> checked =
+        call.caller().equals(Caller.OPERATOR) ? completedFuture(null) : caughtUpIfAnyIsAhead();
+    return route
+        .handler()
+        .answer(call)
+        .exceptionally(Responses::failure)
+        .thenCompose(
+            found ->
+                found.status() == 404
+                    ? configuration
+                        .caughtUp()
+                        .thenComposeAsync(_ -> route.handler().answer(call), thread)
+                        .exceptionally(Responses::failure)
+                    : completedFuture(found))
+        .thenCombine(
+            checked,
+            (found, _) -> {
+              var _ = authenticate(call.caller());
+              return found;
+            });
+  }
+
+  /** A revocation takes a group. A member that serves and has more can show the status instead. */
+  private CompletableFuture<Void> caughtUpIfAnyIsAhead() {
+    return configuration
+        .caughtUp()
+        .copy()
+        .orTimeout(Deadlines.CATCH_UP, TimeUnit.NANOSECONDS)
+        .exceptionallyCompose(
+            _ ->
+                health
+                    .anotherIsReady(other -> other.path("group").asLong(0) > configuration.group())
+                    .thenAccept(
+                        ahead -> {
+                          if (ahead) {
+                            throw new ApiException(
+                                503,
+                                "this input controller is behind another, and cannot tell whether"
+                                    + " the token was revoked; try another");
+                          }
+                        }));
   }
 
   /** A barrier from before a wait, a pause or a cut says nothing of what was revoked since. */

@@ -47,11 +47,10 @@ public final class Routes {
   public enum Check {
     /** It catches up first. This is the rule. */
     BARRIER,
-    /**
-     * It goes by what it has applied. The status must work with no majority, and a change is
-     * checked again in the log.
-     */
+    /** It goes by what it has applied, since a change is checked again in the log. */
     OWN_STATE,
+    /** It catches up if it can, since the status must work with no majority. */
+    OWN_VIEW,
     /** It cannot catch up, and so takes only the token that nobody can revoke. */
     CLUSTER_TOKEN
   }
@@ -82,7 +81,7 @@ public final class Routes {
       }
       if (method.equals("GET")) {
         return path().startsWith("/v1/status") || path().equals("/v1/members")
-            ? Check.OWN_STATE
+            ? Check.OWN_VIEW
             : Check.BARRIER;
       }
       return isChange() ? Check.OWN_STATE : Check.BARRIER;
