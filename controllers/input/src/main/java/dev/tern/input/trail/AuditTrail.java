@@ -46,6 +46,7 @@ public final class AuditTrail implements AutoCloseable {
   private final long mostBytes;
   private final long keptMillis;
   private final LongSupplier clock;
+  private final WaryClock expiryClock;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("audit").daemon().factory());
@@ -54,6 +55,7 @@ public final class AuditTrail implements AutoCloseable {
   private boolean failing;
   private @Nullable AuditFile open;
   private long openBytes;
+  private long openEarliest;
   private long openLatest;
   private long lastGroup;
   private long lastMillis;
@@ -70,6 +72,7 @@ public final class AuditTrail implements AutoCloseable {
     this.mostBytes = tuning.get(Tunable.AUDIT_BYTES);
     this.keptMillis = tuning.get(Tunable.AUDIT_DAYS) * DAY_MILLIS;
     this.clock = clock;
+    this.expiryClock = new WaryClock(clock, history::nanoTime);
   }
 
   public void start() {
@@ -146,13 +149,14 @@ public final class AuditTrail implements AutoCloseable {
             AuditBlock.of(ByteBufUtil.getBytes(bytes, 0, AuditBlock.HEAD_BYTES)));
     if (open == null
         || openBytes >= Math.min(FILE_BYTES, mostBytes / 4)
-        || block.latest() - open.firstMillis() > DAY_MILLIS) {
+        || block.latest() - openEarliest > DAY_MILLIS) {
       if (open != null) {
         Disk.sync(open.path());
       }
       Files.createDirectories(folder);
       expire();
       open = AuditFile.startingWith(block, openLatest, folder);
+      openEarliest = Long.MAX_VALUE;
       openLatest = 0;
       openBytes = 0;
     }
@@ -161,6 +165,7 @@ public final class AuditTrail implements AutoCloseable {
           .write(bytes.array(), 0, bytes.writerIndex());
     }
     openBytes += block.bytes();
+    openEarliest = Math.min(openEarliest, block.earliest());
     openLatest = Math.max(openLatest, block.latest());
     lastGroup = block.last();
     lastMillis = block.latest();
@@ -177,6 +182,7 @@ public final class AuditTrail implements AutoCloseable {
     for (int i = files.size() - 1; i >= 0 && open == null; i--) {
       AuditFile file = files.get(i);
       openBytes = 0;
+      openEarliest = Long.MAX_VALUE;
       openLatest = 0;
       try (var reader = new AuditFile.Reader(file)) {
         long due = file.firstGroup();
@@ -185,6 +191,7 @@ public final class AuditTrail implements AutoCloseable {
           if (followsDamage && history.oldest() <= due) {
             break;
           }
+          openEarliest = Math.min(openEarliest, block.earliest());
           openLatest = Math.max(openLatest, block.latest());
           if (reader.changes(block) != null) {
             due = block.last() + 1;
@@ -219,9 +226,10 @@ public final class AuditTrail implements AutoCloseable {
           files.isEmpty()
               ? 0
               : Math.min(mostBytes, (bytes + Files.getFileStore(folder).getUsableSpace()) / 4);
+      long now = expiryClock.millis();
       for (int i = 0;
           i < files.size() - 1
-              && (bytes > room || clock.getAsLong() - files.get(i + 1).firstMillis() > keptMillis);
+              && (bytes > room || beganLongAgo(files.subList(i + 1, files.size()), now));
           i++) {
         bytes -= Files.size(files.get(i).path());
         Files.delete(files.get(i).path());
@@ -229,6 +237,14 @@ public final class AuditTrail implements AutoCloseable {
     } catch (IOException e) {
       LOG.warn("cannot delete the oldest part of the audit trail: {}", e.toString());
     }
+  }
+
+  /** A name that lies in the future is of a leader whose clock was ahead, and tells nothing. */
+  private boolean beganLongAgo(List<AuditFile> later, long now) {
+    return later.stream()
+        .filter(file -> file.firstMillis() <= now)
+        .limit(1)
+        .anyMatch(file -> now - file.firstMillis() > keptMillis);
   }
 
   @Override

@@ -32,7 +32,8 @@ class AuditTrailTest {
   private static final long DAY = Duration.ofDays(1).toMillis();
 
   @TempDir Path dir;
-  private final Groups groups = new Groups(1 << 20);
+  private long elapsedMillis;
+  private final Groups groups = new Groups(1 << 20, () -> elapsedMillis * 1_000_000);
 
   private AuditTrail start() {
     return new AuditTrail(
@@ -44,6 +45,11 @@ class AuditTrailTest {
   }
 
   private void change(long timeMillis) {
+    change(timeMillis, Math.max(0, timeMillis - groups.timeMillis));
+  }
+
+  private void change(long timeMillis, long reallyAfterMillis) {
+    elapsedMillis += reallyAfterMillis;
     groups.timeMillis = timeMillis;
     groups.add("t" + timeMillis);
   }
@@ -141,6 +147,7 @@ class AuditTrailTest {
     change(now);
     for (int i = 0; i < 300; i++) {
       trail.files();
+      elapsedMillis += DAY;
       trail =
           restarts
               ? new AuditTrail(dir, groups.history, groups.machine::groupTimes, tuning, () -> now)
@@ -149,6 +156,45 @@ class AuditTrailTest {
     }
     assertThat(trail.files()).hasSizeGreaterThan(2);
     assertThat(names(search(trail, "", now - 5, new Place(0, 0), 10))).containsExactly("t" + now);
+  }
+
+  private void changeDaily(AuditTrail trail, int firstDay, int lastDay) throws IOException {
+    for (int day = firstDay; day <= lastDay; day++) {
+      change(day * (DAY + 1), DAY + 1);
+      trail.files();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aClockThatIsFarAheadForHoursErasesNothing(boolean restarts) throws IOException {
+    AuditTrail trail = start();
+    changeDaily(trail, 1, 10);
+    trail = restarts ? start() : trail;
+    for (int hour = 0; hour < 20; hour++) {
+      change((200 + 2 * hour) * DAY, DAY / 24);
+      trail.files();
+    }
+    changeDaily(trail, 11, 15);
+    assertThat(names(all(trail))).hasSize(35);
+  }
+
+  @Test
+  void norDoesItStopLaterExpiry() throws IOException {
+    AuditTrail trail = start();
+    changeDaily(trail, 1, 10);
+    change(1000 * DAY, 1);
+    trail.files();
+    changeDaily(trail, 11, 120);
+    assertThat(names(all(trail))).hasSizeBetween(90, 92);
+  }
+
+  @Test
+  void aLeapThatLastsIsBelieved() throws IOException {
+    AuditTrail trail = start();
+    changeDaily(trail, 1, 10);
+    changeDaily(trail, 201, 205);
+    assertThat(names(all(trail))).hasSizeBetween(5, 6);
   }
 
   @Test
