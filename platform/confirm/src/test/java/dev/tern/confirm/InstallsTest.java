@@ -24,8 +24,6 @@ import dev.tern.confirm.tier.Settled;
 import dev.tern.confirm.uplink.InputLinks;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Framing;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
@@ -586,7 +584,6 @@ class InstallsTest {
 
   /** A replica that starts after the leaving knows neither the tenant nor that it was there. */
   @Test
-  @KnownBug("restarted-replicas-forget-who-lost-rules")
   void norByARestartOfTheReplicasAfterThat() {
     var accuser = new Replica(0, 1);
     accuser.spoiled = List.of(7, 8);
@@ -599,7 +596,20 @@ class InstallsTest {
         .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(Lack.ANY_TENANT, 10, 11))
         .at(11, Map.of());
     world.run(ofMillis(200));
-    KnownBugs.demand(() -> assertThat(pending(5, 7).installed()).isFalse());
+    assertThat(pending(5, 7).installed()).isFalse();
+    assertThat(pending(5, 6).installed()).as("of one that was never there").isTrue();
+
+    log = new AppliedLog(CLUSTER, 12, List.of());
+    accuser
+        .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(Lack.ANY_TENANT, 10, 11))
+        .at(12, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(5, 7).installed()).isFalse();
+    assertThat(pending(12, 7).installed()).as("from after the leaving").isTrue();
+
+    accuser.lists(4, LaggingSwitch.Condition.DOUBTFUL).at(12, Map.of());
+    world.run(ofMillis(200));
+    assertThat(pending(5, 7).installed()).as("once the leaving is confirmed").isTrue();
   }
 
   @Test

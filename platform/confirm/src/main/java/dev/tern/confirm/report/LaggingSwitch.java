@@ -4,6 +4,10 @@ import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.Departures;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -211,6 +215,45 @@ public record LaggingSwitch(
     boolean cameBackLater = stays.getLast().from() > change.group();
     return (!cameBackLater && spoiled.contains(tenant))
         || lacks.stream().anyMatch(lack -> lack.covers(tenant, change));
+  }
+
+  /**
+   * Adds the stays of those tenants that had left when the reporter loaded, so that it cannot name
+   * them, as long as the switch has not confirmed that far.
+   *
+   * @param earlier the entry that named the tenants
+   */
+  public LaggingSwitch recalling(LaggingSwitch earlier, IntSet tenants) {
+    long loaded = blindThrough();
+    if (loaded == 0) {
+      return this;
+    }
+    IntSortedSet unnamed = new IntRBTreeSet(tenants);
+    spoiled.forEach(tenant -> unnamed.remove((int) tenant));
+    lacks.forEach(lack -> unnamed.remove(lack.tenant()));
+    IntSortedSet withoutStay = new IntRBTreeSet(unnamed);
+    List<Lack> all = new ArrayList<>(lacks);
+    for (Lack stay : earlier.lacks) {
+      if (unnamed.contains(stay.tenant())) {
+        withoutStay.remove(stay.tenant());
+        all.add(new Lack(stay.tenant(), stay.from(), Math.min(stay.through(), loaded)));
+      }
+    }
+    withoutStay.forEach((int tenant) -> all.add(new Lack(tenant, loaded, loaded)));
+    return new LaggingSwitch(
+        key,
+        name,
+        reason,
+        all,
+        foreignCluster,
+        deleted,
+        driven,
+        spoiled,
+        condition,
+        contact,
+        datapathId,
+        addressedAt,
+        arrivals);
   }
 
   private boolean cameAfter(int tenant, long group) {

@@ -83,7 +83,8 @@ final class SpoiledTables {
       if (entry == null || entry.clearsTable()) {
         cleared = true;
       } else if (!entry.spoiled().isEmpty() && !driverAccuses) {
-        wrong = entry;
+        LaggingSwitch old = known.get(switchKey);
+        wrong = old == null ? entry : entry.recalling(old, lostBy(old));
         accusedAt.put(switchKey, view.head());
         driverAccuses = entry.driven();
       }
@@ -145,6 +146,14 @@ final class SpoiledTables {
       }
       changed.accept(switchKey);
     }
+  }
+
+  /** Without those that came when the table was wrong already. */
+  private IntSet lostBy(LaggingSwitch entry) {
+    IntSet tenants = tenantsOf(entry);
+    tenants.retainAll(losers.get(entry.key()));
+    tenants.remove(Lack.ANY_TENANT);
+    return tenants;
   }
 
   /** One that has lost rules stays among them until the switch has confirmed its leaving. */
