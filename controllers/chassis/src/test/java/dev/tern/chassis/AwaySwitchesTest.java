@@ -11,6 +11,7 @@ import dev.tern.confirm.tier.Pending;
 import dev.tern.confirm.tier.Presence;
 import dev.tern.confirm.tier.Shortfalls;
 import dev.tern.node.Endpoint;
+import dev.tern.node.sim.SimHost;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.time.Duration;
 import java.util.List;
@@ -240,6 +241,34 @@ class AwaySwitchesTest {
   @ValueSource(ints = {0, 200, 400, 600, 800})
   void anIdleSwitchThatHangsIsAwayInTimeForAFailover(int phaseMillis) {
     bed.world.run(ofMillis(phaseMillis));
+    bed.machine(2).host().pause();
+    bed.world.run(ofMillis(2400));
+    assertThat(bed.status().presence(2)).isEqualTo(Presence.AWAY);
+  }
+
+  /** Nothing is closed or refused: the packets just go nowhere. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "chassis-0", "chassis-1"})
+  void soIsOneWhoseMachineVanishes(String vanishesToo) {
+    for (int phaseMillis = 0; phaseMillis < 1000; phaseMillis += 200) {
+      bed.world.run(ofMillis(phaseMillis));
+      bed.world.cut("chassis-0", "machine-2");
+      bed.world.cut("chassis-1", "machine-2");
+      Optional.ofNullable(bed.hosts.get(vanishesToo)).ifPresent(SimHost::pause);
+      bed.world.run(ofMillis(2400));
+      assertThat(bed.status().presence(2)).isEqualTo(Presence.AWAY);
+      bed.world.heal();
+      Optional.ofNullable(bed.hosts.get(vanishesToo)).ifPresent(SimHost::resume);
+      bed.world.run(ofSeconds(15));
+      assertThat(bed.status().presence(2)).isEqualTo(Presence.REACHED);
+    }
+  }
+
+  /** Its machine takes the new connections, so no dial fails. */
+  @Test
+  void andOneThatRestartsAtOnceAndHangs() {
+    bed.machine(2).restart();
+    bed.world.run(ofMillis(20));
     bed.machine(2).host().pause();
     bed.world.run(ofMillis(2400));
     assertThat(bed.status().presence(2)).isEqualTo(Presence.AWAY);

@@ -14,6 +14,12 @@ final class Dialer {
   private static final long LAST_REDIAL_NANOS = MILLISECONDS.toNanos(800);
   private static final String CONNECTING = "connecting";
 
+  /**
+   * A redial that has taken so many sweeps counts as failed while it goes on, in time for a
+   * failover. A first dial is one of thousands on a cold process, and gets all its time.
+   */
+  private static final int HUNG_SWEEPS = 4;
+
   private final SwitchControl control;
   private @Nullable Session session;
   private @Nullable Session earlier;
@@ -22,6 +28,9 @@ final class Dialer {
   private String disconnection = CONNECTING;
   private boolean displaced;
   private boolean failed;
+
+  /** Counts down while a redial is unanswered. */
+  private int sweepsLeft;
 
   Dialer(SwitchControl control) {
     this.control = control;
@@ -37,6 +46,7 @@ final class Dialer {
       session = control.driver.sessions.open(control.record, control);
       if (earlier != null) {
         session.succeed(earlier);
+        sweepsLeft = HUNG_SWEEPS;
       }
       earlier = null;
     }
@@ -45,6 +55,7 @@ final class Dialer {
   Session connected() {
     displaced = false;
     failed = false;
+    sweepsLeft = 0;
     return Objects.requireNonNull(session);
   }
 
@@ -64,6 +75,7 @@ final class Dialer {
     failed = unanswered;
     earlier = session;
     session = null;
+    sweepsLeft = 0;
     disconnection = reason;
     // The key spreads the dials of switches that failed together.
     redial =
@@ -80,6 +92,10 @@ final class Dialer {
     if (session != null) {
       session.sweep();
     }
+    if (sweepsLeft > 0 && --sweepsLeft == 0 && !failed) {
+      failed = true;
+      control.stir();
+    }
   }
 
   void hangUp() {
@@ -95,6 +111,7 @@ final class Dialer {
     disconnection = CONNECTING;
     displaced = false;
     failed = false;
+    sweepsLeft = 0;
     Expiries.forget("switch " + control.record.name());
   }
 
