@@ -227,6 +227,15 @@ final class ChassisReplica implements InputLinks.Reporter {
   }
 
   @Override
+  public void lookAgain(int switchKey, Runnable answer) {
+    if (fleet == null) {
+      answer.run();
+    } else {
+      fleet.lookAgain(switchKey, answer);
+    }
+  }
+
+  @Override
   public void rules(int switchKey, Consumer<Optional<SwitchRules>> answer) {
     DesiredTable table = fleet == null ? null : fleet.table(switchKey);
     if (fleet == null || table == null) {

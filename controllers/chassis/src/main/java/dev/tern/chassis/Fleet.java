@@ -148,6 +148,10 @@ final class Fleet {
     }
   }
 
+  void lookAgain(int switchKey, Runnable answer) {
+    postOf(switchKey).sector.lookAgain(switchKey, answer);
+  }
+
   /** Has the drivers let go of every switch, and no longer hears them. */
   void close() {
     posts.forEach(post -> post.sector.close());

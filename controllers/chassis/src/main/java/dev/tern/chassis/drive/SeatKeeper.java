@@ -2,10 +2,15 @@ package dev.tern.chassis.drive;
 
 import dev.tern.chassis.seat.Sighting;
 import dev.tern.chassis.seat.WantedSeats;
+import dev.tern.chassis.session.Session;
 import dev.tern.chassis.table.Update;
 import dev.tern.confirm.report.SeatReport;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a real switch's {@link WantedSeats}, and tells input controllers which are taken. */
@@ -19,6 +24,11 @@ final class SeatKeeper {
   private @Nullable WantedSeats wanted;
 
   private @Nullable SeatReport reported;
+
+  /** The answers that wait for a read of the switch, and then for the report on it. */
+  private final Set<Runnable> unread = new LinkedHashSet<>();
+
+  private final List<Runnable> unreported = new ArrayList<>(0);
 
   SeatKeeper(SwitchControl control) {
     this.control = control;
@@ -51,16 +61,45 @@ final class SeatKeeper {
     }
   }
 
+  /** Answers after a report that rests on a new read. With no connection, any later one does. */
+  void lookAgain(Runnable answer) {
+    Session session = control.session;
+    if (session == null) {
+      answer.run();
+      return;
+    }
+    unread.add(answer);
+    session.readSeats(
+        () -> {
+          if (unread.remove(answer)) {
+            unreported.add(answer);
+            control.stir();
+          }
+        });
+  }
+
   void disconnected() {
     sighting = null;
     wanted = null;
+    unreported.addAll(unread);
+    unread.clear();
     report(null);
+    answer();
   }
 
   void review() {
-    if (wanted == null) {
-      return;
+    if (wanted != null) {
+      review(wanted);
     }
+    answer();
+  }
+
+  private void answer() {
+    unreported.forEach(Runnable::run);
+    unreported.clear();
+  }
+
+  private void review(WantedSeats wanted) {
     Author author = control.author;
     boolean vouched =
         !control.silence.silent()

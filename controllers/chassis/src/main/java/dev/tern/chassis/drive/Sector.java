@@ -166,6 +166,24 @@ public final class Sector {
     outlet.post(() -> control(question.switchKey()).jobs.consider(question));
   }
 
+  /** It depends on no group, and so passes the tasks that wait. It answers on the compute loop. */
+  public void lookAgain(int switchKey, Runnable answer) {
+    Runnable tell =
+        () -> {
+          driver.ask(answer);
+          driver.settleSoon();
+        };
+    driver.loop.execute(
+        () -> {
+          SwitchControl control = switches.get(switchKey);
+          if (control == null) {
+            tell.run();
+          } else {
+            control.seats.lookAgain(tell);
+          }
+        });
+  }
+
   SwitchControl control(int switchKey) {
     return switches.get(switchKey);
   }

@@ -57,6 +57,11 @@ public final class MapWatch {
   private boolean asked;
   private boolean askAgain;
 
+  /** What waits for the read that is under way, and for the next. */
+  private List<Runnable> afterThisRead = List.of();
+
+  private List<Runnable> afterNextRead = new ArrayList<>(0);
+
   /** Open vSwitch before 3.0 has no monitor, so its map is read at each tick. */
   private boolean unmonitored;
 
@@ -79,6 +84,12 @@ public final class MapWatch {
     if (entries != null && note == null && ++ticksWithoutAgent == MISSED_AT_TICK) {
       look();
     }
+  }
+
+  /** Goes on after a read that has yet to begin, and after any report of what that finds. */
+  public void readAgain(Runnable then) {
+    afterNextRead.add(then);
+    read();
   }
 
   /** Whether the switch has an uplink, and no agent that speaks on it. */
@@ -134,6 +145,8 @@ public final class MapWatch {
     askAgain = asked;
     if (!asked) {
       asked = true;
+      afterThisRead = afterNextRead;
+      afterNextRead = new ArrayList<>(0);
       ByteBuf out = Messages.dumpFlows(askForResults(), XID, InterfaceMap.TO);
       link.send(Messages.barrier(Messages.dumpFlows(out, XID, InterfaceMap.PULSE), XID));
     }
@@ -157,10 +170,13 @@ public final class MapWatch {
     }
     reading.clear();
     asked = false;
+    List<Runnable> waiting = afterThisRead;
+    afterThisRead = List.of();
     if (askAgain) {
       read();
     }
     look();
+    waiting.forEach(Runnable::run);
   }
 
   private void look() {

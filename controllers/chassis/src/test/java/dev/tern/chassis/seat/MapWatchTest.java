@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,5 +56,18 @@ class MapWatchTest {
     assertThat(seen.getLast().trouble())
         .isEqualTo(AgentReport.missing(linked ? List.of() : List.of(AgentReport.code(mark))));
     assertThat(seen.getLast().uplinks()).isEqualTo(linked ? Map.of(mark, true) : Map.of());
+  }
+
+  @Test
+  void aReadThatWasUnderWayIsNoNewLook() {
+    var heard = new ArrayList<String>();
+    var watch = new MapWatch(new Unanswered(), seen -> heard.add("plugged " + seen.plugged()));
+    watch.readAgain(() -> heard.add("looked"));
+    watch.handle(new Reply.PortStatus(0, new SwitchPort(1, "tap", 2, false, false, true), false));
+    watch.handle(new Reply.Barrier(MapWatch.XID));
+    watch.handle(new Reply.Flows(MapWatch.XID, new Entry(1, 9, 2).rules(), false));
+    watch.handle(new Reply.Barrier(MapWatch.XID));
+    watch.handle(new Reply.Barrier(MapWatch.XID));
+    assertThat(heard).startsWith("plugged []", "plugged [9]", "looked").containsOnlyOnce("looked");
   }
 }

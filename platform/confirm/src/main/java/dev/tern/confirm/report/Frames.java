@@ -68,6 +68,12 @@ public final class Frames {
   public static final int OTHERS_HEAD = 19;
 
   /**
+   * Input: a switch's key. Chassis: the same, once it has sent a word on that switch's seats which
+   * rests on nothing older than the question. Release 0.7.0 has only the {@link #ECHO}.
+   */
+  public static final int LOOK_AGAIN = 20;
+
+  /**
    * Chassis: the hash of its tier's names, and the indexes of all its shards, in place of those of
    * the hello. Only a map changes them, and by then every input controller reads this.
    */

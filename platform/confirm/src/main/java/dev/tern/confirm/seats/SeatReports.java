@@ -9,6 +9,8 @@ import dev.tern.node.Shards;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntCollection;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The leader records a driving replica's news at once, and so that no replica sees a switch. Any
  * member records a difference that has lasted, so one that hears is enough. Only a driver's word is
  * upheld against the log: any other is recorded once, and members that hear different replicas do
- * not fight. A word is recorded only after its replica has answered an echo, so that a late one
- * never undoes a newer record.
+ * not fight. A word is recorded only after its replica has looked at the switch again, or answered
+ * an echo if it sees none, so that neither a late word nor a late view undoes a newer record.
  */
 public final class SeatReports {
   /** How long a difference may last before every member that sees it steps in. */
@@ -281,7 +284,7 @@ public final class SeatReports {
       Word word = difference(switchKey);
       if (word == null) {
         each.remove();
-      } else if (word.from.heardSince(due.get(switchKey))) {
+      } else if (word.from.standsBy(switchKey, word, due.get(switchKey))) {
         each.remove();
         news.put(switchKey, word.taken);
         seats += word.taken.size() + log.seatsOn(switchKey).size();
@@ -319,6 +322,12 @@ public final class SeatReports {
     private final IntFunction<Sight> sight;
     private final Standing standing;
     private final Runnable askForEcho;
+    private final @Nullable IntConsumer askToLook;
+
+    /** By switch, the {@link #order} of the open question, and of the last that was answered. */
+    private final Int2LongMap looking = new Int2LongOpenHashMap();
+
+    private final Int2LongMap lookedSince = new Int2LongOpenHashMap();
     private final Int2ObjectMap<Word> words = new Int2ObjectOpenHashMap<>();
     private long speaksOf;
     private boolean current;
@@ -329,6 +338,7 @@ public final class SeatReports {
     /**
      * @param loaded gives the cluster that the replica has loaded, or 0
      * @param sight what it says of a switch apart from the seats
+     * @param askToLook null for release 0.7.0
      */
     public Replica(
         Shard shard,
@@ -336,7 +346,9 @@ public final class SeatReports {
         LongSupplier loaded,
         IntFunction<Sight> sight,
         Standing standing,
-        Runnable askForEcho) {
+        Runnable askForEcho,
+        @Nullable IntConsumer askToLook) {
+      this.askToLook = askToLook;
       this.standing = standing;
       this.sight = sight;
       this.shard = shard;
@@ -361,10 +373,11 @@ public final class SeatReports {
             switchKey, new Word(this, said.cluster(), said.driven(), said.taken(), ++order, said));
       } else {
         words.remove(switchKey);
+        lookedSince.remove(switchKey);
       }
       wordChanged(switchKey);
       if (due.containsKey(switchKey)) {
-        var _ = heardSince(due.get(switchKey));
+        var _ = standsBy(switchKey, words.get(switchKey), due.get(switchKey));
       }
     }
 
@@ -381,6 +394,14 @@ public final class SeatReports {
       }
     }
 
+    public void looked(int switchKey) {
+      long question = looking.remove(switchKey);
+      if (words.containsKey(switchKey)) {
+        lookedSince.put(switchKey, question);
+      }
+      record();
+    }
+
     public void closed() {
       replicas.remove(this);
       peers().remove(this);
@@ -388,6 +409,19 @@ public final class SeatReports {
         byShard.remove(shard.count());
       }
       reconsider();
+    }
+
+    /** Whether its word on the switch, and the view behind it, are that new. If not, it asks. */
+    private boolean standsBy(int switchKey, @Nullable Word word, long moment) {
+      if (askToLook == null || word == null || word.said == null) {
+        return heardSince(moment);
+      }
+      boolean fresh = lookedSince.get(switchKey) >= moment;
+      if (!fresh && !looking.containsKey(switchKey)) {
+        looking.put(switchKey, ++order);
+        askToLook.accept(switchKey);
+      }
+      return fresh;
     }
 
     /** Whether the replica's words are at least that new. If not, it asks for an echo. */

@@ -150,6 +150,10 @@ public final class ChassisLink implements LinkHandler {
       case Frames.SEATS ->
           replica(Shard.of(Wire.readVarInt(frame.duplicate()), shardCount)).seats.read(frame);
       case Frames.ECHO -> echoed();
+      case Frames.LOOK_AGAIN -> {
+        int switchKey = Wire.readVarInt(frame);
+        replica(Shard.of(switchKey, shardCount)).seats.looked(switchKey);
+      }
       case Frames.ADOPTION -> adoptions.read(frame);
       case Frames.SOME_RULES -> {
         if (rulesWanted == null || rules.size() > MAX_RULES) {
@@ -233,7 +237,10 @@ public final class ChassisLink implements LinkHandler {
               voice.view()::cluster,
               voice.view()::sight,
               standingOf(voice),
-              () -> askForEcho(shard));
+              () -> askForEcho(shard),
+              lastTypeRead < Frames.LOOK_AGAIN
+                  ? null
+                  : key -> send(Frames.LOOK_AGAIN, out -> Wire.writeVarLong(out, key)));
       replicas.put(shard.index(), new Heard(voice, seats));
     }
   }

@@ -77,6 +77,14 @@ public final class InputLinks {
 
     /** The answer goes to {@link #answer}, unless this replica cannot give one. */
     void consider(Adoption question);
+
+    /**
+     * Answers once, on the loop, when its word on the switch's {@linkplain #seats seats} rests on
+     * nothing older than the call. A reporter that reads no switch can at once.
+     */
+    default void lookAgain(int switchKey, Runnable answer) {
+      answer.run();
+    }
   }
 
   private final Loop loop;
@@ -332,7 +340,7 @@ public final class InputLinks {
             Wire.writeVarLong(out, shards.getFirst());
             Wire.writeVarLong(out, shardCount);
             Wire.writeString(out, node);
-            Wire.writeVarLong(out, Frames.OTHERS_HEAD);
+            Wire.writeVarLong(out, Frames.LOOK_AGAIN);
             Wire.writeVarLong(out, rulesVersion);
             Wire.writeList(
                 out, shards.subList(1, shards.size()), (to, shard) -> Wire.writeVarLong(to, shard));
@@ -446,6 +454,12 @@ public final class InputLinks {
             answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
         case Frames.OTHERS_HEAD -> othersHead = new CommitPoint(frame.readLong(), frame.readLong());
         case Frames.ECHO -> link.send(Wire.frame(owedSeats(), Frames.ECHO, _ -> {}));
+        case Frames.LOOK_AGAIN -> {
+          int switchKey = Wire.readVarInt(frame);
+          reporterOf(switchKey)
+              .ifPresent(
+                  reporter -> reporter.lookAgain(switchKey, () -> looked(switchKey, reporter)));
+        }
         case Frames.AWAITED -> {
           Demand demand = Demand.read(frame);
           awaited = demand.through();
@@ -480,6 +494,14 @@ public final class InputLinks {
                   () -> sendRules(Optional.empty()));
         }
         default -> throw new ProtocolException("unknown frame type " + type);
+      }
+    }
+
+    /** The question has ended with its link, or with its replica. */
+    private void looked(int switchKey, Reporter by) {
+      if (open.contains(this) && reporterOf(switchKey).equals(Optional.of(by))) {
+        link.send(
+            Wire.frame(owedSeats(), Frames.LOOK_AGAIN, out -> Wire.writeVarLong(out, switchKey)));
       }
     }
 

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.confirm.log.UpLog;
 import dev.tern.confirm.report.LaggingSwitch.Sight;
 import dev.tern.confirm.report.SeatReport;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Shard;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,7 +70,6 @@ class SeatReportsTest {
 
   /** Both drive the switch for a moment, and one hears it late: a device came, and went again. */
   @Test
-  @KnownBug("lossy-replica-sets-up-back")
   void aDriverThatHearsItsSwitchLateUndoesNoNewerRecord() {
     var lossy = new Link(leader).say(true, NONE);
     var sound = new Link(leader).say(true, A);
@@ -80,9 +78,25 @@ class SeatReportsTest {
     settle();
     assertThat(recorded).containsExactly(A, NONE);
 
-    lossy.say(true, A);
+    lossy.say(true, A).hearsSwitch = false;
     settle();
-    KnownBugs.demand(() -> assertThat(recorded).containsExactly(A, NONE));
+    assertThat(recorded).containsExactly(A, NONE);
+
+    lossy.say(true, NONE).hearsSwitch = true;
+    settle();
+    assertThat(recorded).containsExactly(A, NONE);
+    lossy.say(true, B);
+    settle();
+    assertThat(recorded).containsExactly(A, NONE, B);
+  }
+
+  @Test
+  void aSwitchThatIsHeardLateHoldsUpNoOther() {
+    var driver = new Link(leader).say(true, A);
+    driver.hearsSwitch = false;
+    driver.say(SWITCH + 1, new SeatReport(CLUSTER, true, B));
+    settle();
+    assertThat(recorded).containsExactly(B);
   }
 
   @Test
@@ -287,6 +301,11 @@ class SeatReportsTest {
     private Sight sight = Sight.CLEAR;
     private boolean asked;
 
+    /** Whether it can look at {@code SWITCH}. */
+    boolean hearsSwitch = true;
+
+    private final Set<Integer> toLookAt = new LinkedHashSet<>();
+
     Link(Input to) {
       this(to, 1);
     }
@@ -295,7 +314,13 @@ class SeatReportsTest {
       replica =
           to.reports
           .new Replica(
-              new Shard(0, 1), rulesVersion, () -> loaded, _ -> sight, this, () -> asked = true);
+              new Shard(0, 1),
+              rulesVersion,
+              () -> loaded,
+              _ -> sight,
+              this,
+              () -> asked = true,
+              toLookAt::add);
       links.add(this);
     }
 
@@ -333,6 +358,11 @@ class SeatReportsTest {
       if (asked && answers) {
         asked = false;
         replica.echoed();
+      }
+      for (int switchKey : List.copyOf(toLookAt)) {
+        if (answers && (hearsSwitch || switchKey != SWITCH) && toLookAt.remove(switchKey)) {
+          replica.looked(switchKey);
+        }
       }
     }
   }
