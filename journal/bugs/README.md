@@ -47,7 +47,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
 - [respelled-address-stops-the-call-back](respelled-address-stops-the-call-back.md): A node whose file spells the input controllers' addresses otherwise calls no new leader back
-- [restarted-replicas-forget-who-lost-rules](restarted-replicas-forget-who-lost-rules.md): A lost change reads as installed after its tenant has left the switch and both replicas have restarted
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
@@ -117,6 +116,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [chunked-retry-outlives-its-key](chunked-retry-outlives-its-key.md): A chunked or long retry could outlive its key, and was applied again
 - [chunked-uploads-share-one-room](chunked-uploads-share-one-room.md): One tenant's chunked uploads got everyone's chunked changes refused
 - [cleared-gateway-cuts-off-router](cleared-gateway-cuts-off-router.md): Clearing one Neutron subnet's gateway cut its whole router off from the outside
+- [clock-ahead-erases-audit-trail](clock-ahead-erases-audit-trail.md): A clock that was far ahead for 10 s erased the audit trail
 - [clock-behind-repeats-history](clock-behind-repeats-history.md): With the clock five minutes behind, a second recovery repeated the lost history's numbers
 - [cold-copies-hide-the-loss](cold-copies-hide-the-loss.md): Old copies of disks that run on before a witness is in reach can hide their loss for good
 - [command-succeeds-in-vain](command-succeeds-in-vain.md): `tern adopt NAME --from`, and an `apply` that went on, exited with 0 in vain
@@ -286,6 +286,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [kernel-drops-errors-to-the-outside](kernel-drops-errors-to-the-outside.md): On the kernel datapath, ICMP errors about a connection to the outside never left
 - [kernel-test-kills-a-process-of-the-host](kernel-test-kills-a-process-of-the-host.md): A test on the kernel datapath could end an unrelated process of the host
 - [labels-have-no-bound](labels-have-no-bound.md): One tenant's labels could fill the heap, and all tenants' could outgrow a snapshot's block
+- [lagging-member-shows-status-to-revoked-token](lagging-member-shows-status-to-revoked-token.md): A lagging member showed the status to a revoked token
 - [lagging-sender-loses-shared-address-in-migration](lagging-sender-loses-shared-address-in-migration.md): A migration's end lost packets to a shared address
 - [lane-flood-refuses-other-large-tenants](lane-flood-refuses-other-large-tenants.md): An operator's burst for one busy tenant can get another tenant refused
 - [large-answers-starve-neighbour](large-answers-starve-neighbour.md): A guest's large DNS answers starve another tenant
@@ -332,6 +333,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [lower-layers-forget-new-inputs](lower-layers-forget-new-inputs.md): The lower layers forgot new input controllers, and did not follow one that had moved
 - [lower-layers-miss-new-input](lower-layers-miss-new-input.md): Saved changes were not installed once the logical controllers knew no living input controller
 - [mac-spelling-cuts-off-guest](mac-spelling-cuts-off-guest.md): A pair's MAC in another spelling disabled its port
+- [made-up-cursor-is-saved](made-up-cursor-is-saved.md): A made-up event cursor had changes recorded as installed, and filled the input controllers' heaps
 - [manual-gives-no-name-server](manual-gives-no-name-server.md): With the manual's configuration, guests got no name server
 - [many-headers-fill-heap](many-headers-fill-heap.md): 1,500 connections with no token ran an input controller out of memory
 - [many-refusals-delay-each-retry](many-refusals-delay-each-retry.md): Beside 200 refused ports, a floating IP was not tried again for 50 s
@@ -544,6 +546,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [restart-in-a-reading-seals-current-rules](restart-in-a-reading-seals-current-rules.md): A restart at an unlucky moment left the guests dark, though the saved rules were current
 - [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client could not connect to the outside from its old port after a failover
 - [restarted-input-reports-no-fatal-loss](restarted-input-reports-no-fatal-loss.md): A restarted input controller reports no fatal loss
+- [restarted-replicas-forget-who-lost-rules](restarted-replicas-forget-who-lost-rules.md): A lost change reads as installed after its tenant has left the switch and both replicas have restarted
 - [restarted-table-differed-once](restarted-table-differed-once.md): Once, a restarted switch's table differed from its earlier copy
 - [restarts-put-healing-off](restarts-put-healing-off.md): A few general restarts put healing off for minutes
 - [resting-numbers-fill-heap](resting-numbers-fill-heap.md): Moves of many ports ran the input controllers of a healthy cluster out of memory
@@ -564,6 +567,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [return-to-a-wrong-table-unconfirms-changes](return-to-a-wrong-table-unconfirms-changes.md): Installed changes read as not installed once their tenant returned to a dead switch with a wrong table
 - [returning-controller-says-not-installed](returning-controller-says-not-installed.md): An input controller that had been out of touch ended waits with `installed: false`
 - [returning-device-is-up-but-dark](returning-device-is-up-but-dark.md): A device that returned from another namespace read as up, and carried nothing
+- [returning-member-answers-by-no-state](returning-member-answers-by-no-state.md): A returning member gave a final 409 or 404 before it had its state
 - [returning-replica-hides-lag](returning-replica-hides-lag.md): Just after a cut zone returned, the status called a switch almost current that lacked 560 groups
 - [returning-tenant-reads-installed](returning-tenant-reads-installed.md): A lost change read as installed when its tenant came back to the empty switch
 - [reused-floating-ip-reaches-former-tenant](reused-floating-ip-reaches-former-tenant.md): Connections to a floating IP reached the tenant that had it before
