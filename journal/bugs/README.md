@@ -24,9 +24,9 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
 - [heir-can-have-its-forerunners-identity](heir-can-have-its-forerunners-identity.md): One heir of an address pair in 65,535 has its forerunner's identity
 - [kernel-loses-udp-lite](kernel-loses-udp-lite.md): On the kernel datapath, UDP-Lite passes no gateway
+- [late-replica-strikes-out-a-replugged-port](late-replica-strikes-out-a-replugged-port.md): A chassis controller on a lossy line can take a port out for a moment just after it is plugged in again
 - [later-router-strands-dhclient](later-router-strands-dhclient.md): A running dhclient guest never gets a router or a route that is added later
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
-- [lossy-replica-sets-up-back](lossy-replica-sets-up-back.md): A chassis controller on a lossy line can set a port's `up` back for a moment
 - [lost-pin-is-drawn-again](lost-pin-is-drawn-again.md): A balanced connection can lose its member with its pin
 - [member-without-dates-repeats-second-events](member-without-dates-repeats-second-events.md): Past a full cursor, an input controller that has restarted tells second events again
 - [missed-return-of-a-member-needs-a-restart](missed-return-of-a-member-needs-a-restart.md): A lower controller that missed a member's return needs a restart to follow it
@@ -267,6 +267,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [holder-waits-for-owners-silence](holder-waits-for-owners-silence.md): A guest that alone answered for a shared address stayed dark for 4 s after its switch had been away
 - [holder-waits-for-the-next-claim](holder-waits-for-the-next-claim.md): A guest that had answered for a shared address stayed dark until the owner's next claim
 - [hopopt-allows-everything](hopopt-allows-everything.md): A rule for `hopopt` allowed every protocol
+- [hung-redial-delays-failover](hung-redial-delays-failover.md): A gateway that restarted at once and then hung was replaced only after 7 s
 - [hung-switches-stall-others](hung-switches-stall-others.md): When most switches hung, tenants on the healthy ones were refused for 6 s
 - [idle-cluster-without-logical-layer-pages-nobody](idle-cluster-without-logical-layer-pages-nobody.md): With every logical controller dead in an idle cluster, `TernNotInstalling` was silent
 - [idle-connection-turns-round](idle-connection-turns-round.md): An idle TCP connection was turned round when both switches had forgotten it
@@ -325,6 +326,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [long-pause-applies-change-again](long-pause-applies-change-again.md): A member that was paused for 11 minutes applied a retried change again
 - [long-revocation-waits-for-room](long-revocation-waits-for-room.md): A tenant that has filled twice its room for kept answers cannot take a rule from a large group
 - [long-switch-name-fits-no-certificate](long-switch-name-fits-no-certificate.md): `tern certs` refused a long name of a switch with a library's words
+- [lossy-replica-sets-up-back](lossy-replica-sets-up-back.md): A chassis controller on a lossy line can set a port's `up` back for a moment
 - [lost-change-waits-for-adoption](lost-change-waits-for-adoption.md): The steps of a restore did not say that some lost changes must wait for the adoption
 - [lost-fail-mode-joins-tenants](lost-fail-mode-joins-tenants.md): Tenants reached each other when a bridge's `fail_mode` was changed
 - [lost-gateway-keeps-an-address](lost-gateway-keeps-an-address.md): After a restore, a gateway that the backup did not list kept serving an address that another tenant got

@@ -332,6 +332,9 @@ class ApiTest {
   void withoutAMajorityCallsAreRefusedButStatusAnswers(@TempDir Path dir) throws IOException {
     try (var three = new Inputs(dir, 3, Map.of())) {
       CheckedApi last = three.api(0);
+      String fields =
+          "'address': 'tcp:127.0.0.1:1', 'datapath_id': '00000000000000b1', 'tunnel_ip': '192.0.2.1'";
+      last.change("", put("switch", "b", fields)).ok();
       String group = "/v1/groups/" + last.send("PUT", "/v1/tenants/b", "").ok().get("group");
       var held =
           Stream.of("/v1/events?wait=10m", "/v1/groups?wait=10m&from=99")
@@ -367,6 +370,8 @@ class ApiTest {
               "/v1/status/switches",
               "/v1/status/switches/b",
               "/v1/status/timing");
+      last.get("/v1/status/switches/b").ok();
+      last.get("/v1/status/switches/unheard-of").expect(503);
       held.forEach(poll -> poll.orTimeout(10, TimeUnit.SECONDS).join().expect(503));
       assertThat(last.get("/healthz").status()).isEqualTo(200);
       assertThat(last.get("/v1/status").ok().get("nodes"))
