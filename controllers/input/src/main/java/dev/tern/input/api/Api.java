@@ -245,11 +245,14 @@ public final class Api implements RequestHandler {
    * once, with the reason.
    */
   private CompletableFuture<Response> onceLevel(Routes.Route route, Call call) {
-    return configuration.ready() || route.check() == Routes.Check.CLUSTER_TOKEN
-        ? route.handler().answer(call)
-        : configuration
-            .caughtUp(call)
-            .thenComposeAsync(_ -> route.handler().answer(call), call.request().thread());
+    if (configuration.ready() || route.check() == Routes.Check.CLUSTER_TOKEN) {
+      return route.handler().answer(call);
+    } else if (route.isChange() && call.request().unreadNanos() > Deadlines.UNREAD) {
+      throw ApiException.waitedTooLong();
+    }
+    return configuration
+        .caughtUp(call)
+        .thenComposeAsync(_ -> route.handler().answer(call), call.request().thread());
   }
 
   /** An old view shows what it has. That something does not exist, only a fresh one may say. */
