@@ -84,6 +84,12 @@ class Cluster:
         for note in (self.memory / "notes").glob(node + "_*"):
             note.unlink()
 
+    def vouch_once_asked(self, node: str) -> None:
+        def asks() -> bool:
+            return "trust-disk" in subprocess.run(self.command("members", "list"), capture_output=True, text=True).stdout
+        await_true("a member to ask for the operator's word", asks)
+        self.tern("members", "trust-disk", node, "--force")
+
     def copy_disk(self, node):
         return shutil.copytree(self.folder / node, self.folder / "old-disk")
 

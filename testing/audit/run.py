@@ -33,7 +33,10 @@ def recover(cluster, client, rng):
     """Most disks are lost, and a new history begins. Returns its next group."""
     # `tern check` needs a record of the old history.
     cluster.tern("load", "--scale", 0.002, "--warm-up", "0s", "--duration", "1s")
-    cluster.chaos("wipe", *cluster.names("input")[1:], "--for", "1s")
+    wiped = cluster.names("input")[1:]
+    cluster.chaos("wipe", *wiped)
+    cluster.chaos("mend", *wiped)
+    cluster.vouch_once_asked(wiped[0])
     cluster.await_ready(cluster.names("input"))
 
     def committed():

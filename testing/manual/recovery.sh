@@ -109,6 +109,8 @@ lose_disks() {
   all_units start .inputs
   mishap
   after_mishap
+  within says "$(input_at 2)" 'have lost their data'
+  trust_disk "$(input_at 2)"
   new_history 'most disks are lost'
 }
 

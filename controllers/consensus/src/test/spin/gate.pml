@@ -9,7 +9,7 @@
  * The clock stands at zero.
  *
  * Bounds: MACHINES, FOUNDERS (a set), ENTRIES, CHANGES, ELECTIONS, LOSSES, RESTARTS.
- * MOST lets most disks be lost. Entries may then be lost too, but only where a new era begins.
+ * MOST lets most disks be lost. Entries may then be lost too, but only where a new era begins, on an operator's word.
  * GROWN starts after a growth from three to five, which the third member has missed.
  * OLD_FILES adds that no cluster file names the new members. The third then knows of the fourth.
  * GROWING starts after a growth from three to four, which the third member has missed, and no
@@ -19,6 +19,7 @@
  * ZOMBIE lets one lost disk be that of a process which only hangs, and later votes and acknowledges.
  * ROLLBACK lets that many machines resume from an image, with their gates open and their roles. A witness
  * has a receipt for the last entry that was committed before the first does. Only that entry must then stay.
+ * COPIES has all boot from their images at once instead, and lets the witness be out of reach at any hearing.
  * Each WITHOUT_... removes one safeguard.
  */
 #define ERA 16
@@ -85,6 +86,20 @@ bool imaged;
 #define SENDS(peer) true
 #else
 #define SENDS(peer) CLEARS(peer, tip[me])
+#endif
+
+#ifdef COPIES
+byte unwitnessed;     /* those that have heard neither a witness nor a leader since they booted */
+#define WITNESSED(m) unwitnessed = unwitnessed & ~BIT(m)
+#else
+#define WITNESSED(m) skip
+#endif
+
+/* Whether the operator will vouch for a member that asks. Where nothing may be lost, even that must do no harm. */
+#ifdef MOST
+bool vouches;
+#else
+#define vouches true
 #endif
 
 byte entries, changes, elections, losses, restarts;
@@ -191,7 +206,7 @@ inline goOn(log, inTerm) {
   :: inTerm >= brokenIn && !HOLDS(log, committed) ->
      do :: !HOLDS(log, committed) -> committed = parent[committed] :: else -> break od;
 #ifdef MOST
-     assert(inTerm / ERA > termOf[committed] / ERA);
+     assert(vouches && inTerm / ERA > termOf[committed] / ERA);
      brokenIn = inTerm
 #elif defined(ROLLBACK)
      assert(receipt != 0)
@@ -296,6 +311,9 @@ inline judge(m) {
   :: turn == LAST_ROUND && !differs && (NAMED & ~heard) == 0 ->
      if
      :: best == 0 -> endProof()
+#ifndef WITHOUT_OPERATOR
+     :: best != 0 && MOST_FORGOT && GIVES_UP(m) && highest < NEXT_ERA && !vouches -> endProof()
+#endif
      :: else ->
         if
         :: MOST_FORGOT && GIVES_UP(m) -> bound = best; nextEra = NEXT_ERA
@@ -427,7 +445,7 @@ inline acknowledge(m) {
 inline replicate(peer) {
   printf("%d takes log %d from %d\n", peer, tip[me], me);
   MEET(me, peer);
-  enter(peer, term[me]); votes[peer] = 0;
+  enter(peer, term[me]); votes[peer] = 0; WITNESSED(peer);
   STAYS(!HOLDS(disk[peer], receipt) || HOLDS(disk[peer], tip[me]) || HOLDS(tip[me], receipt));
   disk[peer] = (HOLDS(disk[peer], tip[me]) -> disk[peer] : tip[me]);
   checkGate(peer);
@@ -508,15 +526,27 @@ end:
 #ifndef NAMING
   :: d_step { losses < LOSSES && parent[disk[me]] != 0 -> lose(me, parent[disk[me]], term[me], 1) }
 #endif
-#ifndef MOST
+#ifdef MOST
+  :: d_step { !vouches && asker == me -> vouches = true }
+#else
   :: d_step { losses < LOSSES && disk[me] != 0 -> lose(me, 1, 1, 0) }
 #endif
 #ifdef ROLLBACK
   :: d_step { !imaged -> imaged = true;
               for (k : 0 .. MACHINES - 1) { imageDisk[k] = disk[k]; imageTerm[k] = term[k]; imageTip[k] = tip[k] }; skip }
+#ifdef COPIES
+  :: d_step { imaged && rollbacks == 0 -> rollbacks++; receipt = committed; reboot(0); reboot(1); reboot(2);
+              for (k : 0 .. 2) { disk[k] = imageDisk[k]; term[k] = imageTerm[k] };
+#ifndef WITHOUT_AWAITING_WITNESS
+              unwitnessed = 7;
+#endif
+              skip }
+  :: d_step { cleared[me] != 7 && !HAS(unwitnessed, me) -> cleared[me] = 7 }
+#else
   :: d_step { imaged && rollbacks < ROLLBACK -> rollbacks++; receipt = (receipt == 0 -> committed : receipt);
               restart(me); gate[me] = OPEN; disk[me] = imageDisk[me]; term[me] = imageTerm[me]; tip[me] = imageTip[me] }
-  :: d_step { cleared[me] != BIT(MACHINES) - 1 -> cleared[me] = BIT(MACHINES) - 1; shown = shown | (receipt != 0 -> BIT(me) : 0) }
+#endif
+  :: d_step { cleared[me] != BIT(MACHINES) - 1 -> cleared[me] = BIT(MACHINES) - 1; shown = shown | (receipt != 0 -> BIT(me) : 0); WITNESSED(me) }
 #endif
 #ifdef ZOMBIE
   :: d_step { losses < LOSSES && zombie == NOBODY && gate[me] == OPEN && (MACHINES == 3 || me == 4) -> replace(me) }

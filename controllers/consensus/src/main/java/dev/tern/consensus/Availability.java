@@ -47,6 +47,7 @@ final class Availability {
   private long patientUntilTick;
   private volatile boolean joined;
   private long leaderlessTicks;
+  private long refusingTicks;
   private @Nullable String logged;
   private boolean stopped;
 
@@ -107,12 +108,13 @@ final class Availability {
   /** Returns why requests that are waiting should be given up, or null if they should not. */
   @Nullable String tick(@Nullable Leader leader) {
     leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
-    logged = leader == null ? logged : null;
     update(leader);
+    refusingTicks = problem == null ? 0 : refusingTicks + 1;
+    logged = problem == null ? null : logged;
     if (leader == null && problem != null) {
       catchUp.fellBehind();
     }
-    if (leaderlessTicks % patienceTicks == patienceTicks - 1
+    if (refusingTicks % patienceTicks == patienceTicks - 1
         && refusal != null
         && !Objects.equals(refusal, logged)) {
       logged = refusal;

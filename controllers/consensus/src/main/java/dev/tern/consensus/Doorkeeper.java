@@ -55,6 +55,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
   private final boolean hadLog;
   private final long startedMillis = System.currentTimeMillis();
   private @Nullable String lackOfMost;
+  private boolean noteAwaitsWitness;
   private long openedNanos;
   private long era;
   private long eraIsNewUntilNanos = System.nanoTime();
@@ -124,6 +125,9 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     } else if (scrutiny.stranger() != null) {
       return "the lower layers' cluster files name %s, of which the data folder of %s knows nothing; if the cluster has grown, move that folder away, and otherwise correct those files and restart all controllers"
           .formatted(scrutiny.stranger(), self);
+    } else if (noteAwaitsWitness) {
+      return self
+          + " has rebooted, and leads nobody until a logical or chassis controller has answered it; start one, if need be with an empty folder";
     }
     return scrutiny.awaitsFirstHearing()
         ? self + " is asking the lower layers whether its disk is old"
@@ -197,6 +201,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     lackOfMost = node.getLeaderId() == null ? peers.lackOfMost(members()) : null;
     noteEra();
     gate.saved(folder.promises().log());
+    keepNoteOnceWitnessed();
     if (gate.state() != Gate.State.OPEN) {
       for (PeerLink link : peers.links()) {
         if (link.hasRoom()) {
@@ -312,11 +317,6 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
   }
 
   @Override
-  public @Nullable List<String> giversBeyond(long cluster, LogEnd log) {
-    return scrutiny.giversBeyond(cluster, log);
-  }
-
-  @Override
   public long lifeAbove(long life) {
     long time = Math.max(System.currentTimeMillis(), (life >>> RANDOM_BITS) + 1);
     return (time << RANDOM_BITS) + UniqueIds.next() % (1 << RANDOM_BITS);
@@ -360,8 +360,17 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
 
   @Override
   public void opened() {
-    orStop(folder::keepNote);
+    noteAwaitsWitness = true;
+    keepNoteOnceWitnessed();
     openedNanos = System.nanoTime();
     LOG.info("the restart gate is open, at log entry {}", folder.promises().log().index());
+  }
+
+  /** Or a mere restart would end the wait for a witness. */
+  private void keepNoteOnceWitnessed() {
+    if (noteAwaitsWitness && gate.state() == Gate.State.OPEN && !scrutiny.needsWitness()) {
+      orStop(folder::keepNote);
+      noteAwaitsWitness = false;
+    }
   }
 }

@@ -61,7 +61,7 @@ final class Scrutiny {
   private final WitnessLinks witnesses;
   private final ClusterFile file;
   private final StateMachine<?> machine;
-  private final List<Runnable> awaitingCallers = new ArrayList<>();
+  private final List<Runnable> postponed = new ArrayList<>();
   private List<Endpoint> dialed;
   private final Alibi alibi = new Alibi(this::has);
   private final Set<PeerLink> cleared = new HashSet<>();
@@ -72,10 +72,11 @@ final class Scrutiny {
   /** The cluster is being founded or restored, so no other file can know better. */
   private final boolean justBegun;
 
+  /** After a reboot, every disk may be an old copy. So a witness or a leader must be heard. */
+  private boolean needsWitness;
+
   private volatile @Nullable String stranger;
   private volatile boolean heard;
-  private boolean askedForRecovery;
-  private boolean heardForRecovery;
   private long answeredNanos = System.nanoTime();
   private volatile boolean witnessed = true;
   private @Nullable Receipt refutation;
@@ -121,6 +122,7 @@ final class Scrutiny {
     known = new HashSet<>(folder.livesAtStart().keySet());
     cluster.inputs().forEach(member -> known.add(member.name()));
     justBegun = folder.promises().log().index() <= 1;
+    needsWitness = !justBegun && !folder.vouched();
   }
 
   /** Those of the cluster file and any that call count too, since an old disk has an old map. */
@@ -143,6 +145,7 @@ final class Scrutiny {
 
   /** A witness that was down has no late receipt, but its cluster file may tell of a growth. */
   void weigh(ShownReceipts shown, Runnable judged) {
+    needsWitness = false;
     List<String> inputs = shown.inputs();
     Set<String> removed = removed().keySet();
     shown.receipts().stream()
@@ -172,7 +175,7 @@ final class Scrutiny {
 
   private void afterHearing(Runnable task) {
     if (!justBegun && machine.awaitsCallers()) {
-      awaitingCallers.add(task);
+      postponed.add(task);
       return;
     }
     witnesses.hear(
@@ -180,17 +183,13 @@ final class Scrutiny {
             loop.execute(
                 () -> {
                   review();
-                  task.run();
+                  if (needsWitness) {
+                    // The first to answer may have lost its folder, so all are heard again then.
+                    postponed.add(task);
+                  } else {
+                    task.run();
+                  }
                 }));
-  }
-
-  /** For the gate. A member with an empty disk did not wait for callers at its start. */
-  @Nullable List<String> giversBeyond(long cluster, LogEnd log) {
-    if (!askedForRecovery) {
-      askedForRecovery = true;
-      awaitingCallers.add(() -> heardForRecovery = true);
-    }
-    return heardForRecovery ? alibi.giversBeyond(cluster, log) : null;
   }
 
   void linked(PeerLink link) {
@@ -234,9 +233,10 @@ final class Scrutiny {
 
   /** Call at each tick. */
   void review() {
-    if (!awaitingCallers.isEmpty() && !machine.awaitsCallers()) {
-      awaitingCallers.forEach(this::afterHearing);
-      awaitingCallers.clear();
+    needsWitness &= node.getLeaderId() == null || node.isLeader();
+    if (!postponed.isEmpty() && !machine.awaitsCallers() && !needsWitness) {
+      postponed.forEach(this::afterHearing);
+      postponed.clear();
     }
     if (!addresses().equals(dialed)) {
       dialed = addresses();
@@ -308,6 +308,10 @@ final class Scrutiny {
   /** If this member is alone, an input controller that only the lower layers know; or null. */
   @Nullable String stranger() {
     return stranger;
+  }
+
+  boolean needsWitness() {
+    return needsWitness;
   }
 
   /** A sole voter elects itself and commits with no link. */

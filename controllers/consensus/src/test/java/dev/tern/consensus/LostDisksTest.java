@@ -102,6 +102,7 @@ class LostDisksTest {
       members.losePower();
     }
     members.start("a", "b", "c");
+    members.vouchOnceAsked("a");
     members.save("c", "after");
     assertThat(members.read("a"))
         .startsWith("kept")
@@ -138,9 +139,10 @@ class LostDisksTest {
       members.wipe(name);
     }
     members.start("a", "b", "c");
+    members.vouchOnceAsked(rest.getFirst());
     if (!rebooted) {
-      rest.forEach(name -> members.awaitWaiting(name, "which no disk has now"));
-      rest.forEach(name -> members.log(name).trustDisk().join());
+      members.awaitWaiting(rest.getLast(), "which no disk has now");
+      members.log(rest.getLast()).trustDisk().join();
     }
     members.save(rest.getFirst(), "after");
     assertThat(members.read(removed)).startsWith("kept", BREAK).endsWith("after");

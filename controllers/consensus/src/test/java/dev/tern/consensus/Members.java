@@ -57,6 +57,7 @@ final class Members implements AutoCloseable {
   private final Map<String, NettyHost> witnesses = new TreeMap<>();
   private final List<SlowLine> leads = new ArrayList<>();
   private int witnessPort = 1050;
+  private boolean testKeepsWitness;
   ClusterFile cluster;
   volatile List<Member> callers = List.of();
   CompletableFuture<Void> mayLoad = CompletableFuture.completedFuture(null);
@@ -194,6 +195,7 @@ final class Members implements AutoCloseable {
 
   /** Starts "logical" or "chassis", but only as a witness. */
   void startWitness(String name) {
+    testKeepsWitness |= name.equals("logical");
     witnesses.put(name, new NettyHost(null));
     ReceiptKeeper.start(witnesses.get(name), cluster, name, null, _ -> {});
   }
@@ -260,9 +262,18 @@ final class Members implements AutoCloseable {
     return running.remove(name);
   }
 
-  /** What a reboot does to a stopped member. */
+  /**
+   * What a reboot does to a stopped member. Unless the test has a witness of its own, one that
+   * remembers nothing answers it afterwards.
+   */
   void loseNote(String name) throws IOException {
     Files.deleteIfExists(NoteFile.pathOf(addresses.get(name)));
+    if (!testKeepsWitness) {
+      if (witnesses.containsKey("chassis")) {
+        stopWitness("chassis");
+      }
+      startWitness("chassis");
+    }
   }
 
   void wipe(String name) throws IOException {
@@ -388,6 +399,12 @@ final class Members implements AutoCloseable {
     await(
         name + " to wait for: " + reason,
         () -> String.valueOf(log(name).status().waitingFor()).contains(reason));
+  }
+
+  /** As an operator who is asked to. */
+  void vouchOnceAsked(String name) {
+    awaitWaiting(name, "trust-disk");
+    log(name).trustDisk().join();
   }
 
   void await(String what, BooleanSupplier condition) {

@@ -93,6 +93,7 @@ class NewHistoriesTest {
     members.wipe("b");
     members.wipe("c");
     members.start("a", "b", "c");
+    members.vouchOnceAsked("c");
     assertThat(members.read("c")).containsExactly("before", "lost", BREAK);
   }
 
@@ -116,6 +117,7 @@ class NewHistoriesTest {
     members.wipe("a");
     members.wipe("b");
     members.start("a", "b", "c");
+    members.vouchOnceAsked("a");
     assertThat(members.read("a")).containsExactly(TOO_LOW, RAISE, BREAK);
     members.save("b", "after");
     members.losePower();

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.node.ClusterFile;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,6 +60,7 @@ class OldFounderTest {
   void aDoubtAboutItsLogDoesNotStopTheOthers() {
     members.stopWitness("logical");
     members.stop("b", "c");
+    members.startWitness("logical");
     members.start("a");
     members.read("a");
     assertThat(members.log("a").voters()).as("for the lower layers to dial").isEmpty();
@@ -113,13 +112,16 @@ class OldFounderTest {
   }
 
   @Test
-  @KnownBug("old-founder-leads-alone")
   void itSavesNothingWhileTheOthersAreAway() {
     members.stopWitness("logical");
     members.stop("b", "c");
-    members.start("a");
-    assertThat(members.read("a")).startsWith("before");
-    var outcome = members.propose("a", "alone").join();
-    KnownBugs.demand(() -> assertThat(outcome).isInstanceOf(Outcome.Refused.class));
+    for (int start = 0; start < 2; start++) {
+      members.start("a");
+      members.awaitWaiting("a", FailingClosedTest.UNWITNESSED);
+      Pause.sleep(Duration.ofSeconds(3)); // Longer than a hearing.
+      assertThat(members.propose("a", "alone").join()).isInstanceOf(Outcome.Refused.class);
+      assertThat(members.log("a").readBarrier()).isCompletedExceptionally();
+      members.stop("a");
+    }
   }
 }

@@ -129,7 +129,7 @@ class ReplicatedLogTest {
     PathUtils.copyDirectory(old, members.data("b"));
     members.start("a", "b", "c");
     for (String name : List.of("b", "c")) {
-      members.awaitWaiting(name, "which no disk has now");
+      members.awaitWaiting(name, "trust-disk");
     }
     members.log("b").trustDisk().join();
     members.log("c").trustDisk().join();
@@ -150,6 +150,7 @@ class ReplicatedLogTest {
       members.loseNote(name);
     }
     members.start("a", "b", "c");
+    members.vouchOnceAsked("b");
     for (int i = 0; i < 100; i++) {
       members.save("b", i + "x".repeat(200));
     }

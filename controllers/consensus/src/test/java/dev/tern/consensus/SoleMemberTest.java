@@ -72,9 +72,8 @@ class SoleMemberTest {
         members.losePower();
         members.wipe(sole);
         members.start("a", "b");
-      } else {
-        members.log(sole).trustDisk().join();
       }
+      members.vouchOnceAsked(sole);
       assertThat(members.read(sole)).containsExactly("before", "after", ListMachine.BREAK);
     }
   }
@@ -114,7 +113,7 @@ class SoleMemberTest {
 
   /** A start with a cluster file that lists more members cuts the log, and only then is refused. */
   @Test
-  void aLogThatWasCutAtDamageBeginsANewHistory() throws IOException {
+  void aLogThatWasCutAtDamageGoesOnOnlyOnAnOperatorsWord() throws IOException {
     try (var members = new Members(root, Map.of(), "a").found()) {
       members.save("a", "kept");
       members.save("a", "damaged");
@@ -124,6 +123,10 @@ class SoleMemberTest {
       assertThatThrownBy(() -> members.start("a")).hasMessageContaining("the only member");
       members.describe("a");
       members.start("a");
+      members.awaitWaiting("a", "was damaged; see trust-disk");
+      members.stop("a");
+      members.start("a");
+      members.vouchOnceAsked("a");
       assertThat(members.read("a")).containsExactly("kept", ListMachine.BREAK);
     }
   }

@@ -168,6 +168,7 @@ class WitnessedTest {
     members.wipe("b");
     members.wipe("c");
     members.start("a", "b", "c");
+    members.vouchOnceAsked("b");
     assertThat(members.read("c")).containsExactly("before", "saved", BREAK);
   }
 
@@ -365,6 +366,7 @@ class WitnessedTest {
     members.losePower();
     putBack("a");
     members.hideWitness();
+    members.startWitness("chassis"); // It has no receipt.
     members.start("a");
     members.read("a");
     assertThat(members.log("a").status().term()).isEqualTo(term);
@@ -467,6 +469,7 @@ class WitnessedTest {
   void aCopyWhoseMembersChangedUnwitnessedIsStillRefuted(String names) throws IOException {
     loseAChangeOfTheOnlyMember();
     members.hideWitness();
+    members.startWitness("chassis"); // It has no receipt.
     members.start("a");
     members.describe("a", "b", "c");
     members.start("b", "c");
@@ -479,46 +482,6 @@ class WitnessedTest {
     members.showWitness();
     members.start(names.split(" "));
     assertStopped("b", "c");
-  }
-
-  /** Only a, which was down, has kept its folder. No machine runs afterwards. */
-  private void replaceAllByD() throws IOException {
-    found("a", "b", "c");
-    members.stop("a");
-    members.describe("a", "b", "c", "d");
-    members.start("d");
-    for (Set<String> next : List.of(Set.of("b", "c", "d"), Set.of("d"))) {
-      String asked = next.contains("b") ? "b" : "d";
-      members.await(
-          "the members " + next,
-          () -> members.log(asked).changeMembers(next).handle((_, e) -> e == null).join());
-    }
-    members.save("d", "saved");
-    members.awaitReceipt("d");
-    members.losePower();
-    members.wipe("b");
-    members.wipe("c");
-    members.describe("a", "b", "c");
-  }
-
-  @Test
-  void removedMachinesBeginNoHistoryWithoutTheOperatorsWord() throws IOException {
-    replaceAllByD();
-    members.start("a", "b", "c");
-    for (String name : List.of("a", "b", "c")) {
-      members.awaitWaiting(name, "hold receipts from d for changes that no disk here has");
-    }
-    members.log("b").trustDisk().join();
-    assertThat(members.read("c")).containsExactly("before", BREAK);
-  }
-
-  @Test
-  void aRecoveryThatThePresentMemberJoinsNeedsNoOperator() throws IOException {
-    replaceAllByD();
-    members.wipe("d");
-    members.describe("a", "b", "c", "d");
-    members.start("a", "b", "c", "d");
-    assertThat(members.read("c")).containsExactly("before", BREAK);
   }
 
   @Test

@@ -188,10 +188,23 @@ public final class LocalCluster {
 
   /** Waits for each controller's {@code /readyz}, and fails as soon as any of the nodes ends. */
   public void awaitReady(List<Node> nodes) {
+    awaitReady(nodes, () -> {});
+  }
+
+  /** The same, and runs the check, which may throw, for as long as one is not. */
+  void awaitReady(List<Node> nodes, Runnable check) {
     List<Node> controllers = nodes.stream().filter(Node::isController).toList();
     for (Node node : controllers) {
       try (TernClient client = clientOf(node)) {
-        if (!Waiting.until(READY_LIMIT, () -> requireRunning(controllers) && ready(client))) {
+        if (!Waiting.until(
+            READY_LIMIT,
+            () -> {
+              if (requireRunning(controllers) && ready(client)) {
+                return true;
+              }
+              check.run();
+              return false;
+            })) {
           throw new IllegalStateException(
               node + " did not become ready. " + Folders.lastWords(node));
         }

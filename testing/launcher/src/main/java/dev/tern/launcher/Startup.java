@@ -6,6 +6,7 @@ import dev.tern.client.TernClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -38,7 +39,15 @@ public final class Startup {
               ? "Every node is running. New settings wait for a restart, as by 'tern chaos roll'"
               : "Starting " + Words.nodes(starting));
       cluster.start(starting);
-      cluster.awaitReady(wanted);
+      cluster.awaitReady(
+          wanted,
+          () ->
+              stepAskedBy(starting, cluster)
+                  .ifPresent(
+                      step -> {
+                        undo.cancel();
+                        throw new IllegalStateException(step + ". The nodes are left running");
+                      }));
       cluster.layout().ovs().awaitWired();
       if (!cluster.founded()) {
         cluster.layout().switches().register(client);
@@ -51,6 +60,16 @@ public final class Startup {
       undo.cancel();
       return foreign;
     }
+  }
+
+  /** What one of these says, if only an operator can let it go on. */
+  private static Optional<String> stepAskedBy(List<Node> nodes, LocalCluster cluster) {
+    return nodes.stream()
+        .filter(node -> node.role() == Role.INPUT)
+        .flatMap(node -> cluster.page(node, "/v1/members").stream())
+        .map(page -> page.json().path("waiting_for").asString(""))
+        .filter(reason -> reason.contains("tern members trust-disk"))
+        .findFirst();
   }
 
   /**

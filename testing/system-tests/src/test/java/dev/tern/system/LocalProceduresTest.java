@@ -84,6 +84,8 @@ class LocalProceduresTest {
       PathUtils.cleanDirectory(Path.of(lost.get(i).data()));
       TestCluster.forgetNote(ClusterFile.read(dir.resolve(Deployment.FILE)).inputs().get(i));
     }
+    assertThat(cluster.cli("up").err()).contains("have lost their data", "left running");
+    cluster.cli("members", "trust-disk", "input-0", "--force").ok();
     cluster.cli("up").ok();
     cluster.client().get("/v1/switches?limit=1");
     return cluster.client().get("/v1/status").path("committed").asLong();

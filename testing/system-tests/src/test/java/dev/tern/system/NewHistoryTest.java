@@ -14,8 +14,6 @@ import dev.tern.launcher.Processes;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Member;
 import dev.tern.node.Pause;
 import java.io.File;
@@ -185,10 +183,9 @@ class NewHistoryTest {
       others.forEach(NewHistoryTest::reboot);
     }
     cluster.chaos().mend(cluster.local().nodes(Role.INPUT));
-    if (!machinesToo) {
-      awaitProblem("which no disk has now");
-      others.forEach(node -> cluster.cli("members", "trust-disk", node.name(), "--force").ok());
-    }
+    awaitProblem("most input controllers have lost their data");
+    assertThat(table()).isNotEqualTo(keptTable);
+    others.forEach(node -> cluster.cli("members", "trust-disk", node.name(), "--force").ok());
 
     installed(port("kept", ""), "same");
     assertThat(rules()).containsExactlyInAnyOrderElementsOf(keptRules);
@@ -214,6 +211,8 @@ class NewHistoryTest {
     cluster.chaos().inflict(Fault.WIPE, wiped);
     wiped.forEach(NewHistoryTest::reboot);
     cluster.chaos().mend(cluster.local().nodes(Role.INPUT));
+    awaitProblem("tern members trust-disk input-1 --force");
+    cluster.cli("members", "trust-disk", "input-1", "--force").ok();
     client.get("/v1/tenants/shop");
     Waiting.until(LIMIT, () -> client.get("/v1/status").path("committed").asLong(0) > 1L << 40);
 
@@ -317,6 +316,8 @@ class NewHistoryTest {
     cluster.chaos().inflict(Fault.WIPE, lowerLayers());
     Set<String> lostTable = table();
     cluster.chaos().mend(cluster.local().nodes(Role.INPUT));
+    awaitProblem("until a logical or chassis controller has answered");
+    cluster.chaos().mend(cluster.select("logical-0"));
     client.get("/v1/tenants/shop");
     cluster.chaos().restart(cluster.local().nodes(Role.INPUT));
     long group = 0;
@@ -418,9 +419,10 @@ class NewHistoryTest {
 
   /** Only the switch is left to tell, and it is heard once a leader serves. */
   @Test
-  @KnownBug("rolled-back-machine-votes-away-change")
-  void aRolledBackMachineLosesNothingThoughTheLowerLayersAreWiped() throws IOException {
+  void whatARolledBackMachineLosesWithEveryReceiptStaysOnTheSwitchAndIsReported()
+      throws IOException {
     Told lost = rollBackWithMemory();
+    Set<String> lostTable = table();
     List<Node> lower = lowerLayers();
     cluster.chaos().inflict(Fault.WIPE, lower);
     cluster
@@ -429,11 +431,9 @@ class NewHistoryTest {
             Stream.concat(cluster.select("input-1", "input-2").stream(), lower.stream()).toList());
 
     awaitProblem("the log has lost saved changes");
+    assertThat(table()).isEqualTo(lostTable);
     cluster.cli("members", "trust-disk", "input-1", "--force").ok();
-    assertThat(statusWithToken()).isEqualTo(401);
-    assertThat(installed(port("next", ""), "next").path("group").asLong())
-        .isGreaterThan(lost.group);
-    KnownBugs.demand(() -> assertThat(client.send("GET", PORT, null, "").status()).isEqualTo(200));
+    assertNothingCarriesOver(lost);
   }
 
   @Test

@@ -8,22 +8,34 @@ import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Member;
+import dev.tern.node.NettyHost;
 import dev.tern.node.Sha256;
 import dev.tern.node.Tuning;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.HttpLimits;
 import dev.tern.node.http.HttpServer;
+import dev.tern.node.receipt.ReceiptKeeper;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** The cluster that stored data folders belong to: one input controller, with a known token. */
-final class SoleInput {
+public final class SoleInput {
   static final String TOKEN = "the-operator-token";
   static final int PORTS = 3 * Member.PORTS;
 
   private SoleInput() {}
+
+  /**
+   * Stands in for a logical controller that has no receipts, as a rebooted member must hear one.
+   */
+  public static NettyHost witness(ClusterFile cluster) {
+    String name = cluster.logical().getFirst().name();
+    var host = new NettyHost(cluster, name);
+    ReceiptKeeper.start(host, cluster, name, null, _ -> {});
+    return host;
+  }
 
   /** Stands in for upgraded logical and chassis controllers, until the feature level has risen. */
   static void finishUpgrade(ClusterFile cluster, TernClient client) {

@@ -93,7 +93,8 @@ class StoredFormatTest {
       }
       Files.deleteIfExists(NoteFile.pathOf(input));
 
-      try (var _ = InputController.start(cluster, input.name(), data, false);
+      try (var _ = SoleInput.witness(cluster);
+          var _ = InputController.start(cluster, input.name(), data, false);
           var client =
               new TernClient(Deployment.access(cluster, SoleInput.TOKEN), Duration.ofSeconds(60))) {
         JsonNode expected = expected(format);
@@ -162,7 +163,8 @@ class StoredFormatTest {
       var input = cluster.inputs().getFirst();
       PathUtils.copyDirectory(stored.resolve(deleted), data);
       Files.deleteIfExists(NoteFile.pathOf(input));
-      try (var _ = InputController.start(cluster, input.name(), data, false);
+      try (var _ = SoleInput.witness(cluster);
+          var _ = InputController.start(cluster, input.name(), data, false);
           var client =
               new TernClient(Deployment.access(cluster, SoleInput.TOKEN), Duration.ofSeconds(60))) {
         JsonNode expected = Json.MAPPER.readTree(stored.resolve("expected.json"));

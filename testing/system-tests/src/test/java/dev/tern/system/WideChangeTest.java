@@ -36,7 +36,8 @@ class WideChangeTest {
       var input = cluster.inputs().getFirst();
       Files.deleteIfExists(NoteFile.pathOf(input));
 
-      try (var _ = InputController.start(cluster, input.name(), data, false);
+      try (var _ = SoleInput.witness(cluster);
+          var _ = InputController.start(cluster, input.name(), data, false);
           var client = new TernClient(Deployment.access(cluster, SoleInput.TOKEN), PATIENCE)) {
         assertThat(client.get("/v1/tenants/wide/ports/p11999").path("ip").asString())
             .startsWith("10.9.");

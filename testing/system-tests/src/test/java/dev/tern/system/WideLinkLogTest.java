@@ -26,7 +26,8 @@ class WideLinkLogTest {
       var cluster = SoleInput.cluster(ports);
       var input = cluster.inputs().getFirst();
       Files.deleteIfExists(NoteFile.pathOf(input));
-      try (var _ = InputController.start(cluster, input.name(), data, false);
+      try (var _ = SoleInput.witness(cluster);
+          var _ = InputController.start(cluster, input.name(), data, false);
           var client =
               new TernClient(Deployment.access(cluster, SoleInput.TOKEN), Duration.ofSeconds(60))) {
         assertThat(client.get("/v1/tenants/shop/subnets").findValuesAsString("cidr6"))

@@ -84,25 +84,6 @@ public final class Alibi {
     return lacked;
   }
 
-  /** Who gave the cluster's latest receipt, if this log ends before it. */
-  public List<String> giversBeyond(long cluster, LogEnd end) {
-    List<Receipt> beyond =
-        shown.all().stream()
-            .filter(it -> it.cluster() == cluster && it.hasOpening() && !end.reaches(entryOf(it)))
-            .toList();
-    LogEnd latest = beyond.stream().map(Alibi::entryOf).reduce(end, LogEnd::max);
-    return beyond.stream()
-        .filter(it -> entryOf(it).equals(latest))
-        .map(Receipt::giver)
-        .distinct()
-        .sorted()
-        .toList();
-  }
-
-  private static LogEnd entryOf(Receipt receipt) {
-    return new LogEnd(receipt.term(), receipt.index());
-  }
-
   /**
    * Whoever gave it has saved an entry, and nothing says which of two logs is the old copy. But a
    * receipt without an opening may be from a removed member's key, so then its giver must be a

@@ -18,10 +18,9 @@ import org.jspecify.annotations.Nullable;
  * of the best log. It also goes on asking, since a later proof may give a lower floor: the first
  * can include an entry that is now gone from every member.
  *
- * <p>A recovery is forced if an operator's word stands in for the proof, or most members are {@link
- * Report#forgetful}. Saved entries may then be lost, so the member enters a new one of the {@link
- * Eras}. Without that word it first hears whoever left the witnesses' latest receipt: these disks
- * may be removed machines', which know nothing of the present members.
+ * <p>A recovery is forced if an operator's word stands in for the proof. Nothing else will do once
+ * most members are {@link Report#forgetful}. Saved entries may then be lost, so the member enters a
+ * new one of the {@link Eras}.
  */
 public final class Gate {
   /** See the class comment. */
@@ -38,11 +37,6 @@ public final class Gate {
 
     /** The wall clock. */
     long nowSeconds();
-
-    /**
-     * Who gave the witnesses' latest receipt, if the log ends before it; null until they are heard.
-     */
-    @Nullable List<String> giversBeyond(long cluster, LogEnd log);
 
     /** Durably enter this term, if in a lower one, and vote for no one else in it. */
     void spendVote(long term);
@@ -68,7 +62,7 @@ public final class Gate {
   private LogEnd floor = LogEnd.EMPTY;
   private LogEnd ownLog;
   private @Nullable String recalled;
-  private @Nullable String recoveryAwaits;
+  private boolean awaitsOperator;
 
   /**
    * Creates a gate; {@link #start} comes next.
@@ -152,10 +146,10 @@ public final class Gate {
       effects.madeUp();
       prove(best, 0);
     } else if (round.majorityForgot() && (state == State.SHUT || !best.reaches(floor))) {
-      recoveryAwaits = round.highestTerm() >= nextEra ? null : obstacleToRecovery(best);
-      if (recoveryAwaits == null) {
-        // The clock stands in for the eras of disks that nobody names.
-        prove(best, round.highestTerm() >= nextEra ? nextEra : eraAfter(best.term()));
+      // These may be removed machines, beside a cluster that runs. Only an operator knows.
+      awaitsOperator = round.highestTerm() < nextEra;
+      if (!awaitsOperator) {
+        prove(best, nextEra);
       }
     } else if (round.highestTerm() >= nextEra || round.majorityForgot()) {
       prove(best, 0);
@@ -163,19 +157,6 @@ public final class Gate {
       // Else only a removed member can lead, whose log may lack what was saved without it.
       prove(round.bestLogOfMembers(), 0);
     }
-  }
-
-  private @Nullable String obstacleToRecovery(LogEnd best) {
-    List<String> givers =
-        effects.giversBeyond(round.clusters().stream().findAny().orElse(0L), best);
-    if (givers == null) {
-      return self + " is asking the lower layers who has later changes";
-    }
-    List<String> unheard = givers.stream().filter(name -> !round.has(name)).toList();
-    return unheard.isEmpty()
-        ? null
-        : "the lower layers hold receipts from %s for changes that no disk here has; stop %s if it was replaced, and otherwise start those and these with a cluster file that names all, or see trust-disk"
-            .formatted(String.join(" and ", unheard), self);
   }
 
   /**
@@ -227,7 +208,7 @@ public final class Gate {
   }
 
   private void nextRound() {
-    recoveryAwaits = null;
+    awaitsOperator = false;
     lastRound = round;
     round = new Round();
     round.add(self, effects.report());
@@ -296,8 +277,9 @@ public final class Gate {
 
   /** Why the gate is not open, for the operator. */
   public @Nullable String waitingFor() {
-    if (state != State.OPEN && recoveryAwaits != null) {
-      return recoveryAwaits;
+    if (state != State.OPEN && awaitsOperator) {
+      return "most input controllers have lost their data, and saved changes may be gone; stop %s if it was replaced, or else go on from the best disk with 'tern members trust-disk %s --force'"
+          .formatted(self, self);
     }
     return switch (state) {
       case OPEN -> null;

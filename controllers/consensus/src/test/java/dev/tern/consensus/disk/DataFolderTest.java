@@ -13,8 +13,6 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Promises;
 import dev.tern.consensus.net.PeerNames;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Member;
 import dev.tern.node.Pause;
 import java.io.ByteArrayOutputStream;
@@ -195,18 +193,21 @@ class DataFolderTest {
     open(true).close();
   }
 
-  /** The disk dropped its last synced writes, the mark's among them, and so is an old copy. */
-  @Test
-  @KnownBug("old-copies-leave-no-evidence")
-  void aDiskThatHasDroppedAllItsLastWritesIsDamaged() throws IOException {
+  /** The mark is among them, so the disk is an old copy, which must be proved like any other. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nothingVouchesForADiskThatHasDroppedItsLastWrites(boolean rebooted) throws IOException {
     Forgetful.unmark(data);
-    Files.delete(NoteFile.pathOf(member));
+    if (rebooted) {
+      Files.delete(NoteFile.pathOf(member));
+    }
     Files.delete(segments().getLast());
     new EndMark(data.resolve("log"), new LogScan(data.resolve("log"), LogEnd.EMPTY).end, false)
         .close();
     try (var folder = open(false)) {
       assertThat(folder.promises().log().index()).isBetween(1L, 9L);
-      KnownBugs.demand(() -> assertThat(folder.forgetful()).isTrue());
+      assertThat(folder.vouched()).isFalse();
+      assertThat(folder.forgetful()).isEqualTo(!rebooted);
     }
   }
 

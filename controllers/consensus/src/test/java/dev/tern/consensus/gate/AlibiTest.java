@@ -2,8 +2,6 @@ package dev.tern.consensus.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.receipt.Receipt;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,28 +55,5 @@ class AlibiTest {
     alibi.shown(Receipt.of(1, "d", true, 2, 5, 7, 3).withOpening(opening));
     var disk = new Promises(1, 1, "", new LogEnd(1, 3));
     assertThat(alibi.lacked(disk, List.of("a", "b", "c"))).hasSize(counts ? 1 : 0);
-  }
-
-  @Test
-  void aRecoveryAwaitsOnlyThoseWhoGaveItsClustersLatestReceipt() {
-    var alibi = new Alibi(_ -> false);
-    alibi.shown(Receipt.of(1, "replaced since", false, 2, 7, 7, 3).withOpening(9));
-    alibi.shown(Receipt.of(1, "d", false, 3, 9, 7, 3).withOpening(9));
-    alibi.shown(Receipt.of(1, "e", false, 3, 9, 7, 3).withOpening(9));
-    alibi.shown(Receipt.of(1, "a removed key", false, 4, 9, 7, 3));
-    alibi.shown(Receipt.of(2, "another cluster's", false, 4, 9, 7, 3).withOpening(9));
-    assertThat(alibi.giversBeyond(1, new LogEnd(2, 5))).containsExactly("d", "e");
-    assertThat(alibi.giversBeyond(1, new LogEnd(3, 9))).isEmpty();
-  }
-
-  /** They began it while no witness was in reach, and none knows that a was removed. */
-  @Test
-  @KnownBug("removed-machines-stop-the-cluster")
-  void aHistoryThatRemovedMachinesBeganRefutesNobody() {
-    var alibi = new Alibi(_ -> false);
-    alibi.shown(Receipt.of(1, "a", false, 2_000_002, 5, 7, 3).withOpening(9));
-    var disk = new Promises(1, 4, "", new LogEnd(4, 30));
-    List<Receipt> lacked = alibi.lacked(disk, List.of("d", "e", "f"));
-    KnownBugs.demand(() -> assertThat(lacked).isEmpty());
   }
 }

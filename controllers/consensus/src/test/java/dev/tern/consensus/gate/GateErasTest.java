@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.consensus.gate.Report.Standing;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** When the gate of the empty member a starts an era, given what the others answer. */
@@ -14,17 +13,11 @@ class GateErasTest implements Gate.Effects {
 
   private final Gate gate = new Gate("a", Promises.NONE, THREE.current(), null, false, this);
   private List<String> listed = THREE.current();
-  private @Nullable List<String> givers = List.of();
   private long term;
 
   @Override
   public Report report() {
     return new Report(0, term, LogEnd.EMPTY, Standing.UNPROVEN, THREE, listed, List.of(), 0, true);
-  }
-
-  @Override
-  public @Nullable List<String> giversBeyond(long cluster, LogEnd log) {
-    return givers;
   }
 
   @Override
@@ -69,25 +62,18 @@ class GateErasTest implements Gate.Effects {
     assertThat(gate.waitingFor()).endsWith("hears from d and e");
   }
 
-  @Test
-  void notBeforeTheWitnessesAndWhoeverGaveTheirLatestReceiptAreHeard() {
-    givers = null;
-    hear(report(), disk(1, 5, THREE, false));
-    assertThat(gate.waitingFor()).contains("asking the lower layers");
-    givers = List.of("b", "d");
-    hear(report(), disk(1, 5, THREE, false));
-    assertThat(gate.waitingFor()).contains("receipts from d for");
-    assertThat(term).isZero();
-    givers = List.of("b");
-    hear(report(), disk(1, 5, THREE, false));
-    assertThat(Eras.of(term)).isOne();
-  }
-
   /** The change may never have been committed, and a and b have saved entries without c. */
   @Test
   void ifMostOfTheMembersBeforeAChangeForgot() {
     var changing = new Voters(List.of("a", "c"), THREE.current());
     hear(disk(1, 2, THREE, true), disk(1, 5, changing, false));
+    assertOnlyOnAnOperatorsWord();
+  }
+
+  private void assertOnlyOnAnOperatorsWord() {
+    assertThat(Eras.of(term)).isZero();
+    assertThat(gate.waitingFor()).contains("tern members trust-disk a --force");
+    assertThat(gate.trust()).isTrue();
     assertThat(Eras.of(term)).isOne();
   }
 
@@ -96,7 +82,7 @@ class GateErasTest implements Gate.Effects {
     hear(disk(1, 9, THREE, false), disk(1, 5, THREE, false));
     assertThat(Eras.of(term)).isZero();
     hear(disk(1, 2, THREE, true), disk(1, 5, THREE, false));
-    assertThat(Eras.of(term)).isOne();
+    assertOnlyOnAnOperatorsWord();
   }
 
   @Test

@@ -339,7 +339,11 @@ final class GateWorld implements AutoCloseable {
         }
         List<String> asking =
             names.stream().filter(name -> waitingFor(name).contains("trust")).toList();
-        wordsNeeded += asking.size();
+        // A founder that never got the log counts as empty, so one lost disk can make a majority.
+        boolean mostForgot =
+            running.values().stream().filter(it -> it.report().forgetful()).count()
+                > running.size() / 2;
+        wordsNeeded += mostForgot ? 0 : asking.size();
         asking.forEach(this::trust);
       }
     }

@@ -204,11 +204,6 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
   }
 
   @Override
-  public List<String> giversBeyond(long cluster, LogEnd log) {
-    return List.of();
-  }
-
-  @Override
   public long nowSeconds() {
     return world.nowSeconds();
   }

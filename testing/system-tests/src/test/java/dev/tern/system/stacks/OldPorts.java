@@ -6,10 +6,12 @@ import dev.tern.consensus.disk.NoteFile;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Folders;
 import dev.tern.launcher.Node;
+import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
 import dev.tern.system.Cli;
 import dev.tern.system.Fabric;
 import dev.tern.system.Rack;
+import dev.tern.system.SoleInput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +73,9 @@ abstract class OldPorts {
       Files.deleteIfExists(NoteFile.pathOf(new Member(input.name(), input.host(), input.port())));
     }
     site.cluster().chaos().mend(List.of(input));
-    site.client().call("POST", "/v1/changes", ("{'ops':" + ops + "}").replace('\'', '"'));
+    try (var _ = SoleInput.witness(ClusterFile.read(Path.of(clusterFile())))) {
+      site.client().call("POST", "/v1/changes", ("{'ops':" + ops + "}").replace('\'', '"'));
+    }
     site.startControllers();
     Site.await("the ports have ids", () -> port("web-1").has("iface_id"));
     site.client().call("POST", "/v1/switches/hv-3/forget", ""); // The tenant has just left it.
