@@ -24,6 +24,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [ci-runs](ci-runs.md) | Cores and namespaces for each test job; every full run since, with each failure and its cause |
 | [story-losses](story-losses.md) | Why the story of an upgrade missed a TCP message, and what it still loses on starved cores |
 | [merely-stuck](merely-stuck.md) | Logs that nobody reads, a leader that applies nothing, descriptors and name servers |
+| [failing-closed](failing-closed.md) | No new history without an operator, and no leader without a witness after a reboot |
 | [receipts](receipts.md) | The lower layers as witnesses against a log that has gone back |
 | [restart-gate](restart-gate.md) | The proofs that let a member vote after its disk may have forgotten |
 | [returning](returning.md) | A large member's return, stage by stage; what a change costs the log's threads |

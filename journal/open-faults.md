@@ -7,7 +7,7 @@ This page adds what is no bug: limits that follow from the design, misses of spe
 
 | what | why it stays |
 | --- | --- |
-| When most disks are lost, the cluster goes on from the best one, in a new history | Nothing else remembers more |
+| When most disks are lost, an operator goes on from the best one, in a new history | Nothing else remembers more |
 | With three members, one that has rebooted waits while another is down. About 3 simulated runs in 100,000 ask for `trust-disk` though nothing was lost | It cannot know what its disk has forgotten: see [restart-gate](restart-gate.md) |
 | An exception halfway through a write to the store, or a failed write of the log, ends an input controller | Its state could differ from the others' |
 | A kept answer's first 96 bytes count against no heap, and stay for ten minutes. Below feature level 6, long answers may take 1 GiB whatever the heap | A bound on the first would cap the rate of changes. An older member cannot read [the agreed room](bugs/kept-answers-outgrow-a-small-heap.md) |

@@ -33,8 +33,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [networkd-stops-renewing](networkd-stops-renewing.md): A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
 - [networkmanager-loses-ipv6-at-each-advertisement](networkmanager-loses-ipv6-at-each-advertisement.md): A guest with NetworkManager loses IPv6 for a second or two each minute
-- [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
-- [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member or witness is in reach
 - [openers-fragments-teach-no-gateway](openers-fragments-teach-no-gateway.md): A gateway learns no opener from the fragments of a switch that has forgotten too
 - [options-behind-fragment-header-are-lost](options-behind-fragment-header-are-lost.md): On the user-space datapath, a filtered port loses IPv6 datagrams that have destination options behind their fragment header
 - [peers-forget-when-a-pairs-holders-change](peers-forget-when-a-pairs-holders-change.md): When a pair's holders change, its idle flows do not survive a migration
@@ -43,12 +41,10 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [purge-in-a-flood-ends-the-switch](purge-in-a-flood-ends-the-switch.md): Purging the kernel's cache by hand in a flood can end Open vSwitch 3.1
 - [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
 - [removed-machine-brings-an-old-one-in](removed-machine-brings-an-old-one-in.md): A removed member's machine brings a moved member's old one in
-- [removed-machines-stop-the-cluster](removed-machines-stop-the-cluster.md): Removed input controllers that start again can stop the cluster
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
 - [respelled-address-stops-the-call-back](respelled-address-stops-the-call-back.md): A node whose file spells the input controllers' addresses otherwise calls no new leader back
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
-- [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
 - [slow-disks-delay-the-election](slow-disks-delay-the-election.md): With a very slow disk, the first change after a leader's crash can miss the 10 s
@@ -63,6 +59,13 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [virtio-gets-no-tcp-in-user-space](virtio-gets-no-tcp-in-user-space.md): On the user-space datapath, a virtio NIC with its default offloads gets no TCP
 - [virtual-ip-in-a-crowded-range-is-dark](virtual-ip-in-a-crowded-range-is-dark.md): Under Neutron, a virtual IP in a pair's range can still get no packets
 - [visitor-sees-owners-other-names](visitor-sees-owners-other-names.md): Under Neutron, a guest on a shared network can look up the names on its owner's other networks
+
+## Limits
+
+No system could do better. The [guarantees](../../docs/guarantees.md) state each as an assumption.
+
+- [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
+- [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 
 ## Fixed
 
@@ -402,6 +405,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-export-with-reserved-mac-is-refused](old-export-with-reserved-mac-is-refused.md): An export of 0.4.0 was refused if a port had a newly reserved MAC
 - [old-file-brings-old-tier-back](old-file-brings-old-tier-back.md): A machine that missed a resize brings the old tier back
 - [old-files-drop-new-members](old-files-drop-new-members.md): Two lost disks of five lost a saved change, just after the cluster had grown
+- [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member or witness is in reach
 - [old-founder-stops-the-cluster](old-founder-stops-the-cluster.md): One old disk lost a saved change and stopped the majority, in a cluster that had grown from one member
 - [old-founder-takes-lower-layers-away](old-founder-takes-lower-layers-away.md): After an old image of the first member had led alone, nothing was installed any more
 - [old-installed-changes-lose-their-record](old-installed-changes-lose-their-record.md): Past 1,024 changes that were held up, a tenant's installed changes lost their record
@@ -509,6 +513,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [relay-spoils-http-answers](relay-spoils-http-answers.md): The metadata relay and health checks break small rules of HTTP
 - [removal-revokes-nothing](removal-revokes-nothing.md): `tern node remove` revokes nothing if the cluster file already lacks the node
 - [removed-certificate-drives-switch](removed-certificate-drives-switch.md): A removed input controller's certificate could read and write any switch
+- [removed-machines-stop-the-cluster](removed-machines-stop-the-cluster.md): Removed input controllers that start again can stop the cluster
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that missed a removal listens to the removed member
 - [removed-member-keeps-its-say](removed-member-keeps-its-say.md): A removed input controller kept its say in the log until the others restarted
 - [removed-members-flow-resumes](removed-members-flow-resumes.md): A removed member's flow resumed through another balancer

@@ -1,6 +1,6 @@
 # Old copies of most disks go unnoticed if nothing else remembers the lost changes
 
-Status: open
+Status: limit
 
 **Found by** reading [the fix for forked histories](switch-follows-forked-history.md).
 
@@ -20,4 +20,6 @@ Where a switch has evidence, it [is now kept](evidence-of-old-disks-is-forgotten
 
 **Checked** by a fixer who did not write it. With no evidence left, the argument holds. Reading for evidence that is left but unused found [a slow disk](slow-witness-disk-hides-the-loss.md) and [copies that grow](copy-that-grows-hides-the-loss.md), and [one case](snapshot-leaves-no-receipt.md) in which none was made. All are mended.
 
-**Test.** `NewHistoryTest.oldCopiesOfAllDisksReviveNoToken`. `DataFolderTest.aDiskThatHasDroppedAllItsLastWritesIsDamaged` has no witness, and is expected to fail.
+A witness that is only out of reach no longer hides the loss, if all members have rebooted: they [wait for one](../failing-closed.md). What is left is the [limit on rollbacks](rolled-back-machine-votes-away-change.md), where the attempts to break it are.
+
+**Test.** `NewHistoryTest.oldCopiesOfAllDisksReviveNoToken`, `FailingClosedTest.oldCopiesWaitForAWitnessThatIsOutOfReach` and `DataFolderTest.nothingVouchesForADiskThatHasDroppedItsLastWrites`.

@@ -1,6 +1,6 @@
 # A machine that is rolled back with its memory can help to undo a saved change that no lower controller has a receipt for
 
-Status: open
+Status: limit
 
 **Found by** the tester of the known bugs.
 
@@ -24,5 +24,19 @@ changes at a restore. That was not built: the test machine has no such device.
 
 **Checked** by a fixer who did not write it, by following a receipt through the code from the 200 to the vote. The two runs cannot be told apart. But a witness in reach could fail to refute in [three ways](../receipts.md#a-loss-needs-every-witness-away), which are mended.
 
-**Test.** `WitnessedTest` and `NewHistoryTest.aMachineThatIsRolledBackWithItsMemoryLosesNothing`. `aRolledBackMachineLosesNothingThoughTheLowerLayersAreWiped` is expected to fail at the lost port.
+**A second attempt to break the proof,** by a model that did not write it. The proof has two steps: the two runs look alike, and in the second the members must serve. The second step was false for [the founder's image](old-founder-leads-alone.md), so each idea attacks one of them. All are reasoned, and only the last was built.
+
+| Idea | Why it fails |
+| --- | --- |
+| Every election waits for a witness | It leaves the witness that answers without the receipt. And with the lower layers down, one crash would stop the saving of changes |
+| Witness quorums that meet: W take the receipt, R are heard, and W + R exceeds their number | Changes must be installed with one logical and one chassis controller left, whichever those are. So W and R are 2 at most, of at least 4. The witnesses may also come back empty |
+| Read the switches before an election | A revoked token touches none, and a dead switch must not hold up other tenants |
+| Take broken links, or a jump of the clock, for a reboot | A pause or a cut shows the same. The member would then wait for the one that is down, with a majority running |
+| Believe a client that shows a later group | None need ask, and one that lies could stop the cluster |
+| A counter outside the image: the host's generation counter, or a TPM | This does break the first step, but only on such hardware. A virtual TPM's state can go back with the image. The test machine has no `/dev/vmclock0` |
+| After a reboot, wait for a witness | It [works](../failing-closed.md), for copies of all disks whose witnesses are only away. It does nothing for a machine whose memory went back too, or for a stale member that never rebooted and leads the copies |
+
+The proof stands for Tern's promises and ordinary hardware, and the guarantees state it as an assumption.
+
+**Test.** `WitnessedTest` and `NewHistoryTest.aMachineThatIsRolledBackWithItsMemoryLosesNothing`. `whatARolledBackMachineLosesWithEveryReceiptStaysOnTheSwitchAndIsReported` shows what holds past the limit.
 `NewHistoriesTest.aLogInDoubtDoesNotReplaceTheOneThatHasTheLostChanges` recovers the change.
