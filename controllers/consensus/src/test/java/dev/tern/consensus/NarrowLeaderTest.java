@@ -17,9 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The leader's lines carry 2 Mbit/s, and the line between the other two is quick. */
 class NarrowLeaderTest {
-  /** So that no stall of a busy machine causes an election. */
-  private static final Map<String, Long> PATIENT = Map.of("election_timeout_ms", 1000L);
-
   @TempDir Path root;
 
   @Test
@@ -51,15 +48,12 @@ class NarrowLeaderTest {
     }
   }
 
-  /**
-   * So it is with a leader that was deposed, and must pass on its client's long change. The line is
-   * slowed as much as the timeout, so 25 kB ahead of a ping lose the leader, as at 2 Mbit/s.
-   */
+  /** So it is with a leader that was deposed, and must pass on its client's long change. */
   @Test
   void aFollowerKeepsItsLeaderWhileItSendsALongChange() throws Exception {
-    try (var members = new Members(root, PATIENT, "a", "b", "c")) {
+    try (var members = new Members(root, Map.of(), "a", "b", "c")) {
       var narrow = new AtomicReference<>("");
-      members.slowDown(name -> name.equals(narrow.get()) ? 200_000 : SlowLine.QUICK);
+      members.slowDown(name -> name.equals(narrow.get()) ? 2_000_000 : SlowLine.QUICK);
       members.dialOneWay();
       members.found();
       var kept = new AtomicBoolean();
@@ -85,7 +79,7 @@ class NarrowLeaderTest {
 
   @Test
   void aShortChangePassesALongOneOnAFollowersNarrowLine() throws Exception {
-    try (var members = new Members(root, PATIENT, "a", "b", "c")) {
+    try (var members = new Members(root, Map.of(), "a", "b", "c")) {
       var narrow = new AtomicReference<>("");
       members.slowDown(name -> name.equals(narrow.get()) ? 500_000 : SlowLine.QUICK);
       members.found();
@@ -114,7 +108,7 @@ class NarrowLeaderTest {
   }
 
   private Outcome<Integer> outcomeOnNarrowLines(byte[] change) throws Exception {
-    try (var members = new Members(root, PATIENT, "a", "b", "c")) {
+    try (var members = new Members(root, Map.of(), "a", "b", "c")) {
       members.slowDown(2_000_000);
       members.found();
       String follower = members.others(members.leader()).getFirst();
