@@ -226,6 +226,7 @@ class ReplicatedLogTest {
         .hasMessageContainingAll("as the only member", "if the others were removed, take them out");
     members.describe("a");
     members.start("a");
+    members.vouchOnceAsked("a");
     assertThat(members.read("a")).containsExactly(ListMachine.BREAK);
   }
 
