@@ -15,7 +15,7 @@ A member keeps its own name in the same way, unless it is the only voter, or has
 
 The tester of this fix read two faults in its first form. A replaced machine that had only hung still counted as proven. And after a reboot of all, the last member kept both others waiting, since each knew the other's new life.
 
-A removed member's machine [still has two ways](removed-machine-brings-an-old-one-in.md) to bring an old one in.
+A removed member's machine [still had two ways](removed-machine-brings-an-old-one-in.md) to bring an old one in.
 
 **Test.** `ReplacementTest.aSecondProcessDoesNotGetInByAPeerThatLacksProof`. Only the tester's scripts show the wait on a new link.
 

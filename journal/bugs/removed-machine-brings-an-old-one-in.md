@@ -1,6 +1,6 @@
 # A removed member's machine brings a moved member's old one in
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the fixes of the log, in what [a fix](old-machine-brings-another-in.md) had left.
 
@@ -13,6 +13,9 @@ Neither run lost a change, but each left the cluster with no member to spare.
 
 **Cause.** By reading: the removed machine carries the later life of the old input-2. `PeerLink` believes a peer that has proof and has not been replaced under its own name, and a removed one is both. And `Peers.bringsRival` gives a name's holder time to link only if the name is a voter's, which an empty disk does not know.
 
-**Fix.** None was built, since no time was left to change the gate and test it again. Two untried ideas: take a peer that is no voter here for unproven, and wait also for a name that the cluster file lists.
+**Fix.** A peer that is no voter in this member's log counts as unproven, and to an empty disk that is every peer. And a name that the cluster file lists gets time to link, as a voter's does.
+Both only end links, so the gate's proofs are as they were.
 
-**Test.** `ReplacementTest.aSecondProcessDoesNotGetInByARemovedMember`, which is expected to fail, shows the first case. The second has no test.
+**Test.** `ReplacementTest.aSecondProcessDoesNotGetInByARemovedMember`, with the removed machine crashed or rebooted, and the member that it meets whole or empty.
+
+**Cost.** An empty member dials its first peer twice. If its file lists one that is down, it links ten election timeouts later.

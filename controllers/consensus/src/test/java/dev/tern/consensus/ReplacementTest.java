@@ -186,10 +186,11 @@ class ReplacementTest {
     members.save("b", "after");
   }
 
-  /** Its process had only crashed, so it has proof. The cluster file still lists it. */
-  @Test
-  @KnownBug(value = "removed-machine-brings-an-old-one-in", sometimes = true)
-  void aSecondProcessDoesNotGetInByARemovedMember() throws IOException {
+  /** The cluster file still lists it, and it links to a before b does. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aSecondProcessDoesNotGetInByARemovedMember(boolean rebooted, boolean peerIsEmpty)
+      throws IOException {
     members.stop("c");
     members.await(
         "c to be removed",
@@ -201,9 +202,30 @@ class ReplacementTest {
                 .join());
     letCMeetARivalOfB();
     members.stop("a");
-    members.start("a", "c");
-    Pause.sleep(Duration.ofSeconds(2)); // It dials at once, and again and again.
-    KnownBugs.demand(() -> assertThat(droppedOut(members.log("b"))).isFalse());
+    if (rebooted) {
+      members.loseNote("c");
+    }
+    if (peerIsEmpty) {
+      members.wipe("a");
+    }
+    // A name's holder gets ten timeouts to link, whatever stalls a busy machine has.
+    members.tune(Map.of("election_timeout_ms", 1000L));
+    var woken = new CompletableFuture<Void>();
+    members.part("b", "loop", Loop.class).execute(woken::join);
+    try {
+      members.start("a", "c");
+      Pause.sleep(Duration.ofMillis(500)); // It dials at once, and again and again.
+    } finally {
+      woken.complete(null);
+    }
+    members.await(
+        "b to link to a",
+        () ->
+            members.part("a", "peers", Peers.class).link("b") != null
+                || droppedOut(members.log("b")));
+    Pause.sleep(Duration.ofSeconds(1));
+    assertThat(droppedOut(members.log("b"))).isFalse();
+    assertThat(members.part("a", "peers", Peers.class).link("b")).isNotNull();
   }
 
   private void letCMeetARivalOfB() throws IOException {

@@ -289,7 +289,7 @@ public final class PeerLink implements LinkHandler {
           pingedAtTick = peers.ticks;
           heard = frame.isReadable() ? Roster.read(frame) : heard;
           if (hasSay && heard != null) {
-            if (heard.lacksProof() && peers.bringsRival(this, heard.lives(), false)) {
+            if (isUnproven(heard.lacksProof()) && peers.bringsRival(this, heard.lives(), false)) {
               close(RIVAL);
               return;
             }
@@ -398,7 +398,7 @@ public final class PeerLink implements LinkHandler {
         return;
       }
       Map<String, Long> believed = peers.vouchedFor(name) ? theirs : Map.of(name, life);
-      boolean unproven = succeeds != life || life < known;
+      boolean unproven = isUnproven(succeeds != life || life < known);
       if (unproven && peers.bringsRival(this, believed, false)) {
         close(RIVAL);
         return;
@@ -415,6 +415,11 @@ public final class PeerLink implements LinkHandler {
     if (!closing) {
       peers.greeted(this);
     }
+  }
+
+  /** A machine that was removed while it was down still has its proof. */
+  private boolean isUnproven(boolean byItsOwnWord) {
+    return byItsOwnWord || !peers.isVoter(name);
   }
 
   private void reply(long number, Message reply) {

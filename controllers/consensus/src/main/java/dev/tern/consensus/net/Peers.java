@@ -514,9 +514,9 @@ public final class Peers {
   }
 
   /**
-   * Whether a peer that lacks proof knows a later life under another name, which is in use. It may
-   * be a replaced machine that has met another. What is heard must be believed, so its link must
-   * end.
+   * Whether a peer that lacks proof, or is no voter here, knows a later life under another name,
+   * which is in use. It may be a replaced machine that has met another. What is heard must be
+   * believed, so its link must end.
    *
    * @param greeting whether the link is new, and the name's holder may have yet to link
    */
@@ -527,7 +527,10 @@ public final class Peers {
             it ->
                 it.getKey().equals(self.name())
                     ? keepsOwnName(link, it.getValue())
-                    : nameIsInUse(it.getKey(), link, greeting && isVoter(it.getKey())));
+                    : nameIsInUse(
+                        it.getKey(),
+                        link,
+                        greeting && (isVoter(it.getKey()) || lists(it.getKey()))));
   }
 
   /** One that most members shun must learn why. A sole voter may be an old image. */
