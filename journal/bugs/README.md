@@ -40,10 +40,8 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [protocol-58-in-ipv4-passes-no-group](protocol-58-in-ipv4-passes-no-group.md): IPv4 packets of protocol 58 pass no gateway, and their fragments no group
 - [purge-in-a-flood-ends-the-switch](purge-in-a-flood-ends-the-switch.md): Purging the kernel's cache by hand in a flood can end Open vSwitch 3.1
 - [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
-- [removed-machine-brings-an-old-one-in](removed-machine-brings-an-old-one-in.md): A removed member's machine brings a moved member's old one in
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
-- [respelled-address-stops-the-call-back](respelled-address-stops-the-call-back.md): A node whose file spells the input controllers' addresses otherwise calls no new leader back
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
@@ -513,6 +511,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [relay-spoils-http-answers](relay-spoils-http-answers.md): The metadata relay and health checks break small rules of HTTP
 - [removal-revokes-nothing](removal-revokes-nothing.md): `tern node remove` revokes nothing if the cluster file already lacks the node
 - [removed-certificate-drives-switch](removed-certificate-drives-switch.md): A removed input controller's certificate could read and write any switch
+- [removed-machine-brings-an-old-one-in](removed-machine-brings-an-old-one-in.md): A removed member's machine brings a moved member's old one in
 - [removed-machines-stop-the-cluster](removed-machines-stop-the-cluster.md): Removed input controllers that start again can stop the cluster
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that missed a removal listens to the removed member
 - [removed-member-keeps-its-say](removed-member-keeps-its-say.md): A removed input controller kept its say in the log until the others restarted
@@ -547,6 +546,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [resize-check-misses-unreachable-switches](resize-check-misses-unreachable-switches.md): A resize's check passed though the new tier reached no switch
 - [resize-retires-the-tier-that-works](resize-retires-the-tier-that-works.md): `tern resize` retired the only tier that worked
 - [resize-status-says-not-installing](resize-status-says-not-installing.md): Late in every resize and upgrade, the status said that changes were not installed
+- [respelled-address-stops-the-call-back](respelled-address-stops-the-call-back.md): A node whose file spells the input controllers' addresses otherwise calls no new leader back
 - [restart-after-failed-upgrade-cuts-old-tier-off](restart-after-failed-upgrade-cuts-old-tier-off.md): After a failed `tern upgrade`, restarting the input controllers cut the old tier off
 - [restart-erases-receipts](restart-erases-receipts.md): A restart of the lower layers erases the evidence against old disks
 - [restart-forgets-port-events](restart-forgets-port-events.md): After a rolling restart, a cursor that was seconds old got 410 everywhere

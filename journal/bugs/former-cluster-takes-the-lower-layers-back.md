@@ -13,4 +13,4 @@ Changes were no longer installed, and a switch that restarted got a deleted port
 
 **Test.** `WitnessLinksTest.theClusterFromBeforeARestoreIsNotCalledBack` and the two after it.
 
-**Cost.** A node whose file spells every input controller's address otherwise than their own files do, as behind a proxy, calls nobody back. If it misses the replacement of them all, it needs a restart with the new file, as in 0.6.0.
+**Cost.** A node whose file spelled those addresses otherwise [called nobody back](respelled-address-stops-the-call-back.md), as in 0.6.0.

@@ -197,7 +197,7 @@ final class Members implements AutoCloseable {
   void startWitness(String name) {
     testKeepsWitness |= name.equals("logical");
     witnesses.put(name, new NettyHost(null));
-    ReceiptKeeper.start(witnesses.get(name), cluster, name, null, _ -> {});
+    ReceiptKeeper.start(witnesses.get(name), cluster, name, null, _ -> false, _ -> {});
   }
 
   void stopWitness(String name) {

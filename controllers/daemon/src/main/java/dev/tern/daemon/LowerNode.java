@@ -38,7 +38,13 @@ final class LowerNode {
     host = new NettyHost(cluster, name);
     // The witness listens first, since an input controller asks each node that calls it.
     var links = new CompletableFuture<MapLinks>();
-    ReceiptKeeper.start(host, cluster, name, data, leader -> links.join().calledBy(leader));
+    ReceiptKeeper.start(
+        host,
+        cluster,
+        name,
+        data,
+        input -> links.join().answeredAsFiled(input),
+        leader -> links.join().calledBy(leader));
     maps = new MapLinks(host.newLoop("map"), cluster, name, this::start);
     links.complete(maps);
   }

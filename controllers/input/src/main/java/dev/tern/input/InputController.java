@@ -129,7 +129,7 @@ public final class InputController implements AutoCloseable {
     closers.push(host::close);
     try {
       var maps = new MapView(cluster, machine::map);
-      var desk = new MapDesk();
+      var desk = new MapDesk(self);
       Loop loop = desk.sharing(host.newLoop("installs"));
       var history = new GroupHistory(tuning.get(Tunable.GROUP_HISTORY_BYTES), System::nanoTime);
       Executor applyThread = task -> startedLog.thenAccept(log -> log.applyThread().execute(task));

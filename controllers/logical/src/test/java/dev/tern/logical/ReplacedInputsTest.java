@@ -30,11 +30,12 @@ class ReplacedInputsTest {
 
   /** It hands out maps, and notes whether a replica has asked it for groups. */
   private final class Input implements LinkHandler {
-    final MapDesk desk = new MapDesk();
+    final MapDesk desk;
     final SimHost host;
     boolean asked;
 
     Input(Member self) {
+      desk = new MapDesk(self);
       host = world.host(self.name());
       Loop loop = desk.sharing(host.newLoop("groups"));
       loop.execute(() -> Links.serve(loop, FILE.endpoint(self, Member.Service.GROUPS), () -> this));

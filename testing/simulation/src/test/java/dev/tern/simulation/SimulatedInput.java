@@ -42,7 +42,7 @@ final class SimulatedInput {
     UnaryOperator<Loop> sharing =
         log.map == null
             ? loop -> loop
-            : new SimulatedPlacer(applier, self.name(), log, () -> !cutFromLeader).desk::sharing;
+            : new SimulatedPlacer(applier, self, log, () -> !cutFromLeader).desk::sharing;
     publisher =
         new GroupPublisher(
             sharing.apply(host.newLoop("groups")),

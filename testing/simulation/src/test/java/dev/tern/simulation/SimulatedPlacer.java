@@ -3,6 +3,7 @@ package dev.tern.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.node.Loop;
+import dev.tern.node.Member;
 import dev.tern.node.map.MapDesk;
 import dev.tern.node.map.Planner;
 import dev.tern.node.map.ShardMap;
@@ -16,15 +17,16 @@ import java.util.function.BooleanSupplier;
 final class SimulatedPlacer {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
 
-  final MapDesk desk = new MapDesk();
+  final MapDesk desk;
   private final String name;
   private final CommittedLog log;
   private final BooleanSupplier inTouch;
   private ShardMap known;
   private long ageNanos;
 
-  SimulatedPlacer(Loop loop, String name, CommittedLog log, BooleanSupplier inTouch) {
-    this.name = name;
+  SimulatedPlacer(Loop loop, Member self, CommittedLog log, BooleanSupplier inTouch) {
+    desk = new MapDesk(self);
+    name = self.name();
     this.log = log;
     this.inTouch = inTouch;
     loop.execute(() -> loop.every(TICK_NANOS, this::tick));

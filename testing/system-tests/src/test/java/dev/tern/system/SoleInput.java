@@ -33,7 +33,7 @@ public final class SoleInput {
   public static NettyHost witness(ClusterFile cluster) {
     String name = cluster.logical().getFirst().name();
     var host = new NettyHost(cluster, name);
-    ReceiptKeeper.start(host, cluster, name, null, _ -> {});
+    ReceiptKeeper.start(host, cluster, name, null, _ -> false, _ -> {});
     return host;
   }
 

@@ -71,7 +71,7 @@ class PlacerTest {
   }
 
   private void startInput(ClusterFile file, Member self, MapView maps) {
-    var desk = new MapDesk();
+    var desk = new MapDesk(self);
     desks.put(self.name(), desk);
     Loop loop = desk.sharing(restart(self.name()));
     for (Service service : List.of(Service.GROUPS, Service.CONFIRMATIONS)) {

@@ -57,9 +57,14 @@ public final class MapDesk {
 
   private final Map<String, Caller> callers = new HashMap<>();
   private final Set<Line> lines = new LinkedHashSet<>();
-  private Offer offer = new Offer(null, false, List.of());
+  private final Member self;
+  private Offer offer = new Offer(null, false, List.of(), null);
   private volatile Set<String> removed = Set.of();
   private long openNanos;
+
+  public MapDesk(Member self) {
+    this.self = self;
+  }
 
   /** The same loop, but each port that is opened on it also takes map links. */
   public Loop sharing(Loop loop) {
@@ -76,7 +81,7 @@ public final class MapDesk {
    * @param inputs the input controllers that vote
    */
   public synchronized void offer(@Nullable ShardMap map, boolean leading, List<Member> inputs) {
-    var next = new Offer(map, leading, inputs);
+    var next = new Offer(map, leading, inputs, self);
     if (!next.equals(offer)) {
       // A node that joins does not inherit the absences of a former one of its name.
       ShardMap before = offer.map();

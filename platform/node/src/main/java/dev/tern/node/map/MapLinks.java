@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,10 @@ public final class MapLinks {
   private final ShardMap.Node self;
   private final Consumer<MapPost> starter;
   private final Map<Endpoint, Line> lines = new LinkedHashMap<>();
+
+  /** How those that answered at the file's addresses give their own, by name. */
+  private final Map<String, Member> respelled = new ConcurrentHashMap<>();
+
   private @Nullable MapPost post;
   private volatile @Nullable String misfit;
   private long ticks;
@@ -77,6 +82,11 @@ public final class MapLinks {
   /** Why the map has no use for this node, if it has none. Any thread may ask. */
   public @Nullable String misfit() {
     return misfit;
+  }
+
+  /** Whether it has answered at the file's address for it, in any spelling. Any thread may ask. */
+  public boolean answeredAsFiled(Member input) {
+    return input.equals(respelled.get(input.name()));
   }
 
   /** An input controller has called this node as the leader. Any thread may say so. */
@@ -245,6 +255,10 @@ public final class MapLinks {
     public void frame(ByteBuf frame) {
       if (frame.readByte() == TYPE) {
         offer = Offer.read(frame);
+        Member speaker = offer.speaker();
+        if (speaker != null && file.inputs().contains(input)) {
+          respelled.put(input.name(), speaker);
+        }
         // As a task, so that a controller that cannot start ends the process, and not this link.
         loop.execute(MapLinks.this::choose);
         dial();

@@ -4,21 +4,29 @@ import dev.tern.node.Member;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What an input controller tells a node: see {@link MapDesk#offer}. */
-record Offer(@Nullable ShardMap map, boolean leading, List<Member> inputs) {
+/**
+ * What an input controller tells a node: see {@link MapDesk#offer}.
+ *
+ * @param speaker as its own cluster file has it. It is sent only after a map, and not by 0.7.0
+ */
+record Offer(
+    @Nullable ShardMap map, boolean leading, List<Member> inputs, @Nullable Member speaker) {
   void write(ByteBuf out) {
     Wire.writeList(out.writeBoolean(leading), inputs, (to, input) -> input.write(to));
     if (map != null) {
       MapCodec.write(out, map);
+      Objects.requireNonNull(speaker).write(out);
     }
   }
 
   static Offer read(ByteBuf in) {
     boolean leading = in.readBoolean();
     List<Member> inputs = Wire.readList(in, Member::read);
-    return new Offer(in.isReadable() ? MapCodec.read(in) : null, leading, inputs);
+    ShardMap map = in.isReadable() ? MapCodec.read(in) : null;
+    return new Offer(map, leading, inputs, in.isReadable() ? Member.read(in) : null);
   }
 
   long number() {

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A logical or chassis controller's keeping of receipts, on a loop of its own. */
@@ -37,6 +38,7 @@ public final class ReceiptKeeper {
   private final List<Member> filed;
   private final List<String> inputs;
   private final @Nullable ReceiptFile file;
+  private final Predicate<Member> answeredAsFiled;
   private final Consumer<Member> leaders;
   private boolean restarted = true;
   private @Nullable CallingCard lastCard;
@@ -46,8 +48,13 @@ public final class ReceiptKeeper {
   private long ownCluster;
 
   private ReceiptKeeper(
-      Loop loop, ClusterFile cluster, @Nullable Path folder, Consumer<Member> leaders) {
+      Loop loop,
+      ClusterFile cluster,
+      @Nullable Path folder,
+      Predicate<Member> answeredAsFiled,
+      Consumer<Member> leaders) {
     this.loop = loop;
+    this.answeredAsFiled = answeredAsFiled;
     this.leaders = leaders;
     filed = cluster.inputs();
     inputs = filed.stream().map(Member::name).toList();
@@ -58,6 +65,7 @@ public final class ReceiptKeeper {
    * Listens until the host stops.
    *
    * @param folder null to keep receipts in memory only
+   * @param answeredAsFiled whether a caller that spells its address otherwise is one of the file's
    * @param leaders is told of each input controller that calls as the leader of this node's cluster
    */
   public static void start(
@@ -65,9 +73,10 @@ public final class ReceiptKeeper {
       ClusterFile cluster,
       String name,
       @Nullable Path folder,
+      Predicate<Member> answeredAsFiled,
       Consumer<Member> leaders) {
     Loop loop = host.newLoop("receipts");
-    var keeper = new ReceiptKeeper(loop, cluster, folder, leaders);
+    var keeper = new ReceiptKeeper(loop, cluster, folder, answeredAsFiled, leaders);
     if (keeper.file != null) {
       keeper.file.load().completeOnTimeout(null, DISK_PATIENCE_SECONDS, TimeUnit.SECONDS).join();
     }
@@ -81,7 +90,7 @@ public final class ReceiptKeeper {
     if (lastCard == null ? !inputs.contains(name) : lastCard.disowns(name, holder)) {
       return;
     }
-    if (isFiled(card.caller())) {
+    if (isFiled(card.caller()) || answeredAsFiled.test(card.caller())) {
       ownCluster = card.cluster();
     }
     if (ownCluster == 0 || ownCluster == card.cluster()) {

@@ -6,12 +6,20 @@ import dev.tern.node.ClusterFile;
 import dev.tern.node.Identity;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Links;
+import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Tuning;
 import dev.tern.node.Wire;
+import dev.tern.node.map.MapDesk;
+import dev.tern.node.map.MapLinks;
+import dev.tern.node.map.ShardMap;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.time.Instant;
@@ -101,8 +109,15 @@ class WitnessLinksTest {
   @BeforeEach
   void start() {
     world.maxDelay(Duration.ofMillis(1));
-    ReceiptKeeper.start(logical, CLUSTER, "logical", null, leader -> leaders.add(leader.name()));
-    ReceiptKeeper.start(chassis, CLUSTER, "chassis", null, _ -> {});
+    var maps = new MapLinks(logical.newLoop("map"), CLUSTER, "logical", _ -> {});
+    ReceiptKeeper.start(
+        logical,
+        CLUSTER,
+        "logical",
+        null,
+        maps::answeredAsFiled,
+        leader -> leaders.add(leader.name()));
+    ReceiptKeeper.start(chassis, CLUSTER, "chassis", null, _ -> false, _ -> {});
     world.run(SOON);
     assertThat(giver.hearsWithin(SOON)).isTrue();
     assertThat(asker.hearsWithin(SOON)).isTrue();
@@ -222,12 +237,32 @@ class WitnessLinksTest {
   }
 
   @Test
-  @KnownBug("respelled-address-stops-the-call-back")
   void aClusterWhoseAddressTheFileSpellsOtherwiseIsCalledBack() {
-    present(
-        new CallingCard(1, new Member("a", "alias", CLUSTER.member("a").port()), false, Map.of()));
+    Member filed = CLUSTER.member("a");
+    var respelled = new Member("a", "alias", filed.port());
+    var desk = new MapDesk(respelled);
+    desk.offer(ShardMap.of(CLUSTER).numbered(1), true, List.of());
+    Loop loop = desk.sharing(giver.host.newLoop("groups"));
+    loop.execute(
+        () -> Links.serve(loop, CLUSTER.endpoint(filed, Member.Service.GROUPS), Deaf::new));
+    world.run(Duration.ofSeconds(2));
+
+    present(new CallingCard(1, respelled, false, Map.of()));
+    present(new CallingCard(2, new Member("a", "elsewhere", filed.port()), false, Map.of()));
+    present(new CallingCard(2, layer("former").getFirst(), true, Map.of()));
     present("new", true, Map.of());
-    KnownBugs.demand(() -> assertThat(leaders).containsExactly("new"));
+    assertThat(leaders).containsExactly("new");
+  }
+
+  private static final class Deaf implements LinkHandler {
+    @Override
+    public void opened(Link link) {}
+
+    @Override
+    public void frame(ByteBuf frame) {}
+
+    @Override
+    public void closed(String reason) {}
   }
 
   @Test
