@@ -121,17 +121,23 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     } else if (gate.mayFollow() && lackOfMost != null) {
       return lossOfMost(lackOfMost);
     } else if (gate.state() != Gate.State.OPEN) {
-      return gate.waitingFor();
+      return gate.mayFollow() && scrutiny.needsWitness()
+          ? gate.waitingFor() + "; " + witnessWanted()
+          : gate.waitingFor();
     } else if (scrutiny.stranger() != null) {
       return "the lower layers' cluster files name %s, of which the data folder of %s knows nothing; if the cluster has grown, move that folder away, and otherwise correct those files and restart all controllers"
           .formatted(scrutiny.stranger(), self);
     } else if (noteAwaitsWitness) {
-      return self
-          + " has rebooted, and leads nobody until a logical or chassis controller has answered it; start one, if need be with an empty folder";
+      return witnessWanted();
     }
     return scrutiny.awaitsFirstHearing()
         ? self + " is asking the lower layers whether its disk is old"
         : null;
+  }
+
+  private String witnessWanted() {
+    return self
+        + " has rebooted, and leads nobody until a logical or chassis controller has answered it; start one, if need be with an empty folder";
   }
 
   /** One that is back, but not yet elected, must not be given up either. */

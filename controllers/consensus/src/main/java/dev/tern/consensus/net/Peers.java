@@ -533,11 +533,15 @@ public final class Peers {
                         greeting && (isVoter(it.getKey()) || lists(it.getKey()))));
   }
 
-  /** One that most members shun must learn why. A sole voter may be an old image. */
+  /**
+   * One that most members shun must learn why, from one of them. A sole voter may be an old image.
+   */
   private boolean keepsOwnName(PeerLink link, long rival) {
     return lives().wouldYieldTo(rival)
         && own.voters().size() > 1
-        && !(link.dialed && ticksWithoutMajority > TIMEOUTS_BEFORE_A_TAKEOVER * silentTicks);
+        && !(link.dialed
+            && isVoter(link.name())
+            && ticksWithoutMajority > TIMEOUTS_BEFORE_A_TAKEOVER * silentTicks);
   }
 
   /** Logs of two clusters can agree in term and index, and must never be mixed. */
