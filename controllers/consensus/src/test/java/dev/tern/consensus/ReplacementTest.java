@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.gate.Lives;
 import dev.tern.consensus.net.Doubt;
 import dev.tern.consensus.net.Enlargement;
 import dev.tern.consensus.net.Peers;
@@ -223,9 +224,10 @@ class ReplacementTest {
         () ->
             members.part("a", "peers", Peers.class).link("b") != null
                 || droppedOut(members.log("b")));
-    Pause.sleep(Duration.ofSeconds(1));
+    Pause.sleep(Duration.ofSeconds(2)); // Beside an empty disk, b hears no majority meanwhile.
     assertThat(droppedOut(members.log("b"))).isFalse();
-    assertThat(members.part("a", "peers", Peers.class).link("b")).isNotNull();
+    assertThat(members.fieldOf("a", Lives.class, "doorkeeper", "lives").of("b"))
+        .isEqualTo(members.fieldOf("b", Lives.class, "doorkeeper", "lives").of("b"));
   }
 
   private void letCMeetARivalOfB() throws IOException {
