@@ -202,15 +202,17 @@ class ReplacementTest {
                 .handle((_, failure) -> failure == null)
                 .join());
     letCMeetARivalOfB();
-    members.stop("a");
+    members.stop("a", "b");
     if (rebooted) {
       members.loseNote("c");
     }
     if (peerIsEmpty) {
       members.wipe("a");
     }
-    // A name's holder gets ten timeouts to link, whatever stalls a busy machine has.
-    members.tune(Map.of("election_timeout_ms", 1000L));
+    // A name's holder gets ten timeouts to link. So b turns an empty a away for longer than a waits.
+    members.tune(Map.of("election_timeout_ms", 3000L));
+    members.start("b");
+    members.tune(Map.of("election_timeout_ms", 300L));
     var woken = new CompletableFuture<Void>();
     members.part("b", "loop", Loop.class).execute(woken::join);
     try {
@@ -219,12 +221,7 @@ class ReplacementTest {
     } finally {
       woken.complete(null);
     }
-    members.await(
-        "b to link to a",
-        () ->
-            members.part("a", "peers", Peers.class).link("b") != null
-                || droppedOut(members.log("b")));
-    Pause.sleep(Duration.ofSeconds(2)); // Beside an empty disk, b hears no majority meanwhile.
+    Pause.sleep(Duration.ofSeconds(4));
     assertThat(droppedOut(members.log("b"))).isFalse();
     assertThat(members.fieldOf("a", Lives.class, "doorkeeper", "lives").of("b"))
         .isEqualTo(members.fieldOf("b", Lives.class, "doorkeeper", "lives").of("b"));

@@ -99,6 +99,9 @@ public final class Peers {
   /** By process: the tick from which it has asked for a name that no other was heard to use. */
   private final Map<Long, Long> claims = new HashMap<>();
 
+  /** The names that have lately said hello here, each with the tick. */
+  private final Map<String, Long> greetings = new HashMap<>();
+
   private final Set<Member> sought = new HashSet<>();
   private @Nullable ClusterFile file;
   private List<Member> listed = List.of();
@@ -166,6 +169,7 @@ public final class Peers {
     this.silentTicks = silentTicks;
     ticks++;
     claims.values().removeIf(since -> ticks - since > TIMEOUTS_OF_A_CLAIM * silentTicks);
+    greetings.values().removeIf(then -> ticks - then > TIMEOUTS_BEFORE_A_TAKEOVER * silentTicks);
     for (PeerLink link : List.copyOf(open)) {
       link.expireCalls(loop.nanoTime());
     }
@@ -518,6 +522,8 @@ public final class Peers {
    * which is in use. It may be a replaced machine that has met another. What is heard must be
    * believed, so its link must end.
    *
+   * <p>A mere hello shows a name in use, since its holder may still be turning this member away.
+   *
    * @param greeting whether the link is new, and the name's holder may have yet to link
    */
   boolean bringsRival(PeerLink link, Map<String, Long> theirs, boolean greeting) {
@@ -527,7 +533,7 @@ public final class Peers {
             it ->
                 it.getKey().equals(self.name())
                     ? keepsOwnName(link, it.getValue())
-                    : nameIsInUse(
+                    : greetings.containsKey(it.getKey()) || nameIsInUse(
                         it.getKey(),
                         link,
                         greeting && (isVoter(it.getKey()) || lists(it.getKey()))));
@@ -573,6 +579,7 @@ public final class Peers {
         other.close("the peer has restarted");
       }
     }
+    greetings.put(link.name(), ticks);
     PeerLink current = chosenLike(link).get(link.name());
     if (current == null || current.process != link.process) {
       chosenLike(link).put(link.name(), link);
