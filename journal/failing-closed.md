@@ -27,6 +27,7 @@ Two recoveries ran by themselves, and each could drop saved changes unasked.
 ## The cost
 
 The loss of most disks needs an operator. So does the loss of one, if another founder never got the log, which the prototype met in 25 of 1,000 seeds of the simulation.
+So does damage to two of three logs, though their notes may show that the third has everything. A report does not carry the note, and using it was not tried.
 After all input controllers reboot, the API waits for one lower controller, which may be empty.
 
 ## The checks

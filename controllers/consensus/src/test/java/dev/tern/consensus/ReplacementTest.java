@@ -209,7 +209,8 @@ class ReplacementTest {
     if (peerIsEmpty) {
       members.wipe("a");
     }
-    // A name's holder gets ten timeouts to link. So b turns an empty a away for longer than a waits.
+    // A name's holder gets ten timeouts to link. So b turns an empty a away for longer than a
+    // waits.
     members.tune(Map.of("election_timeout_ms", 3000L));
     members.start("b");
     members.tune(Map.of("election_timeout_ms", 300L));

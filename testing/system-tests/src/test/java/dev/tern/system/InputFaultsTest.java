@@ -168,7 +168,7 @@ class InputFaultsTest {
   }
 
   @Test
-  void twoLogsAreDamagedAtOnceAndTheThirdRepairsThem() throws IOException {
+  void twoLogsAreDamagedAtOnceAndTheThirdRepairsThemOnAnOperatorsWord() throws IOException {
     cluster.local().awaitReady(inputs());
     ledger.write(1);
     nothingIsLost();
@@ -187,6 +187,8 @@ class InputFaultsTest {
     Files.write(newestSegment(third), corrupt);
 
     start(follower, third);
+    awaitWaiting(follower, "have lost their data");
+    cluster.cli("members", "trust-disk", follower.name(), "--force").ok();
     cluster.local().awaitReady(inputs());
     assertThat(Path.of(third.output())).content().contains("is damaged");
   }

@@ -533,10 +533,11 @@ public final class Peers {
             it ->
                 it.getKey().equals(self.name())
                     ? keepsOwnName(link, it.getValue())
-                    : greetings.containsKey(it.getKey()) || nameIsInUse(
-                        it.getKey(),
-                        link,
-                        greeting && (isVoter(it.getKey()) || lists(it.getKey()))));
+                    : greetings.containsKey(it.getKey())
+                        || nameIsInUse(
+                            it.getKey(),
+                            link,
+                            greeting && (isVoter(it.getKey()) || lists(it.getKey()))));
   }
 
   /**
