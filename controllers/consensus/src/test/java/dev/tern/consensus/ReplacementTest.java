@@ -209,8 +209,7 @@ class ReplacementTest {
     if (peerIsEmpty) {
       members.wipe("a");
     }
-    // A name's holder gets ten timeouts to link. So b turns an empty a away for longer than a
-    // waits.
+    // Each waits ten timeouts for a name's holder, so b turns an empty a away for longer.
     members.tune(Map.of("election_timeout_ms", 3000L));
     members.start("b");
     members.tune(Map.of("election_timeout_ms", 300L));

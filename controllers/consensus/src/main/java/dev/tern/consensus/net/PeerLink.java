@@ -404,7 +404,7 @@ public final class PeerLink implements LinkHandler {
         return;
       }
       // First, or two that have rebooted would each be kept waiting for knowing of the other.
-      peers.lives().learn(Map.of(name, life));
+      peers.meet(name, life);
       if (unproven && peers.bringsRival(this, believed, true)) {
         close(RIVAL);
       } else {

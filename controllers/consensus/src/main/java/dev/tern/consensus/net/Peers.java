@@ -570,6 +570,14 @@ public final class Peers {
     open.add(link);
   }
 
+  /** Takes a hello's word on its own name, though the link may yet be turned away. */
+  void meet(String name, long life) {
+    lives().learn(Map.of(name, life));
+    if (lives().admits(name, life)) {
+      greetings.put(name, ticks);
+    }
+  }
+
   void greeted(PeerLink link) {
     if (link.name().equals(self.name())) {
       link.close("the peer has this member's name");
@@ -580,7 +588,6 @@ public final class Peers {
         other.close("the peer has restarted");
       }
     }
-    greetings.put(link.name(), ticks);
     PeerLink current = chosenLike(link).get(link.name());
     if (current == null || current.process != link.process) {
       chosenLike(link).put(link.name(), link);
