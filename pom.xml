@@ -24,8 +24,8 @@
     <module>controllers/chassis</module>
     <module>controllers/daemon</module>
     <module>hypervisor/agent</module>
-    <module>cli/client</module>
-    <module>testing/launcher</module>
+    <module>platform/client</module>
+    <module>platform/launcher</module>
     <module>testing/load</module>
     <module>testing/check</module>
     <module>testing/bench</module>

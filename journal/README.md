@@ -10,6 +10,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | entry | decision |
 | --- | --- |
 | [rooms](rooms.md) | Packages by job, duties and one view of health; matches of 128 bits, one address type, and the map of registers |
+| [plain-names](plain-names.md) | Classes named for their jobs, with each old name; the client and the launcher in `platform/` |
 | [floor](floor.md) | The least program that does the main job, and what each design choice gains in it |
 | [ten-times](ten-times.md) | The bottlenecks at 40,000 switches, in order; pacing the heap's growth, which lost |
 | [region](region.md) | 15,000 switches in three zones on separate machines: the questions, the figures and the misses |

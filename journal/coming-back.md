@@ -49,7 +49,7 @@ show in install times:
 They have two real costs. After a restart, `/v1/groups` and `/v1/events` reach back seconds, where they
 reached back up to a minute or two. And JRaft keeps only the log since the previous snapshot, so a
 follower that takes longer to copy one than the leader takes to make two would start over for ever. The
-leader therefore postpones its snapshots for such a follower (`Laggards`).
+leader therefore postpones its snapshots for such a follower (`SnapshotLaggards`).
 
 That short log is also what chooses a snapshot over a long replay. Taking a fresh snapshot on demand was
 not built: at ten times the size it would save some 5 s of log, and take about as long to make and load.

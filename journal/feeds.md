@@ -18,7 +18,7 @@ A **feed** is a rules version, a logical shard and a set of chassis shards. A re
 | Divide the output by shard | A node of twelve shards would get a wide tenant's rules twelve times. Not built |
 | **Keep each record with a test for the feeds that get it** | Chosen. The compiler knows no feed, so a feed's bytes cannot depend on another, or on when it was first asked for. The whole history serves any feed |
 
-The test compares the feed with the shards that the tenant's span reached before and after the group. A feed that had the tenant gets the `Difference`,
+The test compares the feed with the shards that the tenant's span reached before and after the group. A feed that had the tenant gets the `TenantDifference`,
 and one that the span first reaches gets the `WholeTenant`. The two kinds have an allowance each in the prompt lane, so a catch-up that nobody needs holds up no difference.
 
 A span reaches a new shard far more often than a new node. So a catch-up is only a copy of references until a feed asks for it.

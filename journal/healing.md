@@ -35,7 +35,7 @@ and a restore drops it. A node acts on whichever map it has, so any map may foll
 ## The planner
 
 `Planner.next` is a pure function of the map, each node's `Attendance` and the logical shards' costs. `Healing` gives a silent node's place to another in one map.
-`Shifts` moves a replica between living nodes in up to three: the heir loads, the leaver yields its switches, the place changes. Two heirs load at a time in a layer.
+`ReplicaMoves` moves a replica between living nodes in up to three: the heir loads, the leaver yields its switches, the place changes. Two heirs load at a time in a layer.
 
 - **A node is silent only if no input controller hears it.** The leader asks the others before it acts. Silence is counted in ticks, so a paused leader blames nobody.
 - **Of two silent replicas, only one is replaced after 1 s.** That halves the loading in the crisis. And if both only hung, one comes back loaded.

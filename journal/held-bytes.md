@@ -11,7 +11,7 @@ to answer, and eight bodies of 8 MB killed it while they were parsed into trees.
 | make requests wait for room | not built: bodies that wait for a worker would hold the room that the worker waits for |
 | **print whole, count until written, refuse and evict** | chosen |
 
-Each request has a lease in one `Room`, from its body's first byte until its answer has left. A tenant that has filled its
+Each request has a lease in one `RequestMemory`, from its body's first byte until its answer has left. A tenant that has filled its
 quarter gets 429s. That alone would let four stalled tenants shut out all others, so a full room ends the oldest idle request of
 whoever holds the most. It replaced the two limits on bodies. `TCP_NOTSENT_LOWAT` keeps unread answers where they are
 counted; otherwise the kernel can take megabytes for each connection.

@@ -262,12 +262,12 @@ page are [tunable](../docs/tuning.md#chassis-controllers).
 
 | Part | Runs on | Job |
 | --- | --- | --- |
-| `Feeds`, `Intake` | the compute loop | Load the feed of the node's shards, and [replace it](feeds.md) when they change |
+| `Feeds`, `FeedIntake` | the compute loop | Load the feed of the node's shards, and [replace it](feeds.md) when they change |
 | `RuleStore` | the compute loop | Holds each universal rule once. A switch is only its tenants and a digest |
 | `Fleet` | the compute loop | Spreads a replica's switches over the drivers, and puts their word together |
-| `Twin`, `Lead`, `Pulse` | the compute loop | Decide which replica leads |
-| `SwitchControl`, with `Backlog`, `Duty`, `Trust` and `Jobs` | a driver loop | [Owns one switch](one-owner.md): what it lacks, who drives it, and its next job |
-| `Turn`, `BundleWindow` | a driver loop | Decide which switch's bundle goes next |
+| `Twin`, `ShardLead`, `NodeSpeed` | the compute loop | Decide which replica leads |
+| `SwitchControl`, with `SwitchBacklog`, `DrivingDuty`, `TableVerification` and `Jobs` | a driver loop | [Owns one switch](one-owner.md): what it lacks, who drives it, and its next job |
+| `BundleTurn`, `BundleWindow` | a driver loop | Decide which switch's bundle goes next |
 | `Session`, `JobRun` | a driver loop | The connection; translates, merges and sends a bundle |
 
 A bundle is [usually one write](one-trip.md), commit included. The compute loop hands each

@@ -104,7 +104,7 @@ With those rules, `PairHeirsTest` and `GatewayTest` passed on the kernel.
 ## The suite on the kernel datapath
 
 With the rules of `a34d1cae`, `tools/kernel-test` ran every class but the packet model in one piece: four guests on eight cores, which other tests shared for the first half hour, in 49 minutes.
-Of 431 tests, 375 passed, 54 were skipped or expected to fail, and **two failed**. Each passed once alone, which explains nothing. Of the agent, only `Nudger` changed afterwards.
+Of 431 tests, 375 passed, 54 were skipped or expected to fail, and **two failed**. Each passed once alone, which explains nothing. Of the agent, only `ConnectionNudger` changed afterwards.
 
 | Failed | Why |
 | --- | --- |

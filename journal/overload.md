@@ -18,7 +18,7 @@ Only the last was built. The first two were rejected by the arithmetic above.
 
 ## Choice
 
-The last, in `Backlog`. A shard counts by its faster loaded replica, and not at all if it has none,
+The last, in `SwitchBacklog`. A shard counts by its faster loaded replica, and not at all if it has none,
 since a cold replica loads a snapshot and needs no queue. The cost: work is counted in changes and
 records, not in rules, so a flood of changes to very wide tenants is refused later than it should be.
 

@@ -48,7 +48,7 @@ What remains is the random part of the election, and the hypervisors' reconnecti
 | The leader saved ports' `up` once in 10 ms at most | `up` came 16 ms after reachable | Up to eight small commands in that time, with the same bound on seats |
 | A seat counted only once its switch had confirmed all later ones | At 4,000/s, `up` had a p99 of 1,329 ms against 515 for reachable. Afterwards: 395 against 380 | Each seat waits for its own group |
 | The agent read eight tables again whenever a port's rule came or went, and mapped nothing meanwhile | Reading and decoding those was about a fifth of its CPU | It reads them only while a strange device needs them |
-| The agent decoded and encoded every entry at each look, several times for one plugging | About a tenth of its CPU | `Memo` |
+| The agent decoded and encoded every entry at each look, several times for one plugging | About a tenth of its CPU | `RoundCache` |
 | A new leader left what it had heard as a follower for 0.5 s | In two of six deaths, a port from just before was up after 509 and 561 ms, though reachable within 165 | It records that at once. This came after the race |
 
 The first four were measured only together: on 20 hypervisors at 200 changes a second, in three alternating runs. The control was commit `993f1f95`, which also lacks some unrelated changes.

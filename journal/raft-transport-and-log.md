@@ -67,7 +67,7 @@ unlikely while snapshots were rare. Now two slow changes in a row are enough.
 | JRaft | what followed | now |
 | --- | --- | --- |
 | asked for a snapshot with nothing new, drops the whole log | the member reported entry 0 to the restart gate, and its note vouched for an old disk | the folder remembers the end of what it drops |
-| takes an entry that it has dropped for a conflict | after lost answers, the leader stepped back to entry 1 and the follower stopped | `Repeats` takes such entries out of the request |
+| takes an entry that it has dropped for a conflict | after lost answers, the leader stepped back to entry 1 and the follower stopped | `AppliedEntryFilter` takes such entries out of the request |
 | refuses a snapshot that is behind what it has applied | the leader sent it again and again, and the member had not caught up after a minute | it is accepted without a copy |
 | counts a leader that is removing itself towards a read's majority | a stale read, with four members cut two against two | such a leader confirms none |
 | publishes a copied snapshot unchecked, and takes the leader's read error for its own | one bad part on the leader stopped the member that was sent it | the copy is checked first, and the leader writes another |

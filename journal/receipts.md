@@ -88,7 +88,7 @@ The claim is that an entry with a receipt from before a rollback is never replac
 | without receipts; with no new hearing at the link's other end; holding back only votes | each loses the entry |
 
 `tools/mutants` has five for the Java. That which lets entries pass before a hearing survived at first, since only a leader that resumes needs the rule; it has a test of its own now.
-`GateSimulationTest` runs the real `Alibi` among three and five members, with the same three safeguards left out in turn. `WitnessedTest` has real members, and `WitnessLinksTest` the links on a simulated clock.
+`GateSimulationTest` runs the real `ReceiptComparison` among three and five members, with the same three safeguards left out in turn. `WitnessedTest` has real members, and `WitnessLinksTest` the links on a simulated clock.
 
 ## What is left
 

@@ -12,14 +12,14 @@ has that order as a test in `GateStoriesTest`, which loses a committed entry onc
 | After power loss everywhere there is no leader to catch up from, and no one may vote | open the gate on hearing everyone (loses data: a wiped member votes for a short log); wait (never ends); vote as if one's log were the best one reported | the last. It is Raft's own voting rule with a floor |
 | JRaft's leader keeps a dead process's acknowledgement, and commits without its own disk. "Leaders forget its match index" has no hook | patch JRaft; or make the old acknowledgement stay true | the floor does that, if a leader reports its unsynced entries too |
 | An entry can be committed between two answers and be in neither: C answers, C saves it, the leader commits, crashes, loses it, answers | make the leader wait for its own disk (slower commits, no hook); ask everyone twice | twice, and [with the same answers](#what-spin-found): one more round trip, at restart only |
-| With five members, "a leader confirmed by a majority" is not enough. B votes for E, is wiped, rejoins under the old leader and helps it commit; E then gets its third vote | drop that proof (five would then gain nothing); votes that expire (a clock decides safety); crash vectors in every message; count a vote only once the earlier voters answer again | the last (`Ballot`). It keeps no state on disk, and three members never pay for it |
+| With five members, "a leader confirmed by a majority" is not enough. B votes for E, is wiped, rejoins under the old leader and helps it commit; E then gets its third vote | drop that proof (five would then gain nothing); votes that expire (a clock decides safety); crash vectors in every message; count a vote only once the earlier voters answer again | the last (`VoteHoldback`). It keeps no state on disk, and three members never pay for it |
 
 The note also works as a floor. If two of three are wiped within one boot, they refuse to elect the
 third when it lacks entries, where the peers' reports alone would lose them silently.
 
 ## What the simulation found
 
-`GateSimulationTest` runs the real `Gate` and `Ballot` under a model of Raft; JRaft itself owns threads
+`GateSimulationTest` runs the real `RestartGate` and `VoteHoldback` under a model of Raft; JRaft itself owns threads
 and clocks and cannot run there. It found one bug, at seed 34526 of its first version: no leader ever
 again after the faults stopped. The guess had been that a floor, once set, is some member's log and
 will stay so. But it can be a leader's unsynced entry, which a crash then removes from the world. A

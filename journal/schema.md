@@ -86,7 +86,7 @@ made most of that public. `package-info.java` lists the jobs instead.
 
 ## Effects are declared too
 
-By 0.5.0, `Drafts`, `SubnetMove`, `Transaction`, `Outlets` and two classes of the commands each knew the floating IP by name, and the compiler pointed to none of them.
+By 0.5.0, `Drafts`, `SubnetMove`, `Transaction`, `OutsideAddressAllocator` and two classes of the commands each knew the floating IP by name, and the compiler pointed to none of them.
 `Revocations.takesAway` [missed most ways to take access away](bugs/strangers-get-revocation-refused.md).
 
 Now `KindFields` gives out no field until it has declared its `Dependants`, its `Allocation` and its `Loss`, and a schema's constructor asks the same of the kind.

@@ -14,7 +14,7 @@ The first replica of shard s stays on node s modulo n, so every node leads equal
 | **The next few nodes in another zone**, as 0.5.0 did for hosts | With zones listed in a row (`aaabbbccc`), all of a zone's logical shards land on one node |
 | **Sort by zone, and shift by the largest zone's size** | Not built. Replicas come out even, but by hand calculation a node at a zone's edge inherits nearly all from one other zone |
 | **Local search on a sum of squares** | Not built. Every node computes this at its start, and the status at each request |
-| **Greedy, in rounds, with one look ahead** | Built, as `Heirs` |
+| **Greedy, in rounds, with one look ahead** | Built, as `SecondReplicaChoice` |
 
 Plain greed gets stuck: with zones `abcc` it gives a to b and b to c, and then both shards of c must go to a and b. So in each round a zone that
 has a part in every remaining deal is served first, which is Hall's condition.

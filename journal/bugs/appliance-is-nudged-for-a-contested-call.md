@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was built, for lack of time. To pass over all contested entries would stall those with the outside, which need the nudge. The agent could leave out what the router leads to an appliance.
 
-**Test.** `NudgerTest.norIsItIfThatCallIsContested`, which is expected to fail. The packet model's `KnownFaults` accepts an appliance's nudge from a host behind it.
+**Test.** `ConnectionNudgerTest.norIsItIfThatCallIsContested`, which is expected to fail. The packet model's `KnownFaults` accepts an appliance's nudge from a host behind it.

@@ -15,4 +15,4 @@ The two runs are indeed alike, but the conclusion was wrong. That image has save
 
 **Cost.** After such an image has left a receipt, the real members stop until `trust-disk`, even if it saved only changes of Tern's own.
 
-**Test.** `WitnessedTest.aCopyWhoseMembersChangedUnwitnessedIsStillRefuted`, and `AlibiTest`.
+**Test.** `WitnessedTest.aCopyWhoseMembersChangedUnwitnessedIsStillRefuted`, and `ReceiptComparisonTest`.

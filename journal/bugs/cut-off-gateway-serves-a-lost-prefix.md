@@ -19,4 +19,4 @@ Prefixes have a table of their own, which the agent reads at other times. It cla
 **What is left** [The old gateway must hear the new one](unlisted-gateway-without-agent-keeps-serving.md).
 
 **Test** `CutOffGatewayTest.itYieldsToARestoredClusterThatHasOnlyItsPrefix` sends a real gateway such a claim, and fails without the fix. No test does it in a whole restore. In a trial of one, the old tenant neither got nor sent a packet. The new one's guest, at the same address, was reached only after 22 s, since the physical router still had the old router's MAC for it.
-`itYieldsAPrefixToItsHeir` has the failover, and `RivalsTest` the readings that are out of date.
+`itYieldsAPrefixToItsHeir` has the failover, and `GatewayFencingTest` the readings that are out of date.

@@ -14,4 +14,4 @@ It said the same with two followers cut from each other. With the leader killed,
 Two replicas that each missed equally many switches, but other ones, still both counted. So each now also reports how many only its twin reaches. Twins that are cut from each other too can only be compared by their counts. An input controller now reports the voters that it is in touch with,
 and a majority must be in touch with one of those that are left. One of 0.5.0 is taken to hear all.
 
-**Test.** `SurvivalTest.aChassisReplicaThatMissesSwitchesDoesNotStandInForItsTwin` and `inputControllersThatDoNotHearEachOtherAreNoMajority`, which failed without the fix.
+**Test.** `SurvivalForecastTest.aChassisReplicaThatMissesSwitchesDoesNotStandInForItsTwin` and `inputControllersThatDoNotHearEachOtherAreNoMajority`, which failed without the fix.

@@ -6,7 +6,7 @@ Status: fixed
 
 **How it showed** The guest was up at the source, and nothing was plugged in at the destination. Patching `switch` to the destination passed `spare_running`, and left the guest dark.
 
-**Cause** `Cutoff` excused any move to `migrating_to`.
+**Cause** `GuestCutoff` excused any move to `migrating_to`.
 
 **Fix** It excuses that only if the seat there is taken.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A replica reported a wrong table only while the switch answered it, and an input controller believed it only while that report stood.
 
-**Fix.** A replica reports a wrong table for as long as it knows of one, and its standby repeats that. `SpoiledTables`, in the input controller, keeps the finding until a replica with a say has found the table right, so it also outlives a restart of both replicas. The word of a replica that no longer drives the switch yields to one that vouches for it. Having the standby take the finding into its own `Trust` was considered and dropped: two replicas could then keep each other's finding alive.
+**Fix.** A replica reports a wrong table for as long as it knows of one, and its standby repeats that. `SpoiledTables`, in the input controller, keeps the finding until a replica with a say has found the table right, so it also outlives a restart of both replicas. The word of a replica that no longer drives the switch yields to one that vouches for it. Having the standby take the finding into its own `TableVerification` was considered and dropped: two replicas could then keep each other's finding alive.
 
 **Test.** `WhoseWordCountsTest.aSwitchThatIsKnownToBeEmptyStaysSoWhileItIsSilent`, which failed without the fix.
 

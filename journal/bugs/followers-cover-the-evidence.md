@@ -14,4 +14,4 @@ A snapshot [hid the same evidence](snapshot-hides-the-loss.md).
 
 **Cost.** A member that is catching up asks each witness every 100 ms.
 
-**Test.** `WitnessedTest.aFollowerDoesNotCoverAReceiptThatItLacks` and `AlibiTest.aGiversLaterReceiptAtAnotherWitnessHidesNoLostOne`.
+**Test.** `WitnessedTest.aFollowerDoesNotCoverAReceiptThatItLacks` and `ReceiptComparisonTest.aGiversLaterReceiptAtAnotherWitnessHidesNoLostOne`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A group joins only changes that wait by the same rules, and waits for each such sort. That also keeps a change that names no tenant apart, which after a restore waits for more than its neighbours.
 
-**Test.** `ReachTest.aGroupWaitsForAllThatEachOfItsChangesDoes`.
+**Test.** `ChangeScopeTest.aGroupWaitsForAllThatEachOfItsChangesDoes`.

@@ -9,7 +9,7 @@ and both were accepted.
 
 **Cause** Only the ids themselves were kept unique.
 
-**Fix** From feature level 6, `Marks` holds the marks of the ids that callers choose, and a second id with the same mark is a 409. Claiming
+**Fix** From feature level 6, `InterfaceMarks` holds the marks of the ids that callers choose, and a second id with the same mark is a 409. Claiming
 the mark in place of the id would change how old logs replay. Ids from before the level rose are not in it.
 
 **Test** `IdentityTest.twoIdsThatRulesCannotTellApartAreNotBothGiven`, with those two ids. It fails without the fix.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A member that is loading its snapshot says that it is held up. A leader that loads still hands over to one that has loaded. The region was not run again.
 
-**Test.** `StallTest.aMemberThatIsLoadingItsSnapshotIsNoHeir`.
+**Test.** `StallDetectorTest.aMemberThatIsLoadingItsSnapshotIsNoHeir`.

@@ -11,4 +11,4 @@ and so left [the ports](sctp-ports-pass-as-one-flow.md) to a tracker that does n
 
 **Fix.** The agent also reads the bridge's `datapath_version`, which is `<built-in>` in user space.
 
-**Test.** `MirrorTest`, which failed without the fix.
+**Test.** `DatabaseMirrorTest`, which failed without the fix.

@@ -12,4 +12,4 @@ The same came of deleting and putting the network in one change. A backup of 0.4
 **Fix** From level 7, `HeldRanges` suspects every datapath of a new history, and each that is registered later, until it has confirmed. A suspect holds the range of every network that lists it meanwhile.
 A restore begins at level 6 or above, and a forced recovery of an older folder rises to the top at once. [The design](../absent-switches.md) has what is left.
 
-**Test** `HeldRangesTest`. On real switches, both cases now get the 503. If nobody lists the gateway again, it yields to the new one: the new tenant then got all 20 connections, and 4 without that (`RivalsTest`).
+**Test** `HeldRangesTest`. On real switches, both cases now get the 503. If nobody lists the gateway again, it yields to the new one: the new tenant then got all 20 connections, and 4 without that (`GatewayFencingTest`).

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause** Only bodies and answers were counted. Parsed headers, parameters, entity tags, pipelined requests and small chunks all take many times their length.
 
-**Fix** A request has at most 100 headers. That alone leaves the other shapes, so each connection also has a lease in the `Room` for its heads and for what it holds undecoded or unhandled. Callers with no token share one quarter of the room.
+**Fix** A request has at most 100 headers. That alone leaves the other shapes, so each connection also has a lease in the `RequestMemory` for its heads and for what it holds undecoded or unhandled. Callers with no token share one quarter of the room.
 
 **Test** `takesAHundredHeaders` and `strangersHeadsFillOnlyTheirOwnShare` in `HttpServerTest`, which failed without the fix.
 

@@ -9,7 +9,7 @@ Then a and b lost their disks, and started with the old cluster file. The three 
 
 **Cause.** Nothing on those three machines names d.
 
-**Fix.** `Newcomers`: the leader takes the step only once every member has saved the new name in a file beside its log. The gate waits for
+**Fix.** `JoiningMembers`: the leader takes the step only once every member has saved the new name in a file beside its log. The gate waits for
 such a machine as for a voter. The name goes when the log on that disk shows the outcome: the entry that ends the change, or an applied entry of a later
 term. A leader whose growth was given up hands over, so that no later recovery waits for a machine that never joined.
 

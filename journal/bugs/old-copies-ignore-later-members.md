@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** A receipt says at which index its giver's members last changed. It also counts if that is later than the last change in the member's own log. An old image's is earlier. A witness takes a receipt only with its giver's certificate, and drops that index if it knows the certificate to be removed.
 At first the members ignored all receipts of a removed name. The tester added that name again, and an image from between missed its loss. The index has since gone: [every receipt counts](copy-that-grows-hides-the-loss.md).
 
-**Test.** `WitnessedTest.oldCopiesFromBeforeAChangeOfMembersElectNobody` and `aRemovedMemberThatWasAddedAgainRefutesACopyFromBetween`, and `AlibiTest`.
+**Test.** `WitnessedTest.oldCopiesFromBeforeAChangeOfMembersElectNobody` and `aRemovedMemberThatWasAddedAgainRefutesACopyFromBetween`, and `ReceiptComparisonTest`.

@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** A router's address drops these protocols, both ways, so they need a floating IP. That cuts tunnels that worked, which is better than a leak that no rule can close. It removed two tables, and a copy of each such packet.
 Entries that older rules made let nothing in. While a switch still has the rules of 0.7.0, its new agent leaves their shut flows alone. It had taken them for orphans and ended them, which let the second guest take one over. A trial with that release's controllers showed the leak, and none with the fix.
 
-**Test.** `GatewayTest.onlyAFloatingIpCarriesAProtocolWithNoPorts`, `anOldEntryLetsNothingWithNoPortsInAtARoutersAddress` and `OrphansTest` fail without the fix. The packet model forbids such packets.
+**Test.** `GatewayTest.onlyAFloatingIpCarriesAProtocolWithNoPorts`, `anOldEntryLetsNothingWithNoPortsInAtARoutersAddress` and `OrphanedFlowsTest` fail without the fix. The packet model forbids such packets.
 
 ## The partial fix of 0.7.0
 

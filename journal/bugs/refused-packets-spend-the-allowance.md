@@ -7,7 +7,7 @@ Status: fixed
 **How it showed.** A guest with no ingress rule had SCTP, DCCP and UDP-Lite associations open. A neighbour sent it SCTP that no rule allows, at up to 13,000 packets a second.
 None of the guest's answers arrived in a probe during that time, and all did 3 s after it. UDP was not touched.
 
-**Cause.** `Allowances` charges a port for each such packet before the agent has judged it, since only the agent can tell it from a reply. Past 5,000 a second, all are dropped.
+**Cause.** `QuestionLimits` charges a port for each such packet before the agent has judged it, since only the agent can tell it from a reply. Past 5,000 a second, all are dropped.
 By the code, a host outside can do the same to a floating IP or a router's address.
 
 **Fix.** Two parts, as each leaves a gap.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause** Answers waited for the tenant's worker uncounted, and were printed although their clients had left.
 
-**Fix** An answer is counted in the `Room` from when it is queued, may be evicted there, and is let go when its client leaves.
+**Fix** An answer is counted in the `RequestMemory` from when it is queued, may be evicted there, and is let go when its client leaves.
 
 **Test** `HeldBytesTest.answersThatWaitToBePrintedAreCountedAndDroppedWhenTheirClientsLeave`, which failed without the fix.

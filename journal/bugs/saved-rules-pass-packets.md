@@ -10,7 +10,7 @@ was away got that port's packets.
 **Cause.** Saved rules worked as soon as they were back. The first fix had the agent empty the map when it saw an older version. That was a race with
 the end of the restoring, which it lost in 2 tries of 8, and a new agent knew no version at all.
 
-**Fix.** Saved rules now fail closed. The agent's `Latch` leads every packet through an empty table, whose setting for a miss is "continue". Open vSwitch forgets
+**Fix.** Saved rules now fail closed. The agent's `SavedRulesLatch` leads every packet through an empty table, whose setting for a miss is "continue". Open vSwitch forgets
 that setting at a restart, and `ovs-save` does not save it. The agent opens the latch only after it has checked the version and written the map.
 The newest version is kept in a file for the next agent.
 

@@ -9,7 +9,7 @@ and elected a leader with input-2, and the changes were gone.
 
 **Cause.** The gate's proof bounds what the former self has promised. It assumed that the former self had ended.
 
-**Fix.** `Lives`: a process whose gate is shut draws a higher number for its name. A link's hello carries it. The peer saves it before it
+**Fix.** `MemberLives`: a process whose gate is shut draws a higher number for its name. A link's hello carries it. The peer saves it before it
 reads on, refuses lower ones, and tells its other peers ahead of its next vote or acknowledgement. Every majority with the old process
 includes a peer from the new one's proof. A member that has lost its disk learns the numbers again from the hellos of its own proof. The old
 process drops out and says why. It does not exit, since a supervisor would restart it, and the two would take turns.

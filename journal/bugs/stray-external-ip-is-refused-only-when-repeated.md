@@ -7,7 +7,7 @@ Status: fixed
 **How it showed** `PUT` of a router with only `external_ip` got a 200 and lost that address. One that changed `external_network` and left the address in got another address, as did a floating IP.
 The same request then got a 400, though a put may be repeated as often as one likes.
 
-**Cause** A put keeps the address. `RouterSchema` and `Outlets` could not tell a kept one from a given one.
+**Cause** A put keeps the address. `RouterSchema` and `OutsideAddressAllocator` could not tell a kept one from a given one.
 
 **Fix** From feature level 6, a given address is used or refused, as a port's is. Taking both requests was the other choice. But then a forgotten field would cost a tenant its public address, with a 200.
 A first fix refused the router's case before the log. It could not judge the other, which needs the state.

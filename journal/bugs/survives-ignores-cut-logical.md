@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Each chassis controller names the logical ones that it dials in vain, and a loss is judged by the links that are left.
 
-**Test.** `SurvivalTest.aLogicalReplicaIsNoSpareForChassisControllersThatDoNotHearIt`. `PromisedLossesTest` causes the losses that the status allows.
+**Test.** `SurvivalForecastTest.aLogicalReplicaIsNoSpareForChassisControllersThatDoNotHearIt`. `PromisedLossesTest` causes the losses that the status allows.

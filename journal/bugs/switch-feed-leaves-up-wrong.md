@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix** From level 8, the source hears that the port is down and the destination that it is up. Other feeds hear neither.
 
-**Test** `InterestTest`.
+**Test** `FollowerFilterTest`.
 
 **Cost** Two more port events for each live migration.

@@ -13,7 +13,7 @@ the log soon had that number again. A chassis controller then took the switch fo
 A lone witness was a second gap. Only the driver read a switch, and its word alone counted for just ten minutes after a reboot.
 
 **Fix.** The version's cookie holds 32 bits of the history's chain, and a check that tells it from a cookie set by hand. Before a driver writes
-over a version that it has not computed, and that its twin does not vouch for, an input controller must clear it (`Descent`). One whose log has
+over a version that it has not computed, and that its twin does not vouch for, an input controller must clear it (`HistoryCheck`). One whose log has
 another chain there never does, and takes it for evidence. A driver that waits for 1 s gives up its cover, so the twin reads the switch too.
 That makes two witnesses at any time. With the twin down, the switch keeps its rules and is listed until it is back.
 

@@ -55,6 +55,6 @@ A later reading tried to break what is left of the proof.
 
 It stands.
 
-**Test** In `CutOffGatewayTest`, a real switch with no agent obeys a notice for an address, for a prefix, and after it became a gateway without its agent. `RivalsTest` has a gateway send one.
+**Test** In `CutOffGatewayTest`, a real switch with no agent obeys a notice for an address, for a prefix, and after it became a gateway without its agent. `GatewayFencingTest` has a gateway send one.
 `LostGatewayTest` restores a cluster and gives the address away, with both agents dead and only plain ARP passing. It fails without the controller's part, and without the plain forms. `SignedClaimsTest` has a controller's signature.
 `itServesUntilANoticeReachesIt` shows the limit, and `RecoveryTest.aTableThatNamesAnUnregisteredSwitchIsAdoptedOnlyByForceOrOnceThatIsRegistered` the refusal. In one whole restore on real switches, with the lost gateway's agent dead, the former tenant got none of 20 flooded datagrams, and the new one all.

@@ -40,7 +40,7 @@ final class ChassisReplica implements InputLinks.Reporter {
       Loop loop,
       Loop background,
       InputLinks inputs,
-      Reports reports,
+      ReportPacer reports,
       TwinPort twins,
       Runnable afterNews) {}
 

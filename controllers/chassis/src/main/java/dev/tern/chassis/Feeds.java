@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * group with no part held, each switch has the same table in both, so the stores change places
  * under the live {@link Fleets}.
  */
-final class Feeds implements Intake.Owner {
+final class Feeds implements FeedIntake.Owner {
   /** The node. */
   interface Listener {
     /** The switches are served from a store that owes nothing to any earlier one. */
@@ -62,15 +62,15 @@ final class Feeds implements Intake.Owner {
   private final Loop background;
   private final Tuning tuning;
   private final Listener listener;
-  private final Lulls lulls = new Lulls();
+  private final IntakePauses intakePauses = new IntakePauses();
   private List<List<Endpoint>> senders = List.of();
   private Shards wanted = Shards.NONE;
   private int ticksToShrink;
   private int ticksToChangeOver;
   private int ticksForsaken;
   private long headWhenForsaken;
-  private volatile @Nullable Intake serving;
-  private @Nullable Intake next;
+  private volatile @Nullable FeedIntake serving;
+  private @Nullable FeedIntake next;
   private @Nullable Fleets fleets;
   private int ticksLeftBehind;
   private long progress;
@@ -92,7 +92,7 @@ final class Feeds implements Intake.Owner {
 
   /** Whether the store that serves has the shard. */
   boolean has(int shard) {
-    Intake current = serving;
+    FeedIntake current = serving;
     return fleets != null && current != null && current.shards.own(shard);
   }
 
@@ -104,7 +104,7 @@ final class Feeds implements Intake.Owner {
     eachIntake(intake -> intake.sendersAre(sendersByStream));
     if (!shards.equals(wanted)) {
       wanted = shards;
-      Intake current = serving;
+      FeedIntake current = serving;
       boolean few = current != null && 2 * size(shards) > size(current.shards);
       ticksToShrink = staggered(few ? FEW_SPARE_TICKS : SPARE_TICKS);
     }
@@ -119,7 +119,7 @@ final class Feeds implements Intake.Owner {
     return ticks + Math.floorMod(HashCommon.mix(context.name().hashCode()), ticks);
   }
 
-  private void eachIntake(Consumer<Intake> action) {
+  private void eachIntake(Consumer<FeedIntake> action) {
     Stream.of(serving, next).flatMap(Stream::ofNullable).forEach(action);
   }
 
@@ -131,7 +131,7 @@ final class Feeds implements Intake.Owner {
       next.stop();
       next = null;
     }
-    Intake current = serving;
+    FeedIntake current = serving;
     if (current != null
         && (!current.shards.meet(wanted)
             || (fleets == null && (next != null || !suffices(current) || outdated(current))))) {
@@ -150,7 +150,7 @@ final class Feeds implements Intake.Owner {
     }
   }
 
-  private boolean outdated(@Nullable Intake intake) {
+  private boolean outdated(@Nullable FeedIntake intake) {
     return intake != null && intake.senders.size() != senders.size();
   }
 
@@ -164,7 +164,7 @@ final class Feeds implements Intake.Owner {
    * for a while, and the tables are then read as after a restart.
    */
   private void dropIfForsaken() {
-    Intake current = serving;
+    FeedIntake current = serving;
     if (current == null
         || fleets == null
         || !outdated(current)
@@ -182,12 +182,12 @@ final class Feeds implements Intake.Owner {
     }
   }
 
-  private boolean suffices(@Nullable Intake intake) {
+  private boolean suffices(@Nullable FeedIntake intake) {
     return intake != null && intake.shards.include(wanted);
   }
 
-  private Intake open() {
-    return new Intake(
+  private FeedIntake open() {
+    return new FeedIntake(
         context.loop(), background, wanted, senders, tuning, context.rulesVersion(), this);
   }
 
@@ -200,9 +200,9 @@ final class Feeds implements Intake.Owner {
   }
 
   /** Ends the serving feed. The next, if there is one, takes its place. */
-  private void promote(Intake current) {
+  private void promote(FeedIntake current) {
     current.stop();
-    Intake heir = next;
+    FeedIntake heir = next;
     serving = heir;
     next = null;
     endLull();
@@ -211,7 +211,7 @@ final class Feeds implements Intake.Owner {
     }
   }
 
-  private void serveFrom(Intake intake) {
+  private void serveFrom(FeedIntake intake) {
     if (fleets == null) {
       fleets = new Fleets(context, intake.shards.count(), intake.store(), intake.position());
       intake.serve(fleets);
@@ -224,9 +224,9 @@ final class Feeds implements Intake.Owner {
   }
 
   @Override
-  public boolean admits(Intake intake) {
-    Intake other = intake.equals(next) ? serving : next;
-    return !lulls.now()
+  public boolean admits(FeedIntake intake) {
+    FeedIntake other = intake.equals(next) ? serving : next;
+    return !intakePauses.now()
         || (other != null
             && other.loaded()
             && intake.position().group() < other.position().group());
@@ -238,7 +238,7 @@ final class Feeds implements Intake.Owner {
   }
 
   @Override
-  public void paused(Intake intake) {
+  public void paused(FeedIntake intake) {
     if (intake.equals(serving)) {
       if (!intake.loaded()) {
         unload();
@@ -253,7 +253,7 @@ final class Feeds implements Intake.Owner {
   }
 
   private void swapIfLevel() {
-    Intake current = serving;
+    FeedIntake current = serving;
     if (current == null || next == null || !current.loaded() || !next.loaded()) {
       return;
     }
@@ -286,12 +286,12 @@ final class Feeds implements Intake.Owner {
     ticksToChangeOver = Math.max(0, ticksToChangeOver - 1);
     dropIfForsaken();
     plan();
-    Intake current = serving;
-    Intake ripe = next != null && next.loaded() ? next : wantsLull ? current : null;
+    FeedIntake current = serving;
+    FeedIntake ripe = next != null && next.loaded() ? next : wantsLull ? current : null;
     if (current == null || fleets == null || ripe == null) {
       endLull();
     } else {
-      lulls.tick(urgent, current.position().group(), ripe.position().group());
+      intakePauses.tick(urgent, current.position().group(), ripe.position().group());
       eachIntake(intake -> intake.receiver.queueDrain());
     }
     ticksLeftBehind =
@@ -300,16 +300,16 @@ final class Feeds implements Intake.Owner {
   }
 
   private void endLull() {
-    if (lulls.now()) {
+    if (intakePauses.now()) {
       eachIntake(intake -> intake.receiver.queueDrain());
     }
-    lulls.forget();
+    intakePauses.forget();
   }
 
   /**
    * Only a node that is ahead proves that the logical layer is neither idle nor slow as a whole.
    */
-  private boolean leftBehind(Intake current) {
+  private boolean leftBehind(FeedIntake current) {
     long before = progress;
     progress = current.receiver.slowestGains() + (fleets == null ? 0 : fleets.head());
     return fleets != null
@@ -330,7 +330,7 @@ final class Feeds implements Intake.Owner {
    * and another does. Those may be cut off themselves. Any thread may call this.
    */
   OptionalInt starvedStream() {
-    Intake current = serving;
+    FeedIntake current = serving;
     if (!starved || current == null) {
       return OptionalInt.empty();
     }
@@ -342,12 +342,12 @@ final class Feeds implements Intake.Owner {
 
   /** The logical replicas to which there is no link. Any thread may call this. */
   List<Endpoint> unheardSenders() {
-    Intake current = serving;
+    FeedIntake current = serving;
     return current == null ? List.of() : current.receiver.status().unheard();
   }
 
   private List<Integer> links() {
-    Intake current = serving;
+    FeedIntake current = serving;
     return current == null ? List.of() : current.receiver.status().sendersConnected();
   }
 }

@@ -2,8 +2,8 @@ package dev.tern.chassis;
 
 import dev.tern.chassis.drive.Driver;
 import dev.tern.chassis.drive.InFlight;
-import dev.tern.chassis.drive.Sector;
-import dev.tern.chassis.drive.Survey;
+import dev.tern.chassis.drive.PartitionProgress;
+import dev.tern.chassis.drive.SwitchPartition;
 import dev.tern.chassis.drive.TwinWord;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.RuleStore;
@@ -80,7 +80,7 @@ final class Fleet {
    */
   private long oldestUnwritten = Long.MAX_VALUE;
 
-  private final Starvation starvation = new Starvation();
+  private final StarvedSwitches starvation = new StarvedSwitches();
 
   Fleet(Context context, RuleStore store, List<Driver> drivers, Position loaded) {
     this.context = context;
@@ -114,8 +114,8 @@ final class Fleet {
 
   void put(SwitchPut record, DesiredTable table) {
     Post post = postOf(record.key());
-    post.sector.put(record, table, head, loading);
-    post.sector.hurry();
+    post.partition.put(record, table, head, loading);
+    post.partition.hurry();
     if (tables.put(record.key(), table) == null) {
       tellOfTwin(record.key());
     }
@@ -124,37 +124,37 @@ final class Fleet {
   void dropped(int switchKey) {
     if (tables.remove(switchKey) != null) {
       forgotAt = head;
-      postOf(switchKey).sector.drop(switchKey);
+      postOf(switchKey).partition.drop(switchKey);
     }
   }
 
   /** Returns whether this replica is expected to write it. */
   boolean updated(int switchKey, Update update) {
     Post post = postOf(switchKey);
-    post.sector.update(switchKey, update);
+    post.partition.update(switchKey, update);
     if (writes) {
-      post.sector.hurry();
+      post.partition.hurry();
     }
     return writes && twin.follows();
   }
 
   void frontier(int switchKey, long group) {
-    postOf(switchKey).sector.frontier(switchKey, group);
+    postOf(switchKey).partition.frontier(switchKey, group);
   }
 
   void consider(Adoption question) {
     if (tables.containsKey(question.switchKey())) {
-      postOf(question.switchKey()).sector.consider(question);
+      postOf(question.switchKey()).partition.consider(question);
     }
   }
 
   void lookAgain(int switchKey, Runnable answer) {
-    postOf(switchKey).sector.lookAgain(switchKey, answer);
+    postOf(switchKey).partition.lookAgain(switchKey, answer);
   }
 
   /** Has the drivers let go of every switch, and no longer hears them. */
   void close() {
-    posts.forEach(post -> post.sector.close());
+    posts.forEach(post -> post.partition.close());
     for (int switchKey : context.lagging.keySet().toIntArray()) {
       setLagging(switchKey, null);
     }
@@ -183,8 +183,8 @@ final class Fleet {
    *
    * @param mostLack the oldest group that most of the node's switches have yet to write
    */
-  void tick(Pulse pulse, long mostLack, long nowNanos) {
-    twin.judge(cluster, head, whole(), pulse);
+  void tick(NodeSpeed nodeSpeed, long mostLack, long nowNanos) {
+    twin.judge(cluster, head, whole(), nodeSpeed);
     hearTwin();
     long oldest = Long.MAX_VALUE;
     var answering = new LongArrayList();
@@ -219,8 +219,8 @@ final class Fleet {
     if (!word.equals(lastWord)) {
       lastWord = word;
       for (Post post : posts) {
-        post.sector.twinSays(word);
-        post.sector.hurry();
+        post.partition.twinSays(word);
+        post.partition.hurry();
       }
     }
     twin.takeChanges(tables.keySet(), this::tellOfTwin);
@@ -229,8 +229,8 @@ final class Fleet {
 
   private void tellOfTwin(int switchKey) {
     if (tables.containsKey(switchKey)) {
-      postOf(switchKey).sector.twinSays(switchKey, twin.cover(switchKey), twin.entry(switchKey));
-      postOf(switchKey).sector.hurry();
+      postOf(switchKey).partition.twinSays(switchKey, twin.cover(switchKey), twin.entry(switchKey));
+      postOf(switchKey).partition.hurry();
     }
   }
 
@@ -330,13 +330,13 @@ final class Fleet {
         missed.size());
   }
 
-  /** This end of one driver's sector. */
-  private final class Post implements Sector.Listener {
-    final Sector sector;
-    @Nullable Survey survey;
+  /** This end of one driver's partition. */
+  private final class Post implements SwitchPartition.Listener {
+    final SwitchPartition partition;
+    @Nullable PartitionProgress survey;
 
     Post(Driver driver) {
-      this.sector = driver.addSector(inFlight, this);
+      this.partition = driver.addPartition(inFlight, this);
     }
 
     @Override
@@ -357,7 +357,7 @@ final class Fleet {
     }
 
     @Override
-    public void surveyed(Survey next) {
+    public void surveyed(PartitionProgress next) {
       survey = next;
       if (!closed) {
         next.covers().forEach(twin::tell);

@@ -2,14 +2,14 @@ package dev.tern.chassis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tern.chassis.drive.ChassisTimings;
 import dev.tern.chassis.drive.Driver;
-import dev.tern.chassis.drive.Pace;
 import dev.tern.chassis.session.Sessions;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.RuleStore;
 import dev.tern.chassis.table.Update;
 import dev.tern.confirm.log.Chains;
-import dev.tern.confirm.report.Stamp;
+import dev.tern.confirm.report.HistoryStamp;
 import dev.tern.confirm.uplink.InputLinks;
 import dev.tern.node.Digests;
 import dev.tern.node.Loop;
@@ -37,7 +37,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   record Context(
       Loop loop,
       List<Sessions.Loops> driverLoops,
-      Pace pace,
+      ChassisTimings pace,
       InputLinks inputs,
       String name,
       @Nullable Tls keys,
@@ -51,7 +51,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   private final Context context;
 
-  private final Pulse pulse;
+  private final NodeSpeed nodeSpeed;
   private final CommitPoints commitPoints;
   private final Chains chains = new Chains();
   private final List<Driver> drivers = new ArrayList<>();
@@ -69,7 +69,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   Fleets(Context context, int shardCount, RuleStore store, Position loaded) {
     this.context = context;
     this.store = store;
-    this.pulse = new Pulse(context.pace.takeoverTicks());
+    this.nodeSpeed = new NodeSpeed(context.pace.takeoverTicks());
     this.commitPoints = new CommitPoints(context.loop, context.inputs, loaded.cluster());
     this.byShard = new Fleet[shardCount];
     this.position = loaded;
@@ -90,7 +90,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
     var fleet = new Fleet(replica, store, drivers, position);
     all.add(fleet);
     byShard[replica.shard().index()] = fleet;
-    fleet.tick(pulse, Long.MAX_VALUE, context.loop.nanoTime());
+    fleet.tick(nodeSpeed, Long.MAX_VALUE, context.loop.nanoTime());
     return fleet;
   }
 
@@ -120,7 +120,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   void apply(Position position, List<byte[]> records) {
     this.position = position;
-    pulse.tookGroup();
+    nodeSpeed.tookGroup();
     chains.add(position.group(), position.chain());
     all.forEach(fleet -> fleet.beginGroup(position));
     compute(() -> store.apply(position, records, this));
@@ -178,19 +178,20 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   /** Returns whether nothing has been going on since the last. */
   boolean tick() {
-    pulse.tick(context.loop.nanoTime());
+    nodeSpeed.tick(context.loop.nanoTime());
     long mostLack = mostLack();
-    all.forEach(fleet -> fleet.tick(pulse, mostLack, context.loop.nanoTime()));
+    all.forEach(fleet -> fleet.tick(nodeSpeed, mostLack, context.loop.nanoTime()));
     long whole = whole();
-    boolean pings = !pulse.idle() || ++idleTicks % IDLE_TICKS_PER_PING == 0;
-    int mostRest = (pulse.idle() ? IDLE_TICKS_PER_PING : TICKS_PER_WAKING) - 1;
+    boolean pings = !nodeSpeed.idle() || ++idleTicks % IDLE_TICKS_PER_PING == 0;
+    int mostRest = (nodeSpeed.idle() ? IDLE_TICKS_PER_PING : TICKS_PER_WAKING) - 1;
     pinger = pings ? (pinger + 1) % drivers.size() : pinger;
     boolean quiet = whole == head();
     for (int i = 0; i < drivers.size(); i++) {
       Driver driver = drivers.get(i);
       quiet &= driver.quiet(whole);
       if (!driver.tick(
-          new Driver.Tick(whole, pulse.pathNanos(), commitPoints.overdue(), pings && i == pinger),
+          new Driver.Tick(
+              whole, nodeSpeed.pathNanos(), commitPoints.overdue(), pings && i == pinger),
           mostRest)) {
         all.forEach(Fleet::excuseSurvey);
       }
@@ -240,23 +241,23 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   }
 
   @Override
-  public void askToClear(Stamp stamp, Runnable then) {
+  public void askToClear(HistoryStamp stamp, Runnable then) {
     context.inputs.askToClear(stamp, then);
   }
 
   @Override
   public void pinged() {
-    pulse.pinged();
+    nodeSpeed.pinged();
   }
 
   @Override
   public void pingAnswered(long tookNanos) {
-    pulse.answered(tookNanos);
+    nodeSpeed.answered(tookNanos);
   }
 
   @Override
   public void ticked(long usualNanos) {
-    pulse.driverTakes(usualNanos);
+    nodeSpeed.driverTakes(usualNanos);
   }
 
   @Override

@@ -1,7 +1,7 @@
 package dev.tern.chassis;
 
 import dev.tern.chassis.ChassisController.ShardStatus;
-import dev.tern.node.map.Work;
+import dev.tern.node.map.WorkState;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -19,17 +19,17 @@ final class SwitchReach {
     blamelessAt = nowNanos;
   }
 
-  Work judge(List<ShardStatus> shards, long nowNanos) {
+  WorkState judge(List<ShardStatus> shards, long nowNanos) {
     boolean loaded = shards.stream().anyMatch(ShardStatus::loaded);
     boolean reaches = shards.stream().anyMatch(shard -> shard.connected() > 0);
     boolean outdone = !reaches && shards.stream().anyMatch(shard -> shard.missed() > 0);
     blamelessAt = outdone ? blamelessAt : nowNanos;
     provenCutOff = loaded && !reaches && (provenCutOff || nowNanos - blamelessAt >= PROOF_NANOS);
     if (!loaded) {
-      return Work.UNKNOWN;
+      return WorkState.UNKNOWN;
     } else if (reaches) {
-      return Work.DELIVERING;
+      return WorkState.DELIVERING;
     }
-    return outdone || provenCutOff ? Work.BLOCKED : Work.FED;
+    return outdone || provenCutOff ? WorkState.BLOCKED : WorkState.FED;
   }
 }

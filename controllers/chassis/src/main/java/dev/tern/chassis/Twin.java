@@ -1,7 +1,7 @@
 package dev.tern.chassis;
 
-import dev.tern.chassis.Lead.Flaw;
-import dev.tern.chassis.drive.Cover;
+import dev.tern.chassis.ShardLead.Flaw;
+import dev.tern.chassis.drive.TwinSwitchState;
 import dev.tern.chassis.drive.TwinWord;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.Progress;
@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The shard's other replica, as this one hears it. On each tick the two trade the report that input
- * controllers get, how they {@link Cover} each switch, and their delays. From those this replica
- * judges whether it would do better, and so takes the {@link Lead}. Time is counted in ticks, so a
- * replica that was itself paused does not blame its twin.
+ * controllers get, how they {@link TwinSwitchState} each switch, and their delays. From those this
+ * replica judges whether it would do better, and so takes the {@link ShardLead}. Time is counted in
+ * ticks, so a replica that was itself paused does not blame its twin.
  */
 final class Twin {
   private static final int FORMAT = 6;
@@ -83,12 +83,12 @@ final class Twin {
   private final Runnable afterNews;
 
   private final Covers own = new Covers();
-  private final Lead lead;
+  private final ShardLead lead;
   private final Past ownHeads = new Past();
   private final Past ownWholes = new Past();
 
   /** By how many ticks the twin has been silent or behind, and then caught up by itself. */
-  private final Peaks lateness = new Peaks();
+  private final PeakQuartile lateness = new PeakQuartile();
 
   private int lateTicks;
   private boolean gaveUp;
@@ -113,7 +113,7 @@ final class Twin {
     this.shard = shard;
     this.afterNews = afterNews;
     this.first = first;
-    this.lead = new Lead(first);
+    this.lead = new ShardLead(first);
   }
 
   LinkHandler newHandler() {
@@ -170,8 +170,8 @@ final class Twin {
         && connection.view.head() > group;
   }
 
-  Cover cover(int switchKey) {
-    return connection == null ? Cover.NONE : connection.covers.of(switchKey);
+  TwinSwitchState cover(int switchKey) {
+    return connection == null ? TwinSwitchState.NONE : connection.covers.of(switchKey);
   }
 
   /** The twin's entry for the switch, if it lists it as lagging. */
@@ -206,7 +206,7 @@ final class Twin {
   }
 
   /** Tells the twin, with the next report. */
-  void tell(int switchKey, Cover cover) {
+  void tell(int switchKey, TwinSwitchState cover) {
     own.set(switchKey, cover);
     if (connection != null) {
       connection.untold.add(switchKey);
@@ -215,7 +215,7 @@ final class Twin {
 
   void coverNothing() {
     for (int switchKey : own.byKey.keySet().toIntArray()) {
-      tell(switchKey, Cover.NONE);
+      tell(switchKey, TwinSwitchState.NONE);
     }
   }
 
@@ -256,15 +256,15 @@ final class Twin {
    *
    * @param whole the group through which no part is held here
    */
-  void judge(long cluster, long head, long whole, Pulse pulse) {
-    idle = pulse.idle();
+  void judge(long cluster, long head, long whole, NodeSpeed nodeSpeed) {
+    idle = nodeSpeed.idle();
     if (connection != null && connection.view.head() < head) {
       connection.silentTicks = Math.max(0, connection.silentTicks);
     }
-    ownDelayNanos = pulse.delayNanos();
-    ownSwamped = pulse.swamped();
-    int patience = pulse.twinTicks(lateness);
-    switchTicks = pulse.switchTicks(lateness.often());
+    ownDelayNanos = nodeSpeed.delayNanos();
+    ownSwamped = nodeSpeed.swamped();
+    int patience = nodeSpeed.twinTicks(lateness);
+    switchTicks = nodeSpeed.switchTicks(lateness.often());
     noteLateness(patience);
     long headBefore = Math.min(head, ownHeads.ago(patience));
     ownHeads.add(head);
@@ -285,10 +285,11 @@ final class Twin {
       lead.tick(flaw, first);
     } else {
       behind = twin.view.head() < headBefore || twin.whole < wholeBefore;
-      boolean slow = !yields && !twin.swamped && pulse.beats(twin.delayNanos);
+      boolean slow = !yields && !twin.swamped && nodeSpeed.beats(twin.delayNanos);
       // If each finds the other behind, it is only the word between them that is late.
       flaw = twin.findsUsBehind ? Flaw.NONE : behind ? Flaw.BEHIND : slow ? Flaw.SLOW : Flaw.NONE;
-      boolean entitled = twin.yields || (first && !twin.first && pulse.matches(twin.delayNanos));
+      boolean entitled =
+          twin.yields || (first && !twin.first && nodeSpeed.matches(twin.delayNanos));
       lead.tick(flaw, entitled && !yields && !twin.findsUsBehind);
     }
   }
@@ -300,15 +301,15 @@ final class Twin {
   private void noteLateness(int patience) {
     int late =
         connection == null
-            ? Pulse.MOST_PATIENCE_TICKS
+            ? NodeSpeed.MOST_PATIENCE_TICKS
             : Math.max(
                 connection.silentTicks,
-                ownHeads.ticksPast(connection.view.head(), Pulse.MOST_PATIENCE_TICKS));
+                ownHeads.ticksPast(connection.view.head(), NodeSpeed.MOST_PATIENCE_TICKS));
     if (late < lateTicks) {
       lateness.add(gaveUp ? 0 : lateTicks);
       gaveUp &= late > patience / 2;
     }
-    gaveUp |= late >= Math.min(patience + NEAR_MISS_TICKS, Pulse.MOST_PATIENCE_TICKS);
+    gaveUp |= late >= Math.min(patience + NEAR_MISS_TICKS, NodeSpeed.MOST_PATIENCE_TICKS);
     lateTicks = late;
     lateness.tick();
   }
@@ -328,16 +329,19 @@ final class Twin {
 
   /** What one replica says of each switch. */
   private static final class Covers {
-    final Int2ObjectMap<Cover> byKey = new Int2ObjectOpenHashMap<>();
+    final Int2ObjectMap<TwinSwitchState> byKey = new Int2ObjectOpenHashMap<>();
     int driven;
 
-    Cover of(int switchKey) {
-      return byKey.getOrDefault(switchKey, Cover.NONE);
+    TwinSwitchState of(int switchKey) {
+      return byKey.getOrDefault(switchKey, TwinSwitchState.NONE);
     }
 
-    void set(int switchKey, Cover cover) {
+    void set(int switchKey, TwinSwitchState cover) {
       driven += (cover.drives() ? 1 : 0) - (of(switchKey).drives() ? 1 : 0);
-      var _ = cover.equals(Cover.NONE) ? byKey.remove(switchKey) : byKey.put(switchKey, cover);
+      var _ =
+          cover.equals(TwinSwitchState.NONE)
+              ? byKey.remove(switchKey)
+              : byKey.put(switchKey, cover);
     }
   }
 
@@ -427,7 +431,7 @@ final class Twin {
       boolean news = in.isReadable() || led != lead.ours();
       while (in.isReadable()) {
         int key = in.readInt();
-        covers.set(key, Cover.read(in));
+        covers.set(key, TwinSwitchState.read(in));
         changedSwitches.add(key);
       }
       if (news) {

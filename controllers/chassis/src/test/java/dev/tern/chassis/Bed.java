@@ -16,11 +16,11 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Member;
 import dev.tern.node.Replica;
 import dev.tern.node.Tuning;
-import dev.tern.node.map.Copies;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapPost;
 import dev.tern.node.map.Readiness;
 import dev.tern.node.map.ShardMap;
+import dev.tern.node.map.ShardNodes;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import dev.tern.universal.ChassisRecord;
@@ -174,7 +174,7 @@ final class Bed {
   }
 
   /** Gives all nodes the next map. */
-  void place(int shard, Copies copies) {
+  void place(int shard, ShardNodes copies) {
     map = map.with(Layer.CHASSIS, shard, copies).numbered(map.number() + 1);
     posts.values().forEach(post -> post.deliver(map));
   }

@@ -6,9 +6,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
-import dev.tern.node.map.Copies;
-import dev.tern.node.map.Copies.Move;
-import dev.tern.node.map.Work;
+import dev.tern.node.map.ShardNodes;
+import dev.tern.node.map.ShardNodes.Move;
+import dev.tern.node.map.WorkState;
 import dev.tern.node.sim.Seeds;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +46,7 @@ class MovingShardsTest {
 
   private static void move(TwinStory story, int shard, boolean first, String heir) {
     Bed bed = story.bed;
-    Copies before = bed.map.chassis().get(shard);
+    ShardNodes before = bed.map.chassis().get(shard);
     bed.place(shard, before.with(new Move(heir, first, false)));
     playCalmly(story, () -> bed.readiness(heir).loaded().contains(shard));
     bed.place(shard, before.with(new Move(heir, first, true)));
@@ -66,10 +66,10 @@ class MovingShardsTest {
     var story = new TwinStory(1, 40, 4);
     Bed bed = story.bed;
     bed.add(NEW);
-    bed.place(0, new Copies("chassis-0", "chassis-1", new Move(NEW, false, false)));
+    bed.place(0, new ShardNodes("chassis-0", "chassis-1", new Move(NEW, false, false)));
     playCalmly(story, () -> bed.readiness(NEW).loaded().contains(0));
 
-    var after = new Copies("chassis-0", NEW, null);
+    var after = new ShardNodes("chassis-0", NEW, null);
     bed.posts.get(NEW).deliver(bed.map.with(CHASSIS, 0, after));
     story.play(ofMillis(200), ofMillis(10));
     bed.place(0, after);
@@ -82,7 +82,7 @@ class MovingShardsTest {
   @Test
   void twinsThatChangePlacesReadNoTable() {
     var story = new TwinStory(1, 40, 4);
-    story.bed.place(0, new Copies("chassis-1", "chassis-0", null));
+    story.bed.place(0, new ShardNodes("chassis-1", "chassis-0", null));
     playCalmly(story, () -> story.bed.served("chassis-1", true) == 40);
     story.play(ofSeconds(2), ofMillis(50));
 
@@ -94,11 +94,11 @@ class MovingShardsTest {
     Bed bed = withOnlyShardOneAlive();
     long group = bed.plug(1, 2, 7);
     assertThat(bed.waitFor(group, 1, ofSeconds(1)).installed()).isFalse();
-    bed.place(0, new Copies("chassis-0", "chassis-1", new Move(NEW, true, false)));
+    bed.place(0, new ShardNodes("chassis-0", "chassis-1", new Move(NEW, true, false)));
     assertThat(bed.waitFor(group, 1, ofSeconds(1)).installed()).as("while it only warms").isFalse();
     List<Integer> before = bed.machines.stream().map(ModelSwitch::fullDumps).toList();
 
-    bed.place(0, new Copies(NEW, null, null));
+    bed.place(0, new ShardNodes(NEW, null, null));
 
     assertThat(bed.install(group, 1)).isLessThan(ofMillis(500));
     bed.converge();
@@ -113,7 +113,7 @@ class MovingShardsTest {
   void anHeirDoesNotWaitLongForATwinThatIsDead() {
     Bed bed = withOnlyShardOneAlive();
     long group = bed.plug(1, 2, 7);
-    bed.place(0, new Copies(NEW, "chassis-1", null));
+    bed.place(0, new ShardNodes(NEW, "chassis-1", null));
 
     assertThat(bed.install(group, 1)).isLessThan(ofSeconds(1));
   }
@@ -128,7 +128,7 @@ class MovingShardsTest {
     long unconfirmed = bed.plug(9, 2, 7);
     bed.world.run(ofSeconds(1));
 
-    bed.place(0, new Copies(NEW, null, null));
+    bed.place(0, new ShardNodes(NEW, null, null));
 
     assertThat(bed.waitFor(unconfirmed, 9, ofSeconds(12)).installed()).isFalse();
     assertThat(bed.waitFor(bed.plug(8, 4, 7), 8, ofSeconds(1)).installed()).isFalse();
@@ -141,7 +141,7 @@ class MovingShardsTest {
     bed.cloud.ports.put(new Cloud.Slot(1, 7), 1);
     bed.commitUnheard();
 
-    bed.place(0, new Copies(NEW, null, null));
+    bed.place(0, new ShardNodes(NEW, null, null));
 
     bed.converge();
   }
@@ -149,7 +149,7 @@ class MovingShardsTest {
   private static Bed withOnlyShardOneAlive() {
     Bed bed = new TwinStory(1, 40, 4).bed;
     bed.add(NEW);
-    bed.place(1, new Copies(NEW, null, null));
+    bed.place(1, new ShardNodes(NEW, null, null));
     bed.world.run(ofSeconds(3));
     bed.hosts.get("chassis-0").kill();
     bed.hosts.get("chassis-1").kill();
@@ -161,11 +161,11 @@ class MovingShardsTest {
     Bed bed = new TwinStory(1, 4, 4).bed;
     IntStream.rangeClosed(1, 4).forEach(key -> bed.world.cut("chassis-0", "machine-" + key));
     bed.world.run(ofSeconds(30));
-    assertThat(bed.readiness("chassis-0").work()).isEqualTo(Work.BLOCKED);
+    assertThat(bed.readiness("chassis-0").work()).isEqualTo(WorkState.BLOCKED);
     bed.world.heal();
-    bed.until(() -> bed.readiness("chassis-0").work() == Work.DELIVERING);
+    bed.until(() -> bed.readiness("chassis-0").work() == WorkState.DELIVERING);
     IntStream.rangeClosed(1, 4).forEach(key -> bed.machine(key).kill());
     bed.world.run(ofSeconds(30));
-    assertThat(bed.readiness("chassis-0").work()).isEqualTo(Work.FED);
+    assertThat(bed.readiness("chassis-0").work()).isEqualTo(WorkState.FED);
   }
 }

@@ -28,12 +28,12 @@ import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.View;
 import dev.tern.config.schema.Views;
+import dev.tern.config.state.BudgetSpending;
 import dev.tern.config.state.GroupTimes;
 import dev.tern.config.state.HistoryOpening;
 import dev.tern.config.state.HistoryStarts;
 import dev.tern.config.state.Image;
-import dev.tern.config.state.Leavers;
-import dev.tern.config.state.Spending;
+import dev.tern.config.state.StaleSwitches;
 import dev.tern.config.state.State;
 import dev.tern.config.state.Tokens;
 import dev.tern.config.store.Catalog;
@@ -351,7 +351,7 @@ public final class ConfigMachine {
         results.add(apply(logged, group, timeMillis));
       } catch (Refusal refusal) {
         results.add(new Result.Refused(refusal.problem()));
-      } catch (Spending.Deferral deferral) {
+      } catch (BudgetSpending.Deferral deferral) {
         results.add(new Result.Deferred(deferral.ticket));
       }
       meter.accept(group.takeCost());
@@ -395,8 +395,8 @@ public final class ConfigMachine {
     return state.departures(switchKeys);
   }
 
-  public Leavers leavers() {
-    return new Leavers(state);
+  public StaleSwitches leavers() {
+    return new StaleSwitches(state);
   }
 
   /** Whether a {@link Command.Settle} could free anything. */

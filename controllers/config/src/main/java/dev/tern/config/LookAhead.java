@@ -13,10 +13,10 @@ import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.state.State;
 import dev.tern.config.store.Directory;
-import dev.tern.config.store.Holdings;
 import dev.tern.config.store.Records;
 import dev.tern.config.store.Store;
 import dev.tern.config.store.SwitchHoldings;
+import dev.tern.config.store.TenantResources;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
@@ -48,7 +48,7 @@ final class LookAhead {
     final Operation op;
     final long tenantName;
     final long switchName;
-    @Nullable Holdings holdings;
+    @Nullable TenantResources holdings;
     @Nullable SwitchHoldings to;
     @Nullable SwitchHoldings from;
     @Nullable Port old;
@@ -137,7 +137,7 @@ final class LookAhead {
     }
     for (int step = 0; step < STEPS; step++) {
       for (int i = 0; i < count; i++) {
-        Holdings holdings = guesses[i].holdings;
+        TenantResources holdings = guesses[i].holdings;
         SwitchHoldings to = guesses[i].to;
         sum += (holdings == null ? 0 : holdings.touch(step)) + (to == null ? 0 : to.touch(step));
       }
@@ -151,7 +151,7 @@ final class LookAhead {
     int key = firstKey;
     for (int i = 0; i < count; i++) {
       Guess guess = guesses[i];
-      Holdings holdings = guess.holdings;
+      TenantResources holdings = guess.holdings;
       if (holdings != null && guess.op.target().kind() == Kind.PORT) {
         String subnet = guess.op.fields().get(PortSchema.SUBNET);
         if (store.find(holdings, Kind.PORT, guess.op.target().name()) instanceof Port old) {

@@ -1,7 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.config.change.NetEffect;
-import dev.tern.config.change.Seating;
+import dev.tern.config.change.SeatAllocator;
 import dev.tern.config.change.Transaction;
 import dev.tern.config.command.Altered;
 import dev.tern.config.command.AnswerSpace;
@@ -18,7 +18,7 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.numbers.ReleasedOfports;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
-import dev.tern.config.state.Spending;
+import dev.tern.config.state.BudgetSpending;
 import dev.tern.config.state.State;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
@@ -112,7 +112,7 @@ final class OpenGroup implements Transaction.Effects {
                           : refusal)
                       .problem()));
       return cost.result();
-    } catch (Spending.Deferral deferral) {
+    } catch (BudgetSpending.Deferral deferral) {
       cost = transaction.cost(change.ops(), ticket, new Result.Deferred(deferral.ticket));
       throw deferral;
     }
@@ -222,10 +222,13 @@ final class OpenGroup implements Transaction.Effects {
 
   /** Since the backup, another tenant's machine may have been plugged in at a port's number. */
   private void distrustNumbers() {
-    var seating = new Seating(state);
+    var seatAllocator = new SeatAllocator(state);
     rewritePorts(
-        port -> port.binding() != null && port.binding().byNumber() ? seating.afresh(port) : port);
-    seating.commit(state.position.group() + 1, state.revision);
+        port ->
+            port.binding() != null && port.binding().byNumber()
+                ? seatAllocator.afresh(port)
+                : port);
+    seatAllocator.commit(state.position.group() + 1, state.revision);
   }
 
   void add(TokenAct act) {

@@ -3,7 +3,7 @@ package dev.tern.config;
 import dev.tern.config.command.Budget;
 import dev.tern.config.command.FewRules;
 import dev.tern.config.command.Footprint;
-import dev.tern.config.state.Spending;
+import dev.tern.config.state.BudgetSpending;
 import dev.tern.config.store.Store;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -20,7 +20,7 @@ public final class BudgetModel {
    */
   public record Tried(boolean drafted, boolean deferred, Footprint footprint) {}
 
-  private final Spending spending = new Spending();
+  private final BudgetSpending spending = new BudgetSpending();
   private final Store store = new Store();
   private long revision;
 
@@ -30,7 +30,7 @@ public final class BudgetModel {
 
   /** The rules go to each of the switches. */
   public Tried spend(int resources, long rules, int[] switches, boolean hasTicket) {
-    Spending.Tab tab = spending.new Tab(store, List.of(), hasTicket ? 1 : 0);
+    BudgetSpending.Tab tab = spending.new Tab(store, List.of(), hasTicket ? 1 : 0);
     var all = new Int2LongOpenHashMap();
     IntStream.of(switches).forEach(key -> all.put(key, rules));
     Int2LongMap bySwitch =
@@ -42,7 +42,7 @@ public final class BudgetModel {
       tab.write(bySwitch);
       revision++;
       return new Tried(true, false, tab.close());
-    } catch (Spending.Deferral _) {
+    } catch (BudgetSpending.Deferral _) {
       return new Tried(drafted, true, tab.close());
     }
   }

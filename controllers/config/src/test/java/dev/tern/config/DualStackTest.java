@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.command.Caller;
 import dev.tern.config.command.Command;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Subnet;
 import dev.tern.node.FeatureLevel;
 import org.junit.jupiter.api.BeforeEach;
@@ -243,8 +243,8 @@ class DualStackTest {
     int first = driver.key("switch hv-1");
     driver.accept("patch external_network public {switches: ['hv-1', 'hv-2']}");
     driver.accept("patch external_network public {down_switches: ['hv-1']}");
-    assertThat(((Subnet) driver.saved("subnet acme/web")).outside().outlet())
-        .isEqualTo(Outlet.of(driver.saved("router acme/edge")));
+    assertThat(((Subnet) driver.saved("subnet acme/web")).outside().outsideAddress())
+        .isEqualTo(OutsideAddress.of(driver.saved("router acme/edge")));
     assertThat(driver.refuse(release, TAKE.formatted("bolt"))).contains("in an earlier change");
     driver.accept(release);
     driver.settle(first);

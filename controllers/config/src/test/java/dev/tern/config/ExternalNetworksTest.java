@@ -6,7 +6,7 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
 import dev.tern.model.Addresses;
 import dev.tern.model.Kind;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.node.FeatureLevel;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,7 +42,7 @@ class ExternalNetworksTest {
     assertThat(List.of("acme/b", "bolt/c"))
         .map(name -> driver.field("router " + name, "external_ip"))
         .containsExactlyInAnyOrder("192.0.2.8", "192.0.2.9");
-    assertThat(Addresses.ip(Outlet.of(driver.saved("router bolt/c")).gatewayIp()))
+    assertThat(Addresses.ip(OutsideAddress.of(driver.saved("router bolt/c")).gatewayIp()))
         .isEqualTo("192.0.2.254");
     assertThat(driver.refuse(router("bolt/d"))).contains("has no free address");
     assertThat(driver.refuse("patch external_network public {ranges: []}"))

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
 import dev.tern.node.Member;
-import dev.tern.node.map.Copies;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.ShardMap;
+import dev.tern.node.map.ShardNodes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -22,8 +22,8 @@ class LoggedMapTest {
             List.of(
                 new ShardMap.Node(new Member("l", host, 10), Layer.LOGICAL, true, false),
                 new ShardMap.Node(new Member("c", host, 20, "east"), Layer.CHASSIS, false, true)),
-            List.of(new Copies("l", null, null)),
-            List.of(new Copies(null, "c", null)),
+            List.of(new ShardNodes("l", null, null)),
+            List.of(new ShardNodes(null, "c", null)),
             List.of("gone"));
     return new Command.Remap(map).encode();
   }

@@ -30,7 +30,7 @@ final class Availability {
   private static final long SILENCE_PATIENCE_NANOS = 1_000_000_000L;
 
   private final String self;
-  private final Doorkeeper doorkeeper;
+  private final RestartGateRunner gateRunner;
   private final Peers peers;
   private final DataFolder folder;
   private final long patienceTicks;
@@ -53,14 +53,14 @@ final class Availability {
 
   Availability(
       String self,
-      Doorkeeper doorkeeper,
+      RestartGateRunner gateRunner,
       Peers peers,
       CatchUp catchUp,
       Handover handover,
       DataFolder folder,
       Settings settings) {
     this.self = self;
-    this.doorkeeper = doorkeeper;
+    this.gateRunner = gateRunner;
     this.peers = peers;
     this.catchUp = catchUp;
     this.handover = handover;
@@ -140,7 +140,7 @@ final class Availability {
     return peers.ticks() < patientUntilTick
         && (cutOff.equals(found) || catchingUp.equals(found))
         && Voters.majority(
-            doorkeeper.members(), name -> name.equals(self) || peers.link(name) != null);
+            gateRunner.members(), name -> name.equals(self) || peers.link(name) != null);
   }
 
   String stop() {
@@ -156,11 +156,11 @@ final class Availability {
       return "the data folder of %s belongs to another cluster than that of %s"
           .formatted(self, String.join(" and ", peers.strangers()));
     }
-    String objection = doorkeeper.objection();
+    String objection = gateRunner.objection();
     if (objection != null) {
       return objection;
     }
-    List<String> members = doorkeeper.members();
+    List<String> members = gateRunner.members();
     Predicate<String> present = name -> peers.hears(name) || (leader == null && mayBeVoting(name));
     boolean alone = !Voters.majority(members, present);
     withHungDisks.retainAll(members);

@@ -11,10 +11,10 @@ import com.google.protobuf.UnknownFieldSet;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.LogEnd;
-import dev.tern.consensus.jraft.Forgeries;
-import dev.tern.consensus.jraft.Internals;
+import dev.tern.consensus.jraft.JRaftInternals;
 import dev.tern.consensus.jraft.LogMarks;
-import dev.tern.consensus.net.Doubt;
+import dev.tern.consensus.jraft.SyntheticMessages;
+import dev.tern.consensus.net.LogDoubt;
 import dev.tern.node.Fatal;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -47,7 +47,7 @@ final class LogMatching {
   private final LogMarks marks;
   private final DataFolder folder;
   private final Applier<?> applier;
-  private final Doorkeeper doorkeeper;
+  private final RestartGateRunner gateRunner;
 
   LogMatching(
       String self,
@@ -55,14 +55,14 @@ final class LogMatching {
       LogMarks marks,
       DataFolder folder,
       Applier<?> applier,
-      Doorkeeper doorkeeper) {
+      RestartGateRunner gateRunner) {
     this.self = self;
     this.node = node;
-    this.log = Internals.log(node);
+    this.log = JRaftInternals.log(node);
     this.marks = marks;
     this.folder = folder;
     this.applier = applier;
-    this.doorkeeper = doorkeeper;
+    this.gateRunner = gateRunner;
   }
 
   long markAt(long index) {
@@ -138,7 +138,7 @@ final class LogMatching {
     LogEnd applied = applier.applied();
     boolean namesake = ownTerm == theirs.term() && LogMarks.differ(mark, marks.at(index));
     boolean lost =
-        (namesake && index <= Math.max(applied.index(), Internals.committedIndex(node)))
+        (namesake && index <= Math.max(applied.index(), JRaftInternals.committedIndex(node)))
             || (index <= applied.index() && theirs.term() > applied.term());
     // A deposed leader's log may differ too, and JRaft refuses it for its term.
     if (!(namesake || lost) || leaderTerm < folder.promises().term()) {
@@ -150,31 +150,31 @@ final class LogMatching {
     } else if (lost) {
       stop(leaderTerm, index);
       return false;
-    } else if (doorkeeper.doubted() && Eras.of(leaderTerm) <= Eras.of(folder.promises().term())) {
+    } else if (gateRunner.doubted() && Eras.of(leaderTerm) <= Eras.of(folder.promises().term())) {
       return false;
     }
     LOG.warn("dropping log entry {}, since the leader has another of the same term there", index);
-    Internals.dropAfter(node, index - 1);
+    JRaftInternals.dropAfter(node, index - 1);
     return true;
   }
 
   private void depose(long term, long index) {
     LOG.warn(
         "the leader of term {} has forgotten its entry {}, and must lead no more", term, index);
-    Forgeries.spendVote(node, term + 1);
+    SyntheticMessages.spendVote(node, term + 1);
   }
 
   /** Raft cannot take back what this member has applied. */
   private void stop(long leaderTerm, long index) {
     long era = Eras.of(leaderTerm);
     // A sole voter that hears of another leader is an old image, and must not stop the others.
-    if (era > Eras.of(applier.applied().term()) || doorkeeper.members().equals(List.of(self))) {
+    if (era > Eras.of(applier.applied().term()) || gateRunner.members().equals(List.of(self))) {
       Fatal.stop(
           new IllegalStateException(
               folder.path()
                   + " holds changes that a forced recovery gave up; move it away, and start again"));
     }
     String evidence = "%s has applied another entry %d than the leader's".formatted(self, index);
-    doorkeeper.doubt(new Doubt(era, evidence), true);
+    gateRunner.doubt(new LogDoubt(era, evidence), true);
   }
 }

@@ -59,11 +59,11 @@ final class Membership {
   private final String self;
   private final NodeImpl node;
   private final Peers peers;
-  private final Newcomers newcomers;
+  private final JoiningMembers newcomers;
   private final Supplier<@Nullable Leader> leader;
   private final Consumer<String> handOver;
   private final Supplier<CompletableFuture<Void>> receiptLeft;
-  private final Moves moves = new Moves();
+  private final VoterChanges moves = new VoterChanges();
   private final Map<String, Long> heardNanos = new HashMap<>();
   private boolean changing;
   private long nextHandOverNanos;
@@ -87,7 +87,7 @@ final class Membership {
       String self,
       NodeImpl node,
       Peers peers,
-      Newcomers newcomers,
+      JoiningMembers newcomers,
       Supplier<@Nullable Leader> leader,
       Consumer<String> handOver,
       Supplier<CompletableFuture<Void>> receiptLeft) {

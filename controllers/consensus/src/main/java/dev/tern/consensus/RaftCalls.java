@@ -20,16 +20,16 @@ import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.protobuf.Message;
 import dev.tern.consensus.disk.DataFolder;
-import dev.tern.consensus.gate.Ballot;
 import dev.tern.consensus.gate.Eras;
-import dev.tern.consensus.gate.Gate;
 import dev.tern.consensus.gate.LogEnd;
-import dev.tern.consensus.jraft.Forgeries;
+import dev.tern.consensus.gate.RestartGate;
+import dev.tern.consensus.gate.VoteHoldback;
+import dev.tern.consensus.jraft.AppliedEntryFilter;
+import dev.tern.consensus.jraft.CorrectedReplies;
 import dev.tern.consensus.jraft.LeaversVote;
 import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.consensus.jraft.PreVoteOrder;
-import dev.tern.consensus.jraft.Repeats;
-import dev.tern.consensus.jraft.Replies;
+import dev.tern.consensus.jraft.SyntheticMessages;
 import dev.tern.consensus.jraft.VoteTimer;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
@@ -44,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every Raft message to and from JRaft passes here, on the loop, and this is where the {@link
- * Gate}, the {@link Scrutiny} and the {@link LogMatching} are enforced. It also tells followers of
- * each commit at once, which JRaft leaves to the next heartbeat.
+ * RestartGate}, the {@link ReceiptGuard} and the {@link LogMatching} are enforced. It also tells
+ * followers of each commit at once, which JRaft leaves to the next heartbeat.
  */
 final class RaftCalls {
   private static final PingRequest PING = PingRequest.newBuilder().setSendTimestamp(0).build();
@@ -53,13 +53,13 @@ final class RaftCalls {
   private final NodeImpl node;
   private final DataFolder folder;
   private final Peers peers;
-  private final Gate gate;
-  private final Scrutiny scrutiny;
+  private final RestartGate gate;
+  private final ReceiptGuard receiptGuard;
   private final LogMatching matching;
   private final PreVoteOrder preVotes;
   private final VoteTimer voteTimer;
   private final Supplier<LogEnd> snapshotEnd;
-  private final Ballot ballot = new Ballot();
+  private final VoteHoldback voteHoldback = new VoteHoldback();
 
   /** Requests to take a snapshot that are not answered yet. JRaft answers on its own threads. */
   private final Set<RpcRequestClosure> installs = ConcurrentHashMap.newKeySet();
@@ -76,8 +76,8 @@ final class RaftCalls {
       NodeImpl node,
       DataFolder folder,
       Peers peers,
-      Gate gate,
-      Scrutiny scrutiny,
+      RestartGate gate,
+      ReceiptGuard receiptGuard,
       LogMatching matching,
       PreVoteOrder preVotes,
       VoteTimer voteTimer,
@@ -89,7 +89,7 @@ final class RaftCalls {
     this.folder = folder;
     this.peers = peers;
     this.gate = gate;
-    this.scrutiny = scrutiny;
+    this.receiptGuard = receiptGuard;
     this.matching = matching;
   }
 
@@ -141,7 +141,7 @@ final class RaftCalls {
 
   /** In a later term, the log may no longer be that from which the request was made. */
   private boolean mayLead(PeerLink link, long term, InvokeCallback refused) {
-    boolean may = scrutiny.clears(link) && term == folder.promises().term();
+    boolean may = receiptGuard.clears(link) && term == folder.promises().term();
     if (!may) {
       fail(refused, "this member is not cleared to lead");
     }
@@ -151,8 +151,8 @@ final class RaftCalls {
   /** A refusal is passed on in any case, since a member may learn the term from nothing else. */
   private InvokeCallback ifCleared(PeerLink voter, InvokeCallback count) {
     return (reply, error) -> {
-      scrutiny.review();
-      if (!granted(reply) || scrutiny.clears(voter)) {
+      receiptGuard.review();
+      if (!granted(reply) || receiptGuard.clears(voter)) {
         count.complete(reply, error);
       } else {
         fail(count, "this member is not cleared to lead");
@@ -181,14 +181,14 @@ final class RaftCalls {
 
   private void askVote(PeerLink to, RequestVoteRequest vote, long millis, InvokeCallback done) {
     to.expectVoting();
-    Ballot.Voter voter =
+    VoteHoldback.Voter voter =
         running -> to.call(PING, millis, (_, error) -> running.accept(error == null));
     to.call(
         vote,
         millis,
         (reply, error) -> {
           if (granted(reply)) {
-            ballot.granted(
+            voteHoldback.granted(
                 vote.getTerm(),
                 voter,
                 counts -> {
@@ -214,7 +214,7 @@ final class RaftCalls {
   }
 
   private Message preVote(PeerLink from, RequestVoteRequest vote) {
-    Message response = Replies.toPreVote(node, vote, folder.promises().term());
+    Message response = CorrectedReplies.toPreVote(node, vote, folder.promises().term());
     if (granted(response)
         && node.getNodeState() == State.STATE_CANDIDATE
         && voteTimer.awaitsVotes()) {
@@ -245,7 +245,9 @@ final class RaftCalls {
         lastLeader = new Leader(from.name(), append.getTerm());
         preVotes.heardLeader(System.nanoTime());
         answer(
-            done, node.handleAppendEntriesRequest(Repeats.after(snapshotEnd.get(), append), done));
+            done,
+            node.handleAppendEntriesRequest(
+                AppliedEntryFilter.after(snapshotEnd.get(), append), done));
         applyCommit();
       }
       case RequestVoteRequest asked -> {
@@ -255,8 +257,8 @@ final class RaftCalls {
       case TimeoutNowRequest now -> answer(done, node.handleTimeoutNowRequest(now, done));
       case ReadIndexRequest read -> readIndex(read, done);
       case InstallSnapshotRequest install ->
-          install(Repeats.after(node.getLastAppliedLogIndex(), install), done);
-      case GetFileRequest get -> answerOffLoop(done, () -> Replies.readFile(get, done));
+          install(AppliedEntryFilter.after(node.getLastAppliedLogIndex(), install), done);
+      case GetFileRequest get -> answerOffLoop(done, () -> CorrectedReplies.readFile(get, done));
       case PingRequest _ -> done.run(Status.OK());
       default -> throw new ProtocolException("not a request: " + request.getClass().getName());
     }
@@ -265,7 +267,7 @@ final class RaftCalls {
   private void install(InstallSnapshotRequest request, RpcRequestClosure reply) {
     installs.add(reply);
     RpcRequestClosure done =
-        Replies.closure(
+        CorrectedReplies.closure(
             response -> {
               installs.remove(reply);
               reply.sendResponse(response);
@@ -325,7 +327,7 @@ final class RaftCalls {
           public void run(Status status) {
             if (getResponse() == null) {
               done.run(status);
-            } else if (!Replies.mayConfirmRead(node)) {
+            } else if (!CorrectedReplies.mayConfirmRead(node)) {
               done.run(new Status(RaftError.EPERM, "the leader is being removed"));
             } else {
               done.sendResponse(getResponse());
@@ -336,7 +338,7 @@ final class RaftCalls {
 
   /** As leader of this term, has a follower stand for the next at once. */
   void askToStand(String peer, long term) {
-    Message request = Forgeries.callToStand(node, peer, term);
+    Message request = SyntheticMessages.callToStand(node, peer, term);
     send(peer, request, node.getOptions().getElectionTimeoutMs(), (_, _) -> {});
   }
 
@@ -355,7 +357,7 @@ final class RaftCalls {
     long term = in.readLong();
     long index = in.readLong();
     if (gate.mayFollow() && term == folder.promises().term()) {
-      earlyCommit = Forgeries.heartbeat(node, from.name(), term, new LogEnd(term, index));
+      earlyCommit = SyntheticMessages.heartbeat(node, from.name(), term, new LogEnd(term, index));
       earlyMark = in.isReadable() ? in.readLong() : LogMarks.UNKNOWN;
       applyCommit();
     }
@@ -368,15 +370,15 @@ final class RaftCalls {
    */
   void alive(PeerLink from) {
     if (lastLeader != null && lastLeader.name().equals(from.name())) {
-      Forgeries.deliver(
-          node, Forgeries.heartbeat(node, from.name(), lastLeader.term(), LogEnd.EMPTY));
+      SyntheticMessages.deliver(
+          node, SyntheticMessages.heartbeat(node, from.name(), lastLeader.term(), LogEnd.EMPTY));
     }
   }
 
   private void applyCommit() {
     if (earlyCommit != null && earlyCommit.getPrevLogIndex() <= node.getLastLogIndex()) {
       if (!LogMarks.differ(earlyMark, matching.markAt(earlyCommit.getPrevLogIndex()))) {
-        Forgeries.deliver(node, earlyCommit);
+        SyntheticMessages.deliver(node, earlyCommit);
       }
       earlyCommit = null;
     }

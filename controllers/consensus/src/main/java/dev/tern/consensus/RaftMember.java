@@ -13,18 +13,18 @@ import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.LogEnd;
+import dev.tern.consensus.jraft.CorrectedReplies;
 import dev.tern.consensus.jraft.DirectAppends;
 import dev.tern.consensus.jraft.DroppedOffers;
 import dev.tern.consensus.jraft.ElectionTimer;
-import dev.tern.consensus.jraft.Internals;
+import dev.tern.consensus.jraft.JRaftInternals;
 import dev.tern.consensus.jraft.LogMarks;
 import dev.tern.consensus.jraft.PreVoteOrder;
 import dev.tern.consensus.jraft.RaftNodes;
-import dev.tern.consensus.jraft.Replies;
 import dev.tern.consensus.jraft.VoteTimer;
-import dev.tern.consensus.net.Doubt;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.LaterVoters;
+import dev.tern.consensus.net.LogDoubt;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
 import dev.tern.consensus.net.Pong;
@@ -76,15 +76,15 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final NodeImpl node;
   private final DirectAppends appends;
   private final SnapshotSchedule schedule;
-  private final Laggards laggards;
+  private final SnapshotLaggards laggards;
   private final Applier<R> applier;
   private final Peers peers;
   private final Proposers<R> proposers;
   private final ReadBarriers barriers;
-  private final Newcomers newcomers;
+  private final JoiningMembers newcomers;
   private final Membership membership;
-  private final Scrutiny scrutiny;
-  private final Doorkeeper doorkeeper;
+  private final ReceiptGuard receiptGuard;
+  private final RestartGateRunner gateRunner;
   private final RaftCalls calls;
   private final CatchUp catchUp;
   private final Availability availability;
@@ -92,7 +92,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final ElectionTimer electionTimer;
   private final RoundTrips roundTrips;
   private final Handover handover;
-  private final Stall stall;
+  private final StallDetector stall;
   private final ApplyLag lag = new ApplyLag();
   private final NarrowLeader narrowLeader;
 
@@ -130,7 +130,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     pace = GroupPace.of(cluster, machine::lowerNodes, loop.nanoTime());
     roundTrips = new RoundTrips(self);
     handover = new Handover(settings.tickNanos(), roundTrips::nearer, loop.nanoTime());
-    stall = new Stall(settings.tickNanos());
+    stall = new StallDetector(settings.tickNanos());
     try {
       schedule =
           new SnapshotSchedule(settings.snapshotAfterBytes(), new Random(), System.nanoTime());
@@ -138,11 +138,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       var marks = new LogMarks(node);
       applier = new Applier<>(self, machine, folder, node, marks, schedule, new Applied());
       applier.start();
-      laggards = new Laggards(loop::nanoTime, () -> applier.snapshotEnd().index());
+      laggards = new SnapshotLaggards(loop::nanoTime, () -> applier.snapshotEnd().index());
       electionTimer =
           new ElectionTimer(
-              settings.tickNanos(), () -> Internals.nanosUntilTimeout(node), this::mayTimeOut);
-      var voteTimer = new VoteTimer(() -> Internals.term(node));
+              settings.tickNanos(), () -> JRaftInternals.nanosUntilTimeout(node), this::mayTimeOut);
+      var voteTimer = new VoteTimer(() -> JRaftInternals.term(node));
       appends = new DirectAppends(node);
       Loop tasks = host.newLoop("raft-tasks");
       applyThread = task -> tasks.execute(() -> applier.inTurn(task));
@@ -152,7 +152,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           new Proposers<>(
               proposer(process, peers::link), proposer(UniqueIds.next(), peers::sideLink));
       barriers = new ReadBarriers(loop, node, applyThread, this::historyStarted);
-      newcomers = new Newcomers(node, folder, peers);
+      newcomers = new JoiningMembers(node, folder, peers);
       membership =
           new Membership(
               loop,
@@ -163,8 +163,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
               () -> leader,
               this::handOver,
               this::witnessMembers);
-      scrutiny =
-          new Scrutiny(
+      receiptGuard =
+          new ReceiptGuard(
               self,
               cluster,
               this::onLoop,
@@ -187,19 +187,19 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         folder.close();
         throw new IOException("Raft cannot start from " + data + "; the log above says why");
       }
-      doorkeeper = new Doorkeeper(self, inputs, node, folder, peers, scrutiny, found);
+      gateRunner = new RestartGateRunner(self, inputs, node, folder, peers, receiptGuard, found);
       catchUp =
           new CatchUp(barriers::add, loop::nanoTime, settings.electionTimeoutMillis() * 1_000_000L);
-      availability = new Availability(self, doorkeeper, peers, catchUp, handover, folder, settings);
+      availability = new Availability(self, gateRunner, peers, catchUp, handover, folder, settings);
       var preVotes = new PreVoteOrder(self, settings.tickNanos(), availability::joined);
-      var matching = new LogMatching(self, node, marks, folder, applier, doorkeeper);
+      var matching = new LogMatching(self, node, marks, folder, applier, gateRunner);
       calls =
           new RaftCalls(
               node,
               folder,
               peers,
-              doorkeeper.gate,
-              scrutiny,
+              gateRunner.gate,
+              receiptGuard,
               matching,
               preVotes,
               voteTimer,
@@ -210,11 +210,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
     onLoop(
         () -> {
-          doorkeeper.gate.start();
-          peers.start(cluster, doorkeeper.lives);
-          peers.noteVoters(doorkeeper.members(), false);
+          gateRunner.gate.start();
+          peers.start(cluster, gateRunner.lives);
+          peers.noteVoters(gateRunner.members(), false);
           peers.raise(folder.doubt());
-          scrutiny.start();
+          receiptGuard.start();
           loop.every(settings.tickNanos(), this::tick);
         });
   }
@@ -247,7 +247,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   }
 
   private boolean mayTimeOut() {
-    return built.getNow(false) && doorkeeper.mayTimeOut();
+    return built.getNow(false) && gateRunner.mayTimeOut();
   }
 
   private void onLoop(Runnable task) {
@@ -263,8 +263,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     if (closed) {
       return;
     }
-    List<String> members = doorkeeper.members();
-    scrutiny.review();
+    List<String> members = gateRunner.members();
+    receiptGuard.review();
     newcomers.tick(leader, applier.applied().term());
     peers.noteVoters(members, availability.joined());
     peers.noteLog(folder.promises().log());
@@ -287,7 +287,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         (long) RaftNodes.TICKS_PER_ELECTION_TIMEOUT
             * timeoutMillis
             / settings.electionTimeoutMillis());
-    doorkeeper.tick();
+    gateRunner.tick();
     catchUp.tick(applier.applied().index());
     lag.tick(applier.applied().index(), loop.nanoTime());
     proposers.each(it -> it.trails(lag.nanos()));
@@ -298,7 +298,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     if (reason != null) {
       proposers.each(it -> it.giveUpAll(reason));
       barriers.refuseAll(reason);
-      scrutiny.barriers.refuseAll(reason);
+      receiptGuard.barriers.refuseAll(reason);
     }
     proposers.each(it -> it.expire(loop.nanoTime()));
     barriers.tick(loop.nanoTime());
@@ -309,7 +309,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       followChangeOfMembers(sequencer);
     }
     if (sequencer != null && era() == Eras.of(folder.promises().term()) && applier.owesHistory()) {
-      doorkeeper.enterNextEra();
+      gateRunner.enterNextEra();
     }
     if (schedule.begin(loop.nanoTime(), laggards.any())) {
       writeSnapshot();
@@ -318,7 +318,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   /** Only a batch can get a receipt. */
   private void followChangeOfMembers(Sequencer leading) {
-    long index = Internals.membersIndex(node);
+    long index = JRaftInternals.membersIndex(node);
     LogEnd applied = applier.applied();
     if (applied.term() == leading.term && index > Math.max(applied.index(), followedIndex)) {
       followedIndex = index;
@@ -327,7 +327,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   }
 
   private CompletableFuture<Void> witnessMembers() {
-    return Internals.membersIndex(node) < applier.applied().index()
+    return JRaftInternals.membersIndex(node) < applier.applied().index()
         ? witnessBarrier()
         : RejectedException.future(Kind.UNAVAILABLE, "no batch follows the change of members yet");
   }
@@ -354,7 +354,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   /** A follower that is still being sent old entries could not win, and it may be any of them. */
   private void handOverIfSlow() {
     Sequencer leading = laggards.any() ? null : sequencer;
-    List<String> heirs = leading == null ? List.of() : doorkeeper.members();
+    List<String> heirs = leading == null ? List.of() : gateRunner.members();
     String heir = handover.tick(heirs, leading != null && leading.blocked(), loop.nanoTime());
     if (heir != null) {
       LOG.warn(
@@ -372,7 +372,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       stall.tick(true, 0);
     } else {
       stall.tick(
-          Internals.committedIndex(node) > applied
+          JRaftInternals.committedIndex(node) > applied
               || (leads && !new Leader(self, term).equals(leader)),
           applied + applier.applied().index());
     }
@@ -470,7 +470,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   @Override
   public CompletableFuture<Void> witnessBarrier() {
-    return scrutiny.barriers.add();
+    return receiptGuard.barriers.add();
   }
 
   @Override
@@ -504,7 +504,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         folder.promises().term(),
         folder.promises().log().index(),
         applier.applied().index(),
-        doorkeeper.lastMembers(),
+        gateRunner.lastMembers(),
         availability.problem());
   }
 
@@ -524,7 +524,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
     var done = new CompletableFuture<Void>();
     onLoop(() -> membership.change(wanted, beforeEachStep, done));
-    return done.thenRun(doorkeeper::members);
+    return done.thenRun(gateRunner::members);
   }
 
   @Override
@@ -534,17 +534,17 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   @Override
   public CompletableFuture<Void> trustDisk() {
-    return CompletableFuture.runAsync(() -> doorkeeper.trust(leader != null), loop);
+    return CompletableFuture.runAsync(() -> gateRunner.trust(leader != null), loop);
   }
 
   @Override
   public boolean inDoubt() {
-    return doorkeeper.doubted();
+    return gateRunner.doubted();
   }
 
   @Override
   public boolean witnessed() {
-    return scrutiny.witnessed();
+    return receiptGuard.witnessed();
   }
 
   @Override
@@ -556,7 +556,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   public void doubt(long era, String evidence, boolean corroborated) {
     onLoop(
         () -> {
-          doorkeeper.doubt(new Doubt(era, evidence), corroborated);
+          gateRunner.doubt(new LogDoubt(era, evidence), corroborated);
           availability.update(leader);
         });
   }
@@ -611,7 +611,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   /** Later snapshots would link a damaged part, and the member would never catch up. */
   private InvokeCallback replacingIfUnusable(InstallSnapshotRequest sent, InvokeCallback callback) {
     return (reply, error) -> {
-      if (Replies.failedWith(SnapshotFile.UNUSABLE, reply)
+      if (CorrectedReplies.failedWith(SnapshotFile.UNUSABLE, reply)
           && sequencer != null
           && applier.replaceSnapshot(sent.getMeta().getLastIncludedIndex())) {
         sequencer.appendEmpty();
@@ -627,10 +627,10 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         return;
       }
       if (request instanceof ChangePeersRequest change) {
-        membership.step(change, Replies.closure(reply));
+        membership.step(change, CorrectedReplies.closure(reply));
       } else {
-        calls.receive(from, request, Replies.closure(reply));
-        scrutiny.barriers.review();
+        calls.receive(from, request, CorrectedReplies.closure(reply));
+        receiptGuard.barriers.review();
       }
     }
 
@@ -647,8 +647,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           catchUp.announced(index);
           lag.announced(index, loop.nanoTime());
         }
-        case QUESTION -> doorkeeper.asked(from, body);
-        case REPORT -> doorkeeper.answered(from, body);
+        case QUESTION -> gateRunner.asked(from, body);
+        case REPORT -> gateRunner.answered(from, body);
         default -> throw new IllegalArgumentException(type + " is handled by the link");
       }
     }
@@ -657,7 +657,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     public void receiving(PeerLink from) {
       Leader current = leader;
       if (current != null && current.name().equals(from.name())) {
-        narrowLeader.receiving(from, doorkeeper.members());
+        narrowLeader.receiving(from, gateRunner.members());
       }
       alive(from);
     }
@@ -676,7 +676,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
     @Override
     public Pong pong(String peer) {
-      boolean leads = !closed && node.isLeader(false) && doorkeeper.members().contains(peer);
+      boolean leads = !closed && node.isLeader(false) && gateRunner.members().contains(peer);
       return new Pong(
           leads,
           availability.problem() == null ? roundTrips.delayNanos() : 0,
@@ -707,14 +707,14 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       electionTimeout.forget(peer);
       PeerLink link = peers.link(peer);
       if (link != null) {
-        scrutiny.linked(link);
+        receiptGuard.linked(link);
       }
       Leader current = leader;
       if (current != null && current.name().equals(peer)) {
         proposers.each(it -> it.follow(current));
         if (link == null) {
           // A crash closes the links long before its silence would be noticed.
-          Internals.forgetLeaderWasHeard(node);
+          JRaftInternals.forgetLeaderWasHeard(node);
           // One that stopped has had another stand, with no pre-vote.
           peers.links().forEach(PeerLink::expectVoting);
           electionTimer.review();
@@ -749,7 +749,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
     @Override
     public void changed(LogEnd entry, long digest, long group) {
-      scrutiny.changed(entry, digest, group, sequencer != null);
+      receiptGuard.changed(entry, digest, group, sequencer != null);
     }
 
     @Override

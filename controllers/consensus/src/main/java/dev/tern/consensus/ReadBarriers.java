@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.Rejection.Kind;
-import dev.tern.consensus.jraft.Replies;
+import dev.tern.consensus.jraft.CorrectedReplies;
 import dev.tern.node.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -99,7 +99,7 @@ final class ReadBarriers {
   /** After a failure, the next tick asks again. */
   private void answered(long question, long upTo, boolean applied) {
     asking &= question != lastQuestion;
-    if (!applied || !Replies.mayConfirmRead(node) || !historyStarted.getAsBoolean()) {
+    if (!applied || !CorrectedReplies.mayConfirmRead(node) || !historyStarted.getAsBoolean()) {
       return;
     }
     List<Reader> passed = new ArrayList<>();

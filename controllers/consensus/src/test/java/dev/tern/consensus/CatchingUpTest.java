@@ -107,7 +107,7 @@ class CatchingUpTest {
 
   @Test
   void theLeaderKeepsItsLogForAFollowerThatIsComingAndNotForADeadOne() {
-    var laggards = new Laggards(() -> now * MILLI, () -> 100);
+    var laggards = new SnapshotLaggards(() -> now * MILLI, () -> 100);
     var install = InstallSnapshotRequest.getDefaultInstance();
     laggards.watch(install, (_, _) -> {}).complete(null, new IOException("no link"));
     laggards.watch(entriesAfter(100), (_, _) -> {});

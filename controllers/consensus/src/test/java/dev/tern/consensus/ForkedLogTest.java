@@ -12,7 +12,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.gate.LogEnd;
-import dev.tern.consensus.jraft.Internals;
+import dev.tern.consensus.jraft.JRaftInternals;
 import dev.tern.consensus.net.PeerNames;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -126,7 +126,8 @@ class ForkedLogTest {
             var done = new CompletableFuture<Status>();
             members.part(name, "node", NodeImpl.class).snapshot(done::complete);
             done.join();
-            return Internals.log(members.part(name, "node", NodeImpl.class)).getEntry(saved.index())
+            return JRaftInternals.log(members.part(name, "node", NodeImpl.class))
+                    .getEntry(saved.index())
                 == null;
           });
     }

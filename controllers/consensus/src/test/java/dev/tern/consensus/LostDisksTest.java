@@ -8,8 +8,8 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
-import dev.tern.consensus.jraft.Forgeries;
-import dev.tern.consensus.jraft.Replies;
+import dev.tern.consensus.jraft.CorrectedReplies;
+import dev.tern.consensus.jraft.SyntheticMessages;
 import dev.tern.consensus.net.PeerNames;
 import dev.tern.consensus.net.Peers;
 import dev.tern.node.Loop;
@@ -220,7 +220,7 @@ class LostDisksTest {
             .build();
     NodeImpl node = members.part("a", "node", NodeImpl.class);
     var saved = new CompletableFuture<Object>();
-    node.handleAppendEntriesRequest(first, Replies.closure(saved::complete));
+    node.handleAppendEntriesRequest(first, CorrectedReplies.closure(saved::complete));
     var _ = saved.get(30, TimeUnit.SECONDS);
     members.await("one member", () -> members.log("a").status().members().equals(List.of("a")));
     return term;
@@ -242,7 +242,7 @@ class LostDisksTest {
     // Nothing of the later terms is applied while this task has the turn.
     CompletableFuture.runAsync(
             () -> {
-              Forgeries.spendVote(node, applied + 2);
+              SyntheticMessages.spendVote(node, applied + 2);
               var late =
                   append("b", "a", applied + 1)
                       .addEntries(

@@ -337,7 +337,7 @@ final class Members implements AutoCloseable {
     var freed = new CompletableFuture<Void>();
     for (String name : running.keySet()) {
       var held = new CompletableFuture<Void>();
-      fieldOf(name, WitnessLinks.class, "scrutiny", "witnesses")
+      fieldOf(name, WitnessLinks.class, "receiptGuard", "witnesses")
           .hear(
               () -> {
                 held.complete(null);

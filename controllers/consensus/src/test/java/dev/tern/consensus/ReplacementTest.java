@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.disk.DataFolder;
-import dev.tern.consensus.gate.Lives;
-import dev.tern.consensus.net.Doubt;
-import dev.tern.consensus.net.Enlargement;
+import dev.tern.consensus.gate.MemberLives;
+import dev.tern.consensus.net.LogDoubt;
 import dev.tern.consensus.net.Peers;
+import dev.tern.consensus.net.PendingVoters;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.node.Loop;
@@ -223,8 +223,8 @@ class ReplacementTest {
     }
     Pause.sleep(Duration.ofSeconds(4));
     assertThat(droppedOut(members.log("b"))).isFalse();
-    assertThat(members.fieldOf("a", Lives.class, "doorkeeper", "lives").of("b"))
-        .isEqualTo(members.fieldOf("b", Lives.class, "doorkeeper", "lives").of("b"));
+    assertThat(members.fieldOf("a", MemberLives.class, "gateRunner", "lives").of("b"))
+        .isEqualTo(members.fieldOf("b", MemberLives.class, "gateRunner", "lives").of("b"));
   }
 
   private void letCMeetARivalOfB() throws IOException {
@@ -440,7 +440,7 @@ class ReplacementTest {
     members.log("a").changeMembers(Set.of("a", "b")).join();
     members.await("c to lose its say", () -> !hasSay("a", "c") && !hasSay("b", "c"));
     Peers removed = members.part("c", "peers", Peers.class);
-    members.part("c", "loop", Loop.class).execute(() -> removed.raise(new Doubt(0, "c's word")));
+    members.part("c", "loop", Loop.class).execute(() -> removed.raise(new LogDoubt(0, "c's word")));
     members.save("a", "without c");
     assertThat(members.read("b")).containsExactly("before", "without c");
 
@@ -500,7 +500,7 @@ class ReplacementTest {
     members.stop("c");
     try (var folder =
         new DataFolder(members.data("c"), members.cluster.member("c"), false, 1 << 20)) {
-      folder.saveGrowth(new Enlargement(term, List.of("d")));
+      folder.saveGrowth(new PendingVoters(term, List.of("d")));
     }
     members.stop("a", "b");
     members.start("a", "b");
@@ -547,7 +547,7 @@ class ReplacementTest {
     for (String name : List.of("a", "b", "c")) {
       try (var folder =
           new DataFolder(members.data(name), members.cluster.member(name), false, 1 << 20)) {
-        folder.saveGrowth(new Enlargement(term, List.of("d")));
+        folder.saveGrowth(new PendingVoters(term, List.of("d")));
       }
     }
     members.start("a", "b", "c");
@@ -610,7 +610,7 @@ class ReplacementTest {
       members.await(
           name + " to save the name", () -> Files.exists(members.data(name).resolve("growth")));
       DataFolder folder = members.part(name, "folder", DataFolder.class);
-      members.await(name + " to see the outcome", () -> folder.growth().equals(Enlargement.NONE));
+      members.await(name + " to see the outcome", () -> folder.growth().equals(PendingVoters.NONE));
     }
     members.log(leader).changeMembers(Set.of("a", "b", "c")).join();
     List.of("a", "b", "c").forEach(members::read);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.disk.Backups;
-import dev.tern.consensus.jraft.Internals;
+import dev.tern.consensus.jraft.JRaftInternals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -334,15 +334,15 @@ class ReplicatedLogTest {
         "the first entry",
         () ->
             members.running.keySet().stream()
-                .noneMatch(name -> Internals.formerMembers(node(name)).isEmpty()));
-    long first = Internals.membersIndex(node(leader));
-    members.await("its commit", () -> Internals.committedIndex(node(leader)) >= first);
+                .noneMatch(name -> JRaftInternals.formerMembers(node(name)).isEmpty()));
+    long first = JRaftInternals.membersIndex(node(leader));
+    members.await("its commit", () -> JRaftInternals.committedIndex(node(leader)) >= first);
     members.hold(others, List.of(leader, reader));
     turn.complete(null);
     // An empty batch may come between the two.
     members.await(
         "the second entry",
-        () -> rest.stream().allMatch(name -> Internals.formerMembers(node(name)).isEmpty()));
+        () -> rest.stream().allMatch(name -> JRaftInternals.formerMembers(node(name)).isEmpty()));
     members.hold(List.of(leader, reader), others);
 
     members.save(others.getFirst(), "new");

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
-import dev.tern.consensus.jraft.Forgeries;
-import dev.tern.consensus.jraft.Internals;
+import dev.tern.consensus.jraft.JRaftInternals;
+import dev.tern.consensus.jraft.SyntheticMessages;
 import dev.tern.consensus.net.PeerNames;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,14 +92,16 @@ class SoleMemberTest {
       members.await("the first entry", () -> members.log(heir).status().members().size() == 1);
       members.hold(List.of(leaver), List.of(heir));
       members.release(heir, leaver);
-      members.await("the second", () -> Internals.formerMembers(node).isEmpty());
+      members.await("the second", () -> JRaftInternals.formerMembers(node).isEmpty());
       long first = members.log(heir).status().lastIndex();
       members.await("its saving", () -> members.log(leaver).status().lastIndex() > first);
       members.stop(heir);
       switch (fate) {
         case "crashes" -> members.stop(leaver);
         case "loses power" -> members.losePower();
-        default -> Forgeries.spendVote(node, Internals.term(node) + 1); // As when its lease ends.
+        default ->
+            SyntheticMessages.spendVote(
+                node, JRaftInternals.term(node) + 1); // As when its lease ends.
       }
       members.heal();
 

@@ -65,8 +65,8 @@ class UncountedVoteTest {
       members.await(
           "the first vote",
           () ->
-              !members.fieldOf(candidate, List.class, "calls", "ballot", "voters").isEmpty()
-                  && members.fieldOf(candidate, Long.class, "calls", "ballot", "term")
+              !members.fieldOf(candidate, List.class, "calls", "voteHoldback", "voters").isEmpty()
+                  && members.fieldOf(candidate, Long.class, "calls", "voteHoldback", "term")
                       == members.log(candidate).status().term());
       members.stop(early);
       members.heal();

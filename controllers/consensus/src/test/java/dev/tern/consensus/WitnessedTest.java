@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.NoteFile;
-import dev.tern.consensus.jraft.Internals;
+import dev.tern.consensus.jraft.JRaftInternals;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
@@ -337,11 +337,11 @@ class WitnessedTest {
     String follower = members.followers().getFirst();
     var disk = members.part(follower, "folder", DataFolder.class).promises();
     var lost = Receipt.of(disk.cluster(), follower, false, disk.term(), 1000, 7, 1000);
-    Scrutiny scrutiny = members.part(follower, "scrutiny", Scrutiny.class);
+    ReceiptGuard receiptGuard = members.part(follower, "receiptGuard", ReceiptGuard.class);
     var mayGive = new AtomicBoolean();
     CompletableFuture.runAsync(
             () ->
-                scrutiny.weigh(
+                receiptGuard.weigh(
                     new ShownReceipts(List.of(lost), List.of(), true), () -> mayGive.set(true)),
             members.part(follower, "loop", Loop.class))
         .join();
@@ -434,7 +434,7 @@ class WitnessedTest {
     members.describe("a", "b");
     members.start("b");
     members.log("a").changeMembers(Set.of("a", "b")).join();
-    long index = Internals.membersIndex(members.part("a", "node", NodeImpl.class));
+    long index = JRaftInternals.membersIndex(members.part("a", "node", NodeImpl.class));
     DataFolder folder = members.part("a", "folder", DataFolder.class);
     long term = folder.entry(index).getId().getTerm();
     var lost = Receipt.of(folder.promises().cluster(), "a", true, term, index, 7, 1);

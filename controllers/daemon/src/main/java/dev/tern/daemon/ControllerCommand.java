@@ -3,9 +3,9 @@ package dev.tern.daemon;
 import dev.tern.chassis.ChassisController;
 import dev.tern.input.InputController;
 import dev.tern.logical.LogicalController;
+import dev.tern.node.CertificateExpiries;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
-import dev.tern.node.Expiries;
 import dev.tern.node.Fatal;
 import dev.tern.node.LogQueue;
 import dev.tern.node.Member;
@@ -74,7 +74,7 @@ public abstract class ControllerCommand implements Callable<Integer> {
     ApplyPriority.raise();
     for (long second = 0; ; second++) {
       if (second % Duration.ofDays(1).toSeconds() == 0) {
-        Expiries.remind();
+        CertificateExpiries.remind();
       }
       Thread.sleep(Duration.ofSeconds(1));
       address.moved().ifPresent(why -> Fatal.stop(new IllegalStateException(why)));
@@ -99,8 +99,8 @@ public abstract class ControllerCommand implements Callable<Integer> {
     Tls tls = Tls.of(cluster, name);
     if (tls != null) {
       OwnCertificate.requireUsable(tls, name);
-      Expiries.watch(name, tls.certificateExpires());
-      Expiries.watch("the authority", tls.authorityExpires());
+      CertificateExpiries.watch(name, tls.certificateExpires());
+      CertificateExpiries.watch("the authority", tls.authorityExpires());
     } else if (!cluster.plaintext()) {
       for (Member member : cluster.members()) {
         if (!Hosts.isLoopback(member.host())) {

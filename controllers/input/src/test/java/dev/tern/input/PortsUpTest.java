@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.store.Catalog;
 import dev.tern.confirm.report.Adoption;
-import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.Progress;
 import dev.tern.confirm.report.SeatReport;
 import dev.tern.confirm.report.SwitchRules;
+import dev.tern.confirm.report.UnconfirmedRange;
 import dev.tern.confirm.uplink.InputLinks;
 import dev.tern.input.api.CheckedApi;
 import dev.tern.launcher.Waiting;
@@ -546,7 +546,7 @@ class PortsUpTest {
             key,
             "hv-0",
             "is late",
-            List.of(new Lack(acme, group.asLong() + 1, Lack.OPEN)),
+            List.of(new UnconfirmedRange(acme, group.asLong() + 1, UnconfirmedRange.OPEN)),
             0,
             false,
             true,

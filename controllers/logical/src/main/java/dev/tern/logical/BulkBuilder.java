@@ -19,7 +19,7 @@ final class BulkBuilder {
   private final Loop loop;
   private final List<Loop> builders;
   private final Runnable afterBuild;
-  private final Recent<Long, Map<Integer, Routed>> built;
+  private final RecentValues<Long, Map<Integer, RoutedRecords>> built;
   private long outputs;
 
   /**
@@ -32,7 +32,8 @@ final class BulkBuilder {
     this.builders = builders;
     this.afterBuild = afterBuild;
     this.built =
-        new Recent<>(keptBytes, (_, some) -> some.values().stream().mapToLong(Routed::bytes).sum());
+        new RecentValues<>(
+            keptBytes, (_, some) -> some.values().stream().mapToLong(RoutedRecords::bytes).sum());
     loop.execute(() -> loop.every(IDLE_NANOS, built::clearIfIdle));
   }
 
@@ -51,7 +52,7 @@ final class BulkBuilder {
 
     @Override
     public boolean prepare(Feed feed) {
-      Map<Integer, Routed> known = known();
+      Map<Integer, RoutedRecords> known = known();
       List<Integer> missing =
           parts.reaching(feed.switches()).stream()
               .filter(part -> !known.containsKey(part))
@@ -64,11 +65,11 @@ final class BulkBuilder {
       return missing.isEmpty();
     }
 
-    private Map<Integer, Routed> known() {
+    private Map<Integer, RoutedRecords> known() {
       return Objects.requireNonNullElse(built.get(number), Map.of());
     }
 
-    private void built(Map<Integer, Routed> known, Map<Integer, Routed> more) {
+    private void built(Map<Integer, RoutedRecords> known, Map<Integer, RoutedRecords> more) {
       building = false;
       more.putAll(known);
       built.put(number, more);

@@ -12,19 +12,20 @@ final class CompiledGroups {
   private static final int REMEMBERED_FROM_ENTRIES = 32;
   private static final long REMEMBERED_BYTES = 16 << 20;
 
-  private final Recent<SecurityGroup, Routed> recent =
-      new Recent<>(REMEMBERED_BYTES, (group, records) -> HeapSize.of(group) + records.bytes());
+  private final RecentValues<SecurityGroup, RoutedRecords> recent =
+      new RecentValues<>(
+          REMEMBERED_BYTES, (group, records) -> HeapSize.of(group) + records.bytes());
 
   /** At most how many records the group has. */
   static int cost(SecurityGroup group) {
     return Pipeline.recipe(group).mostEnforced();
   }
 
-  Routed of(SecurityGroup group) {
+  RoutedRecords of(SecurityGroup group) {
     if (group.rules().size() < REMEMBERED_FROM_ENTRIES) {
       return compile(group);
     }
-    Routed records = recent.get(group);
+    RoutedRecords records = recent.get(group);
     if (records == null) {
       records = compile(group);
       recent.put(group, records);
@@ -32,8 +33,8 @@ final class CompiledGroups {
     return records;
   }
 
-  private static Routed compile(SecurityGroup group) {
-    var records = new Routed();
+  private static RoutedRecords compile(SecurityGroup group) {
+    var records = new RoutedRecords();
     Pipeline.recipe(group)
         .enforcedRules()
         .keySet()

@@ -5,7 +5,7 @@ import dev.tern.model.FloatingIp;
 import dev.tern.model.Instance;
 import dev.tern.model.LoadBalancer;
 import dev.tern.model.Network;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Router;
@@ -38,8 +38,9 @@ final class HeapSize {
           case Subnet subnet -> ofFields(subnet);
           case LoadBalancer balancer -> ofFields(balancer);
           case SecurityGroup group -> RULE_ROUTE_OR_PAIR * group.rules().size();
-          case Router router -> RULE_ROUTE_OR_PAIR * router.routes().size() + of(router.outlet());
-          case FloatingIp floating -> of(floating.outlet());
+          case Router router ->
+              RULE_ROUTE_OR_PAIR * router.routes().size() + of(router.outsideAddress());
+          case FloatingIp floating -> of(floating.outsideAddress());
           case Tenant _ -> 2 * RESOURCE;
           case Network _ -> 0;
           case Switch _, ExternalNetwork _ -> throw new IllegalArgumentException("in no tenant");
@@ -63,7 +64,7 @@ final class HeapSize {
         + KEY * subnet.dhcpOrDefault().dnsServers().size()
         + RULE_ROUTE_OR_PAIR * subnet.dhcpOrDefault().hostRoutes().size()
         + of(subnet.services().domain())
-        + (subnet.outside() == null ? 0 : 2 * of(subnet.outside().outlet()));
+        + (subnet.outside() == null ? 0 : 2 * of(subnet.outside().outsideAddress()));
   }
 
   private static int ofFields(LoadBalancer balancer) {
@@ -73,8 +74,8 @@ final class HeapSize {
         + (balancer.check() == null ? 0 : of(balancer.check().path()));
   }
 
-  private static int of(@Nullable Outlet outlet) {
-    return outlet == null ? 0 : 200 + of(outlet.label());
+  private static int of(@Nullable OutsideAddress outsideAddress) {
+    return outsideAddress == null ? 0 : 200 + of(outsideAddress.label());
   }
 
   private static int of(@Nullable String text) {

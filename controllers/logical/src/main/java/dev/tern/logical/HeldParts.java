@@ -16,20 +16,20 @@ import java.util.stream.IntStream;
 
 /** The parts of one group that are announced, and left to be built for the bulk lane. */
 final class HeldParts {
-  private final List<Part> parts;
-  private final List<Routed> holds;
+  private final List<TenantPart> parts;
+  private final List<RoutedRecords> holds;
   private final CompiledGroups groups;
 
   /** Takes the parts, and writes the holds that announce them. */
-  HeldParts(List<Part> parts, CompiledGroups groups, Routed prompt) {
+  HeldParts(List<TenantPart> parts, CompiledGroups groups, RoutedRecords prompt) {
     this.groups = groups;
     this.parts = parts;
     holds = parts.stream().map(HeldParts::announcementOf).toList();
     holds.forEach(prompt::addAll);
   }
 
-  private static Routed announcementOf(Part part) {
-    var records = new Routed();
+  private static RoutedRecords announcementOf(TenantPart part) {
+    var records = new RoutedRecords();
     records.add(part.audience(), part.holds());
     return records;
   }
@@ -47,8 +47,8 @@ final class HeldParts {
 
   /** About how much memory it keeps alive, which is far less than its records would take. */
   long bytes() {
-    return parts.stream().mapToLong(Part::bytes).sum()
-        + holds.stream().mapToLong(Routed::bytes).sum();
+    return parts.stream().mapToLong(TenantPart::bytes).sum()
+        + holds.stream().mapToLong(RoutedRecords::bytes).sum();
   }
 
   /**
@@ -57,9 +57,11 @@ final class HeldParts {
    * @param done run by the builder that finishes last
    */
   void build(
-      List<Integer> some, List<? extends Executor> builders, Consumer<Map<Integer, Routed>> done) {
+      List<Integer> some,
+      List<? extends Executor> builders,
+      Consumer<Map<Integer, RoutedRecords>> done) {
     var tasks = new ArrayList<Runnable>();
-    var joiners = new HashMap<Integer, Supplier<Routed>>();
+    var joiners = new HashMap<Integer, Supplier<RoutedRecords>>();
     some.forEach(index -> joiners.put(index, parts.get(index).divide(groups, tasks::add)));
     var unfinished = new AtomicInteger(tasks.size());
     for (int i = 0; i < tasks.size(); i++) {
@@ -70,7 +72,7 @@ final class HeldParts {
               () -> {
                 task.run();
                 if (unfinished.decrementAndGet() == 0) {
-                  var built = new HashMap<Integer, Routed>();
+                  var built = new HashMap<Integer, RoutedRecords>();
                   joiners.forEach((index, joiner) -> built.put(index, joiner.get()));
                   done.accept(built);
                 }
@@ -79,7 +81,7 @@ final class HeldParts {
   }
 
   /** The feed's bulk records, given those of all parts that reach it. */
-  List<byte[]> recordsFor(Feed feed, Map<Integer, Routed> built) {
+  List<byte[]> recordsFor(Feed feed, Map<Integer, RoutedRecords> built) {
     var all = new ArrayList<byte[]>();
     for (int index : reaching(feed.switches())) {
       List<byte[]> own = Objects.requireNonNull(built.get(index)).recordsFor(feed);

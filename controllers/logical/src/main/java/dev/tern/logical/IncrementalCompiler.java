@@ -44,8 +44,8 @@ final class IncrementalCompiler {
   private final Shards nowhere;
   private final int promptRules;
   private final CompiledGroups groups = new CompiledGroups();
-  private final Recent<Long, Routed> builtCatchUps =
-      new Recent<>(REMEMBERED_CATCH_UP_BYTES, (_, records) -> records.bytes());
+  private final RecentValues<Long, RoutedRecords> builtCatchUps =
+      new RecentValues<>(REMEMBERED_CATCH_UP_BYTES, (_, records) -> records.bytes());
   private final SystemTenant system = new SystemTenant();
   private final Int2ObjectSortedMap<TenantState> tenants = new Int2ObjectAVLTreeMap<>();
   private long promptCatchUps;
@@ -69,7 +69,7 @@ final class IncrementalCompiler {
 
   /** Applies one whole group. */
   Compiled apply(List<ConfigRecord> records) {
-    var out = new Routed();
+    var out = new RoutedRecords();
     SortedMap<Integer, List<ConfigRecord>> byTenant = new TreeMap<>();
     for (ConfigRecord record : records) {
       if (record.kind() == Kind.SWITCH) {
@@ -78,7 +78,7 @@ final class IncrementalCompiler {
         byTenant.computeIfAbsent(record.tenant(), _ -> new ArrayList<>()).add(record);
       }
     }
-    List<Difference> differences = new ArrayList<>(byTenant.size());
+    List<TenantDifference> differences = new ArrayList<>(byTenant.size());
     List<WholeTenant> catchUps = new ArrayList<>();
     long promptOutdated = 0;
     var bulkOutdated = new Int2LongOpenHashMap(0);
@@ -96,8 +96,8 @@ final class IncrementalCompiler {
       }
       forgetIfEmpty(state);
     }
-    var held = new ArrayList<Part>();
-    for (Difference part : cheapest(differences, held)) {
+    var held = new ArrayList<TenantPart>();
+    for (TenantDifference part : cheapest(differences, held)) {
       out.add(part.audience(), part.build(groups).packed());
     }
     for (WholeTenant part : cheapest(catchUps, held)) {
@@ -105,11 +105,11 @@ final class IncrementalCompiler {
       long number = promptCatchUps++;
       out.addUnbuilt(part.audience(), () -> recordsOf(part, number), part.bytes());
     }
-    for (Part part : held) {
+    for (TenantPart part : held) {
       if (tenants.containsKey(part.tenant())) {
         tenant(part.tenant()).lend(Lane.BULK);
       }
-      if (part instanceof Difference) {
+      if (part instanceof TenantDifference) {
         bulkOutdated.remove(part.tenant()); // The part counts them.
       }
     }
@@ -122,8 +122,8 @@ final class IncrementalCompiler {
   /**
    * Returns the cheapest parts, as far as the allowance for their kind goes, and holds the rest.
    */
-  private <P extends Part> List<P> cheapest(List<P> parts, List<Part> held) {
-    parts.sort(Comparator.comparingLong(Part::cost));
+  private <P extends TenantPart> List<P> cheapest(List<P> parts, List<TenantPart> held) {
+    parts.sort(Comparator.comparingLong(TenantPart::cost));
     var prompt = new ArrayList<P>(parts.size());
     long cost = 0;
     for (P part : parts) {
@@ -139,8 +139,8 @@ final class IncrementalCompiler {
   }
 
   /** Many are never asked for, since the nodes of the new shard have the tenant through another. */
-  private Routed recordsOf(WholeTenant part, long number) {
-    Routed records = builtCatchUps.get(number);
+  private RoutedRecords recordsOf(WholeTenant part, long number) {
+    RoutedRecords records = builtCatchUps.get(number);
     if (records == null) {
       records = part.build(groups);
       builtCatchUps.put(number, records);

@@ -10,7 +10,7 @@ import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapPost;
 import dev.tern.node.map.Readiness;
 import dev.tern.node.map.ShardMap;
-import dev.tern.node.map.Work;
+import dev.tern.node.map.WorkState;
 import dev.tern.stream.StreamPort;
 import dev.tern.universal.ChassisRecord;
 import java.util.LinkedHashMap;
@@ -159,16 +159,16 @@ public final class LogicalController {
             .filter(shard -> shard.loaded() && shard.inputsConnected() > 0)
             .map(ShardStatus::shard)
             .collect(Collectors.toSet());
-    Work work =
+    WorkState work =
         replicas.values().stream().anyMatch(LogicalReplica::hasReceivers)
-            ? Work.DELIVERING
-            : Work.BLOCKED;
+            ? WorkState.DELIVERING
+            : WorkState.BLOCKED;
     return new Readiness(
         mapNumber,
         loaded,
         Set.of(),
         ChassisRecord.RULES_VERSION,
-        loaded.isEmpty() ? Work.UNKNOWN : work);
+        loaded.isEmpty() ? WorkState.UNKNOWN : work);
   }
 
   private Map<Integer, Float> busy() {

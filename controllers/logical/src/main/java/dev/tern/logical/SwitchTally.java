@@ -5,8 +5,8 @@ import dev.tern.node.Shards;
 
 /** The switches that need something, counted by their reasons, and their chassis shards. */
 final class SwitchTally {
-  private final Tally bySwitch = new Tally();
-  private final Tally byShard = new Tally();
+  private final PortCounts bySwitch = new PortCounts();
+  private final PortCounts byShard = new PortCounts();
   private Shards shards;
 
   SwitchTally(Shards nowhere) {

@@ -46,7 +46,7 @@ final class TenantImage {
   }
 
   /** Writes the rules of the whole span, and what is particular to the switches of these shards. */
-  void write(Shards chosen, CompiledGroups groups, Routed out) {
+  void write(Shards chosen, CompiledGroups groups, RoutedRecords out) {
     pieces(chosen, groups).forEachRemaining(out::addAll);
   }
 
@@ -58,7 +58,7 @@ final class TenantImage {
     return new FlatIterator<>(pieces(feed, groups), piece -> piece.recordsFor(feed).iterator());
   }
 
-  private Iterator<Routed> pieces(Shards chosen, CompiledGroups groups) {
+  private Iterator<RoutedRecords> pieces(Shards chosen, CompiledGroups groups) {
     Resource[] sorted = resources.clone();
     Arrays.sort(sorted, REFERRED_TO_FIRST);
     var reading = new Reading(chosen, groups, Facts.among(Arrays.asList(sorted)));
@@ -85,8 +85,8 @@ final class TenantImage {
       this.facts = facts;
     }
 
-    Routed rulesOf(Resource resource) {
-      var records = new Routed();
+    RoutedRecords rulesOf(Resource resource) {
+      var records = new RoutedRecords();
       if (resource instanceof SecurityGroup group) {
         groups.put(group.key(), group);
       }
@@ -103,7 +103,7 @@ final class TenantImage {
     }
 
     /** A group's rules come with its first member. */
-    private void addMemberships(Site site, Routed records) {
+    private void addMemberships(Site site, RoutedRecords records) {
       int home = site.switchKey();
       memberships.add(new ChassisRecord.SpanJoin(tenant, home));
       for (int group : site.enforced()) {
@@ -118,13 +118,13 @@ final class TenantImage {
       }
     }
 
-    Routed memberships() {
-      var records = new Routed();
+    RoutedRecords memberships() {
+      var records = new RoutedRecords();
       memberships.forEach(records::add);
       return records;
     }
 
-    private static void add(List<UniversalRule> rules, Routed records) {
+    private static void add(List<UniversalRule> rules, RoutedRecords records) {
       rules.forEach(rule -> records.add(new ChassisRecord.RuleAdd(rule)));
     }
   }

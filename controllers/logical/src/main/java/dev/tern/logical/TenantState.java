@@ -88,7 +88,7 @@ final class TenantState implements Facts {
         readers.remove(read);
       }
     }
-    rules += (long) step * Placed.cost(recipe);
+    rules += (long) step * PlacedRecipe.cost(recipe);
 
     for (Site site : recipe.sites()) {
       count(site, step, flips);

@@ -26,15 +26,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one group's records to one tenant, and works out its {@link Part}s without building a
- * rule. A feed that had the tenant gets the {@link Difference}, and one that the span first reaches
- * gets the {@link WholeTenant}. Which it is follows from the log and the feed's shards, never from
- * what a receiver holds. Everything is visited in key order, so the result does not depend on how
- * the state came to be.
+ * Applies one group's records to one tenant, and works out its {@link TenantPart}s without building
+ * a rule. A feed that had the tenant gets the {@link TenantDifference}, and one that the span first
+ * reaches gets the {@link WholeTenant}. Which it is follows from the log and the feed's shards,
+ * never from what a receiver holds. Everything is visited in key order, so the result does not
+ * depend on how the state came to be.
  */
 final class TenantUpdate implements TenantState.Flips {
   /** Either is null if no feed could need it. */
-  record Parts(@Nullable Difference difference, @Nullable WholeTenant catchUp) {}
+  record Parts(@Nullable TenantDifference difference, @Nullable WholeTenant catchUp) {}
 
   /** Where a security group was enforced, and where it gained its first member or lost its last. */
   private record GroupFlips(Shards before, IntSortedSet switches) {}
@@ -67,7 +67,8 @@ final class TenantUpdate implements TenantState.Flips {
 
     state.clear();
     var part =
-        new Difference(state.key(), span.shards(), state.span().shards(), List.of(), 0, List.of());
+        new TenantDifference(
+            state.key(), span.shards(), state.span().shards(), List.of(), 0, List.of());
     for (int switchKey : span.switches()) {
       part.add(new ChassisRecord.SpanLeave(state.key(), switchKey));
     }
@@ -79,7 +80,7 @@ final class TenantUpdate implements TenantState.Flips {
     records.forEach(this::note);
     long[] ids = touched.toLongArray();
     Arrays.sort(ids);
-    List<Placed> before = place(ids);
+    List<PlacedRecipe> before = place(ids);
     long replaced = state.replacedBytes();
     records.forEach(record -> state.store(record, this));
     Shards reaches = state.span().shards();
@@ -87,7 +88,7 @@ final class TenantUpdate implements TenantState.Flips {
         reached.isEmpty()
             ? null
             : withMemberships(
-                new Difference(
+                new TenantDifference(
                     state.key(),
                     reached,
                     reaches,
@@ -109,7 +110,7 @@ final class TenantUpdate implements TenantState.Flips {
         : new WholeTenant(state.image(), state.rules(), reached, pioneers.toIntArray());
   }
 
-  private Difference withMemberships(Difference part) {
+  private TenantDifference withMemberships(TenantDifference part) {
     for (int switchKey : spanFlips) {
       if (state.span().has(switchKey)) {
         part.add(new ChassisRecord.SpanJoin(state.key(), switchKey));
@@ -154,7 +155,7 @@ final class TenantUpdate implements TenantState.Flips {
   }
 
   /** Neighbours mostly read the same facts, and then share one copy. */
-  private List<Placed> place(long[] ids) {
+  private List<PlacedRecipe> place(long[] ids) {
     List<Recipe.Fact> last = List.of();
     var resources = new ArrayList<@Nullable Resource>(ids.length);
     var facts = new ArrayList<List<Recipe.Fact>>(ids.length);
@@ -166,10 +167,10 @@ final class TenantUpdate implements TenantState.Flips {
       resources.add(resource);
       facts.add(last);
     }
-    return Placed.listOf(resources, facts);
+    return PlacedRecipe.listOf(resources, facts);
   }
 
-  private void compareGroup(int key, GroupFlips flips, Difference part) {
+  private void compareGroup(int key, GroupFlips flips, TenantDifference part) {
     SwitchTally hosts = state.hostsOf(key);
     if (state.get(Source.id(Kind.SECURITY_GROUP, key)) instanceof SecurityGroup now) {
       part.introduce(now, flips.before, hosts.shards());

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A whole tenant, for the feeds that its span has just reached. */
-final class WholeTenant implements Part {
+final class WholeTenant implements TenantPart {
   private final TenantImage image;
   private final long cost;
   private final Shards before;
@@ -57,8 +57,8 @@ final class WholeTenant implements Part {
   }
 
   @Override
-  public Routed holds() {
-    var holds = new Routed();
+  public RoutedRecords holds() {
+    var holds = new RoutedRecords();
     for (int switchKey : pioneers) {
       holds.add(new ChassisRecord.Hold(image.tenant, switchKey));
     }
@@ -66,8 +66,8 @@ final class WholeTenant implements Part {
   }
 
   @Override
-  public Supplier<Routed> divide(CompiledGroups groups, Consumer<Runnable> tasks) {
-    var records = new Routed();
+  public Supplier<RoutedRecords> divide(CompiledGroups groups, Consumer<Runnable> tasks) {
+    var records = new RoutedRecords();
     tasks.accept(() -> image.write(gained, groups, records));
     LogicalMetrics.CATCH_UPS.inc();
     return () -> records;

@@ -33,7 +33,7 @@ record Lanes(IncrementalCompiler.Compiled compiled) {
     }
     // In reverse, since the order in which the builders get to their tasks must not matter.
     var tasks = new ArrayList<Runnable>();
-    var built = new HashMap<Integer, Routed>();
+    var built = new HashMap<Integer, RoutedRecords>();
     held.build(held.reaching(switches), List.<Executor>of(tasks::add), built::putAll);
     tasks.reversed().forEach(Runnable::run);
     return held.recordsFor(feed(switches), built);

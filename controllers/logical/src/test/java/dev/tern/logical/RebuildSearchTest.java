@@ -77,9 +77,9 @@ class RebuildSearchTest {
                 TenantUpdate.apply(
                     states.computeIfAbsent(own.getKey(), key -> new TenantState(key, Shards.NONE)),
                     own.getValue()))
-        .flatMap(parts -> Stream.<Part>of(parts.difference(), parts.catchUp()))
+        .flatMap(parts -> Stream.<TenantPart>of(parts.difference(), parts.catchUp()))
         .filter(Objects::nonNull)
-        .mapToLong(Part::cost)
+        .mapToLong(TenantPart::cost)
         .sum();
   }
 }

@@ -10,12 +10,12 @@ import dev.tern.node.LinkHandler;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
-import dev.tern.node.map.Copies;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapDesk;
 import dev.tern.node.map.MapLinks;
 import dev.tern.node.map.MapPost;
 import dev.tern.node.map.ShardMap;
+import dev.tern.node.map.ShardNodes;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import io.netty.buffer.ByteBuf;
@@ -76,7 +76,7 @@ class ReplacedInputsTest {
     newcomer.asked = false;
 
     newcomer.desk.offer(
-        map.with(Layer.LOGICAL, 0, new Copies("logical-2", null, null)).numbered(2),
+        map.with(Layer.LOGICAL, 0, new ShardNodes("logical-2", null, null)).numbered(2),
         true,
         List.of());
     world.run(ofSeconds(2));

@@ -5,10 +5,10 @@ import dev.tern.agent.answer.Responder;
 import dev.tern.agent.count.Counters;
 import dev.tern.agent.map.Binder;
 import dev.tern.agent.misses.MissQueues;
-import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
 import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.agent.services.ServiceKeeper;
 import dev.tern.agent.upkeep.Feeders;
 import dev.tern.agent.upkeep.TunnelProbe;
@@ -47,7 +47,7 @@ public final class Agent {
     }
     var complaints = new Complaints();
     var database = new Database(ovs, complaints);
-    var uplinks = new Uplinks(new Bequest(ovs.ownFile("uplinks")));
+    var uplinks = new Uplinks(new RestartNotes(ovs.ownFile("uplinks")));
     var binder =
         new Binder(ovs, database, complaints, TunnelProbe.RULES, uplinks::muted, supervisor::alive);
     var zones = new Zones(ovs);

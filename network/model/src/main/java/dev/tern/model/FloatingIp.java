@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param port its key, or {@link #NO_KEY} while the address is only reserved
  */
-public record FloatingIp(int tenant, int key, String name, long revision, Outlet outlet, int port)
+public record FloatingIp(
+    int tenant, int key, String name, long revision, OutsideAddress outsideAddress, int port)
     implements Resource {
   @Override
   public Kind kind() {
@@ -17,16 +18,16 @@ public record FloatingIp(int tenant, int key, String name, long revision, Outlet
 
   @Override
   public List<Port.Binding> bindings() {
-    return outlet.bindings();
+    return outsideAddress.bindings();
   }
 
   @Override
   public void writeFields(ByteBuf out) {
-    outlet.writeTo(out);
+    outsideAddress.writeTo(out);
     out.writeInt(port);
   }
 
   static FloatingIp read(int tenant, int key, String name, long revision, ByteBuf in) {
-    return new FloatingIp(tenant, key, name, revision, Outlet.read(in), in.readInt());
+    return new FloatingIp(tenant, key, name, revision, OutsideAddress.read(in), in.readInt());
   }
 }

@@ -9,10 +9,15 @@ import org.jspecify.annotations.Nullable;
  * A distributed router. Its key comes from the same 24-bit space as those of networks.
  *
  * @param routes no two have the same destination
- * @param outlet the address behind which its subnets reach the outside, if they do
+ * @param outsideAddress the address behind which its subnets reach the outside, if they do
  */
 public record Router(
-    int tenant, int key, String name, long revision, List<Route> routes, @Nullable Outlet outlet)
+    int tenant,
+    int key,
+    String name,
+    long revision,
+    List<Route> routes,
+    @Nullable OutsideAddress outsideAddress)
     implements Resource {
   private static final int OUTLET_TAG = 1;
 
@@ -46,14 +51,14 @@ public record Router(
 
   @Override
   public List<Port.Binding> bindings() {
-    return outlet == null ? List.of() : outlet.bindings();
+    return outsideAddress == null ? List.of() : outsideAddress.bindings();
   }
 
   @Override
   public void writeFields(ByteBuf out) {
     Route.writeAll(out, routes);
-    if (outlet != null) {
-      outlet.writeTo(out.writeByte(OUTLET_TAG));
+    if (outsideAddress != null) {
+      outsideAddress.writeTo(out.writeByte(OUTLET_TAG));
     }
   }
 
@@ -64,7 +69,7 @@ public record Router(
   @Override
   public @Nullable Router withAddition(int tag, ByteBuf in) {
     return tag == OUTLET_TAG
-        ? new Router(tenant, key, name, revision, routes, Outlet.read(in))
+        ? new Router(tenant, key, name, revision, routes, OutsideAddress.read(in))
         : null;
   }
 }

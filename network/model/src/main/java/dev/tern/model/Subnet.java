@@ -41,8 +41,8 @@ public record Subnet(
     return new Cidr(prefix.first(), IpAddress.Family.IPV6.bits() - 1);
   }
 
-  /** Repeats its router's outlet, and what that external network has of IPv6. */
-  public record Outside(Outlet outlet, ExternalNetwork.Range6 range) {}
+  /** Repeats its router's outside address, and what that external network has of IPv6. */
+  public record Outside(OutsideAddress outsideAddress, ExternalNetwork.Range6 range) {}
 
   /** Whether guests are answered, and what they are told besides their address and gateway. */
   public record Dhcp(boolean on, List<Integer> dnsServers, List<Router.Route> hostRoutes) {
@@ -128,7 +128,7 @@ public record Subnet(
       cidr6.writeTo(out.writeByte(CIDR6_TAG));
     }
     if (outside != null) {
-      outside.outlet.writeTo(out.writeByte(OUTSIDE_TAG));
+      outside.outsideAddress.writeTo(out.writeByte(OUTSIDE_TAG));
       outside.range.writeTo(out);
     }
   }
@@ -152,7 +152,7 @@ public record Subnet(
           with(dhcp, new Services(in.readBoolean(), Wire.readString(in), in.readInt()));
       case CIDR6_TAG -> withIpv6(Cidr.read(in), outside);
       case OUTSIDE_TAG ->
-          withIpv6(cidr6, new Outside(Outlet.read(in), ExternalNetwork.Range6.read(in)));
+          withIpv6(cidr6, new Outside(OutsideAddress.read(in), ExternalNetwork.Range6.read(in)));
       default -> null;
     };
   }

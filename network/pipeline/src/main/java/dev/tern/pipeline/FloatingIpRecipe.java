@@ -44,6 +44,6 @@ record FloatingIpRecipe(FloatingIp floating) implements Recipe {
 
   @Override
   public int mostLocal() {
-    return floating.outlet().firstRange() == null ? 8 : 9;
+    return floating.outsideAddress().firstRange() == null ? 8 : 9;
   }
 }

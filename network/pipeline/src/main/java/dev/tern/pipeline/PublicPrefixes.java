@@ -16,7 +16,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.IpAddress;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Subnet;
 import dev.tern.node.Wire;
@@ -254,11 +254,11 @@ final class PublicPrefixes {
    */
   static List<Rule> subnet(Subnet subnet) {
     Cidr prefix = requireNonNull(subnet.cidr6());
-    Outlet outlet = requireNonNull(subnet.outside()).outlet();
+    OutsideAddress outsideAddress = requireNonNull(subnet.outside()).outsideAddress();
     ExternalNetwork.Range6 range = subnet.outside().range();
-    Port.Binding at = requireNonNull(outlet.at());
-    long mark = Seat.mark(outlet.label());
-    long mac = WayOut.OUTSIDE_MACS | Packets.unsigned(outlet.ip());
+    Port.Binding at = requireNonNull(outsideAddress.at());
+    long mark = Seat.mark(outsideAddress.label());
+    long mac = WayOut.OUTSIDE_MACS | Packets.unsigned(outsideAddress.ip());
     Match leaving = Packets.within(OUT.and(WayOut.zone(at)), IPV6_SRC, prefix);
     return List.of(
         Table.PREFIXES.rule(
@@ -280,7 +280,7 @@ final class PublicPrefixes {
                 Table.ON_LINK.call(),
                 Action.set(MatchField.ETH_SRC, mac),
                 Register.LABEL_MARK.set(mark)),
-            Sizes.measure(outlet.mtu()).toArray(Action[]::new)),
+            Sizes.measure(outsideAddress.mtu()).toArray(Action[]::new)),
         Table.ON_LINK.rule(0, Packets.within(leaving, IPV6_DST, range.cidr()), hop(IPV6_DST)),
         Table.ON_LINK.rule(0, Packets.within(leaving, IPV6_DST, range.pool()), hop(IPV6_DST)));
   }

@@ -1,6 +1,6 @@
 package dev.tern.pipeline;
 
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Router;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
@@ -23,18 +23,20 @@ record RouterRecipe(Router router) implements Recipe {
             Pipeline.shared(
                 router.tenant(),
                 router.routes().stream().map(route -> Routing.route(router, route))));
-    router.bindings().forEach(at -> rules.addAll(WayOut.exit(router, outlet(), at)));
+    router.bindings().forEach(at -> rules.addAll(WayOut.exit(router, outsideAddress(), at)));
     return rules;
   }
 
   @Override
   public List<UniversalRule> localRules(Site site, List<Fact> facts) {
     return Pipeline.local(
-        router.tenant(), site, WayOut.router(router, outlet(), router.bindings().getFirst()));
+        router.tenant(),
+        site,
+        WayOut.router(router, outsideAddress(), router.bindings().getFirst()));
   }
 
-  private Outlet outlet() {
-    return Objects.requireNonNull(router.outlet());
+  private OutsideAddress outsideAddress() {
+    return Objects.requireNonNull(router.outsideAddress());
   }
 
   @Override
@@ -49,7 +51,7 @@ record RouterRecipe(Router router) implements Recipe {
 
   @Override
   public int mostLocal() {
-    return router.outlet() == null || outlet().firstRange() == null ? 7 : 8;
+    return router.outsideAddress() == null || outsideAddress().firstRange() == null ? 7 : 8;
   }
 
   @Override

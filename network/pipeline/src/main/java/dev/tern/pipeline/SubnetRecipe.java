@@ -43,7 +43,7 @@ record SubnetRecipe(Subnet subnet) implements Recipe {
   /** Its router's gateway, while its prefix is routed outside. */
   @Override
   public List<Site> sites() {
-    Port.Binding at = subnet.outside() == null ? null : subnet.outside().outlet().at();
+    Port.Binding at = subnet.outside() == null ? null : subnet.outside().outsideAddress().at();
     return at == null ? List.of() : List.of(new Site(at.switchKey(), List.of(), false));
   }
 

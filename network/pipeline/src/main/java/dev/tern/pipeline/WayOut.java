@@ -8,7 +8,7 @@ import static dev.tern.pipeline.core.Register.ROUTER;
 
 import dev.tern.model.Cidr;
 import dev.tern.model.FloatingIp;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Router;
@@ -142,7 +142,7 @@ final class WayOut {
   }
 
   /** A router's last route, which has no next hop, and where that leads. */
-  static List<UniversalRule> exit(Router router, Outlet outlet, Port.Binding at) {
+  static List<UniversalRule> exit(Router router, OutsideAddress outsideAddress, Port.Binding at) {
     return List.of(
         UniversalRule.shared(
             router.tenant(),
@@ -156,25 +156,28 @@ final class WayOut {
                 ROUTER.set(router.key()),
                 Register.choose(router, at),
                 Register.beginTranslating(/* leaving= */ true),
-                Register.LABEL_MARK.set(Seat.mark(outlet.label())),
+                Register.LABEL_MARK.set(Seat.mark(outsideAddress.label())),
                 Register.TALLIES.set(0),
                 Table.FLOATING.call(),
                 Table.PORTLESS.call())));
   }
 
   /** What a router has on its gateway. Its floating IPs use its entrance and its next hops. */
-  static List<Rule> router(Router router, Outlet outlet, Port.Binding at) {
+  static List<Rule> router(Router router, OutsideAddress outsideAddress, Port.Binding at) {
     Match own = IP.and(ROUTER.is(router.key()));
-    List<Rule> rules = address(router, outlet, at, router.key());
+    List<Rule> rules = address(router, outsideAddress, at, router.key());
     rules.add(
         Table.ENTRANCE.rule(
-            own.and(Register.LABEL_MARK.is(Seat.mark(outlet.label()))),
+            own.and(Register.LABEL_MARK.is(Seat.mark(outsideAddress.label()))),
             Register.beginTranslating(/* leaving= */ false),
             Register.QUESTION.set(0),
             Register.TALLIES.set(0),
             Table.TRANSLATE.call()));
     rules.add(
-        onLink(0, router.key(), Objects.requireNonNullElse(outlet.firstRange(), outlet.cidr())));
+        onLink(
+            0,
+            router.key(),
+            Objects.requireNonNullElse(outsideAddress.firstRange(), outsideAddress.cidr())));
     rules.add(Translations.replies(zone(at)));
     return rules;
   }
@@ -182,16 +185,16 @@ final class WayOut {
   /** What a floating IP has there, for a port with this address. */
   static List<Rule> floating(
       FloatingIp floating, Port.Binding at, int ip, SubnetRecipe.Segment subnet) {
-    Outlet outlet = floating.outlet();
-    List<Rule> rules = address(floating, outlet, at, subnet.router());
+    OutsideAddress outsideAddress = floating.outsideAddress();
+    List<Rule> rules = address(floating, outsideAddress, at, subnet.router());
     rules.add(
         Table.FLOATING.rule(
-            IP.and(Register.LABEL_MARK.is(Seat.mark(outlet.label())))
+            IP.and(Register.LABEL_MARK.is(Seat.mark(outsideAddress.label())))
                 .with(Packets.SOURCE_NETWORK, subnet.network())
                 .with(MatchField.IP_SRC, unsigned(ip)),
             Register.choose(floating, at),
-            Register.TALLIES.set(unsigned(outlet.ip()))));
-    rules.addAll(Translations.floating(zone(at), outlet.ip(), ip));
+            Register.TALLIES.set(unsigned(outsideAddress.ip()))));
+    rules.addAll(Translations.floating(zone(at), outsideAddress.ip(), ip));
     return rules;
   }
 
@@ -199,15 +202,16 @@ final class WayOut {
    * What a gateway has for any outside address. The zone is the priority of the address's rule, so
    * an address that passes to another tenant never has two rules with one key.
    */
-  private static List<Rule> address(Resource owner, Outlet outlet, Port.Binding at, int router) {
-    long mark = Seat.mark(outlet.label());
-    long ip = unsigned(outlet.ip());
+  private static List<Rule> address(
+      Resource owner, OutsideAddress outsideAddress, Port.Binding at, int router) {
+    long mark = Seat.mark(outsideAddress.label());
+    long ip = unsigned(outsideAddress.ip());
     List<Action> leave = new ArrayList<>();
-    leave.add(ADDRESS.set(unsigned(outlet.gatewayIp())));
+    leave.add(ADDRESS.set(unsigned(outsideAddress.gatewayIp())));
     leave.add(Table.ON_LINK.call());
     leave.add(Action.set(MatchField.ETH_SRC, OUTSIDE_MACS | ip));
     leave.add(Register.LABEL_MARK.set(mark));
-    leave.addAll(Sizes.measure(outlet.mtu()));
+    leave.addAll(Sizes.measure(outsideAddress.mtu()));
     var rules =
         new ArrayList<>(
             List.of(
@@ -220,8 +224,8 @@ final class WayOut {
                         Register.IDENTITY.set(OUTSIDE_MACS | ip),
                         Table.FLAGS.call(),
                         Table.ENTRANCE.call())
-                    .withCookie(unsigned(outlet.gatewayIp())),
-                Translations.outward(zone(at), outlet.ip()),
+                    .withCookie(unsigned(outsideAddress.gatewayIp())),
+                Translations.outward(zone(at), outsideAddress.ip()),
                 new Rule(
                     Table.TRANSLATED.id(),
                     0,
@@ -229,8 +233,8 @@ final class WayOut {
                     leave),
                 Table.DELIVER.rule(
                     zone(at), Register.LABEL_MARK.set(mark), Table.TO_INTERFACE.call())));
-    if (outlet.firstRange() != null) {
-      rules.add(onLink(at.zone(), router, outlet.cidr()));
+    if (outsideAddress.firstRange() != null) {
+      rules.add(onLink(at.zone(), router, outsideAddress.cidr()));
     }
     return rules;
   }

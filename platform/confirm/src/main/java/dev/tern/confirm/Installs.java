@@ -11,12 +11,12 @@ import dev.tern.confirm.log.MarkedTenants;
 import dev.tern.confirm.log.Succession;
 import dev.tern.confirm.log.UpLog;
 import dev.tern.confirm.report.Adoption;
+import dev.tern.confirm.report.HistoryStamp;
 import dev.tern.confirm.report.SeatReport;
-import dev.tern.confirm.report.Stamp;
 import dev.tern.confirm.report.SwitchRules;
-import dev.tern.confirm.seats.Hearing;
+import dev.tern.confirm.seats.HeardSwitches;
 import dev.tern.confirm.seats.SeatReports;
-import dev.tern.confirm.tier.Absences;
+import dev.tern.confirm.tier.AbsenceJudge;
 import dev.tern.confirm.tier.AdoptionQuestions;
 import dev.tern.confirm.tier.AwaitedGroups;
 import dev.tern.confirm.tier.ChassisLink;
@@ -73,7 +73,7 @@ public final class Installs {
   private final Waits waits = new Waits();
   private final Tiers tiers = waits.tiers;
   private final Overview overview = new Overview(tiers);
-  public final Absences absences = waits.holdups.absences();
+  public final AbsenceJudge absences = waits.blockers.absences();
   private final AwaitedGroups demand = new AwaitedGroups();
   private final MarkedTenants repeats = new MarkedTenants();
   private final SeatReports seats;
@@ -200,7 +200,7 @@ public final class Installs {
   }
 
   /** Gives the log's own mark at a stamp's group, where {@link #mark} does not know it. */
-  public void recallMarksFrom(ToIntFunction<Stamp> source) {
+  public void recallMarksFrom(ToIntFunction<HistoryStamp> source) {
     divergences.recallMarksFrom(source);
   }
 
@@ -270,7 +270,7 @@ public final class Installs {
   }
 
   /** Tells for which switches this member is able to keep that record. */
-  public void hearing(Consumer<Hearing> answer) {
+  public void hearing(Consumer<HeardSwitches> answer) {
     loop.execute(() -> answer.accept(seats.hearing()));
   }
 
@@ -376,7 +376,7 @@ public final class Installs {
   public void askButForAbsent(AwaitedChange change, Consumer<@Nullable Pending> answer) {
     ask(
         change,
-        yes -> answer.accept(yes ? Pending.NONE : waits.holdups.leftToAbsent(marked(change))));
+        yes -> answer.accept(yes ? Pending.NONE : waits.blockers.leftToAbsent(marked(change))));
   }
 
   /** Names the switches of which a restarted replica knows nothing, for {@link #departed}. */

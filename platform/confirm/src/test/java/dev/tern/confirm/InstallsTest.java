@@ -13,10 +13,10 @@ import dev.tern.confirm.log.Succession;
 import dev.tern.confirm.report.Adoption;
 import dev.tern.confirm.report.Arrival;
 import dev.tern.confirm.report.Frames;
-import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.Progress;
 import dev.tern.confirm.report.SwitchRules;
+import dev.tern.confirm.report.UnconfirmedRange;
 import dev.tern.confirm.tier.Divergence;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.confirm.tier.Pending;
@@ -86,11 +86,11 @@ class InstallsTest {
       world.run(ofMillis(20));
     }
 
-    Replica lags(int key, Lack... lacks) {
+    Replica lags(int key, UnconfirmedRange... lacks) {
       return lists(key, LaggingSwitch.Condition.SOUND, lacks);
     }
 
-    Replica lists(int key, LaggingSwitch.Condition condition, Lack... lacks) {
+    Replica lists(int key, LaggingSwitch.Condition condition, UnconfirmedRange... lacks) {
       lagging.put(
           key,
           new LaggingSwitch(
@@ -235,9 +235,11 @@ class InstallsTest {
 
   @Test
   void aWarmReplicaOverrulesAColdOnesDoubt() {
-    new Replica(0, 1).lags(3, new Lack(Lack.ANY_TENANT, 0, 9)).at(9, Map.of());
+    new Replica(0, 1)
+        .lags(3, new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, 9))
+        .at(9, Map.of());
     assertThat(pending(6, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
-    new Replica(0, 1).lags(3, new Lack(8, 5, Lack.OPEN)).at(9, Map.of());
+    new Replica(0, 1).lags(3, new UnconfirmedRange(8, 5, UnconfirmedRange.OPEN)).at(9, Map.of());
     assertThat(pending(6, 7).installed()).isTrue();
     assertThat(pending(6, 8).installed()).isFalse();
   }
@@ -245,7 +247,7 @@ class InstallsTest {
   @Test
   void aSwitchInTroubleIsNotSettledWhileItsUpdateStillCountsAsInFlight() {
     new Replica(0, 1).lags(3).at(9, Map.of(7, 9L));
-    new Replica(0, 1).lags(3, new Lack(7, 9, Lack.OPEN)).at(9, Map.of());
+    new Replica(0, 1).lags(3, new UnconfirmedRange(7, 9, UnconfirmedRange.OPEN)).at(9, Map.of());
     assertThat(settled()).isEqualTo(new Settled(9, List.of(3), Map.of(3, 8L), Shards.NONE));
   }
 
@@ -286,7 +288,10 @@ class InstallsTest {
   void whileAShardIsAwayAWaitLooksNoFurtherThanTheFirstSwitchThatHoldsItUp() {
     var present = new Replica(0, 2);
     for (int key = 2; key <= 2000; key += 2) {
-      present.lags(key, new Lack(Lack.ANY_TENANT, 0, 9), new Lack(7, 9, Lack.OPEN));
+      present.lags(
+          key,
+          new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, 9),
+          new UnconfirmedRange(7, 9, UnconfirmedRange.OPEN));
     }
     present.at(9, Map.of());
     world.run(ofSeconds(4));
@@ -322,7 +327,7 @@ class InstallsTest {
     Replica older = new Replica(0, 1, 4);
     older.reason = LaggingSwitch.NEWER_RULES;
     Replica newer = new Replica(0, 1, 5).at(9, Map.of());
-    older.lags(3, new Lack(7, 9, Lack.OPEN)).at(9, Map.of());
+    older.lags(3, new UnconfirmedRange(7, 9, UnconfirmedRange.OPEN)).at(9, Map.of());
     assertThat(status().anyOrphaned()).isFalse();
     world.run(ofMillis(1500));
     older.at(9, Map.of());
@@ -353,7 +358,7 @@ class InstallsTest {
   void aDatapathThatWasRegisteredAgainHoldsUpItsFormerTenantsUntilItsHeirConfirms() {
     log = new AppliedLog(CLUSTER, 9, List.of(new Succession(3, 8, List.of(2), List.of(7))));
     new Replica(0, 2).at(9, Map.of());
-    new Replica(1, 2).lags(3, new Lack(0, 8, 8)).at(9, Map.of());
+    new Replica(1, 2).lags(3, new UnconfirmedRange(0, 8, 8)).at(9, Map.of());
     assertThat(pending(5, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
     assertThat(pending(5, 6).installed()).isTrue();
     assertThat(pending(9, 7).installed()).isTrue();
@@ -367,7 +372,7 @@ class InstallsTest {
   @Test
   void theStatusDoesNotPassGroupsThatAnHeirMayLack() {
     log = new AppliedLog(CLUSTER, 9, List.of(new Succession(3, 8, List.of(2), List.of(7))));
-    new Replica(0, 1).lags(3, new Lack(0, 8, 8)).at(9, Map.of());
+    new Replica(0, 1).lags(3, new UnconfirmedRange(0, 8, 8)).at(9, Map.of());
     assertThat(pending(5, 7).installed()).isFalse();
     assertThat(status().installed()).isLessThan(5);
     new Replica(0, 1).at(9, Map.of());
@@ -378,14 +383,16 @@ class InstallsTest {
   void aChangeFromBeforeASnapshotMayBeARevocation() {
     installs.historyBeganAt(() -> 8);
     installs.skippedTo(9, 9);
-    new Replica(0, 1).lags(3, new Lack(Lack.ANY_TENANT, 0, 8)).at(9, Map.of());
+    new Replica(0, 1)
+        .lags(3, new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, 8))
+        .at(9, Map.of());
     assertThat(pending(9, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
   }
 
   @Test
   void aChangeFromBeforeTheRecentGroupsMayBeARepeat() {
     installs.skippedTo(9, 9);
-    new Replica(0, 1).lags(3, new Lack(7, 5, 5)).at(9, Map.of());
+    new Replica(0, 1).lags(3, new UnconfirmedRange(7, 5, 5)).at(9, Map.of());
     assertThat(pending(8, 7).installed()).isFalse();
     assertThat(pending(9, 7).installed()).isTrue();
   }
@@ -393,7 +400,7 @@ class InstallsTest {
   @Test
   void unlessItsAnswerSaysThatItChangedSomething() {
     installs.skippedTo(9, 9);
-    new Replica(0, 1).lags(3, new Lack(7, 5, 5)).at(9, Map.of());
+    new Replica(0, 1).lags(3, new UnconfirmedRange(7, 5, 5)).at(9, Map.of());
     List<Boolean> installed = new ArrayList<>();
     installs.ask(new AwaitedChange(8, new int[] {7}, new int[0], 8, true, false), installed::add);
     world.run(ofMillis(10));
@@ -403,13 +410,17 @@ class InstallsTest {
   @Test
   void anHeirThatIsGoneHoldsUpNothing() {
     log = new AppliedLog(CLUSTER, 9, List.of(new Succession(3, 8, List.of(2), List.of(7))));
-    new Replica(0, 1).lists(3, LaggingSwitch.Condition.GONE, new Lack(0, 8, 8)).at(9, Map.of());
+    new Replica(0, 1)
+        .lists(3, LaggingSwitch.Condition.GONE, new UnconfirmedRange(0, 8, 8))
+        .at(9, Map.of());
     assertThat(pending(5, 7).installed()).isTrue();
   }
 
   @Test
   void mergedLacksHoldUpOnlyTheTenantsThatHaveLeftTheSwitch() {
-    new Replica(0, 1).lags(3, new Lack(Lack.ANY_TENANT, 2, 8)).at(9, Map.of());
+    new Replica(0, 1)
+        .lags(3, new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 2, 8))
+        .at(9, Map.of());
     installs.departed(new Departures(9, Map.of(3, Set.of(7))));
     assertThat(pending(5, 7).installed()).isFalse();
     assertThat(pending(5, 6).installed()).isTrue();
@@ -417,7 +428,7 @@ class InstallsTest {
 
   @Test
   void aWriteThatChangesNothingWaitsForTheSwitchesThatItsTenantIsStillLeaving() {
-    new Replica(0, 1).lags(3, new Lack(7, 5, 5)).at(9, Map.of());
+    new Replica(0, 1).lags(3, new UnconfirmedRange(7, 5, 5)).at(9, Map.of());
     installs.unchanged(8, List.of(7));
     installs.unchanged(9, List.of(6));
     assertThat(pending(8, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
@@ -441,7 +452,7 @@ class InstallsTest {
   @Test
   void aWriteThatChangesNothingWaitsForTheHeirOfSuchASwitch() {
     log = new AppliedLog(CLUSTER, 9, List.of(new Succession(3, 8, List.of(2), List.of(7))));
-    new Replica(0, 1).lags(3, new Lack(0, 8, 8)).at(9, Map.of());
+    new Replica(0, 1).lags(3, new UnconfirmedRange(0, 8, 8)).at(9, Map.of());
     installs.unchanged(9, List.of(7));
     assertThat(pending(9, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
   }
@@ -450,12 +461,15 @@ class InstallsTest {
   void aSwitchThatHasConfirmedNothingOfANewHistoryMayHoldAnyTenant() {
     installs.historyBeganAt(() -> 8);
     installs.revoking(9, List.of(7));
-    Replica cold = new Replica(0, 1).lags(3, new Lack(Lack.ANY_TENANT, 0, 8)).at(9, Map.of());
+    Replica cold =
+        new Replica(0, 1)
+            .lags(3, new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, 8))
+            .at(9, Map.of());
     assertThat(pending(9, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
     assertThat(pending(9, 5).installed()).as("a change that cuts nothing off").isTrue();
-    cold.lags(3, new Lack(6, 9, Lack.OPEN)).at(9, Map.of());
+    cold.lags(3, new UnconfirmedRange(6, 9, UnconfirmedRange.OPEN)).at(9, Map.of());
     assertThat(pending(9, 7).installed()).isTrue();
-    cold.lags(3, new Lack(Lack.ANY_TENANT, 0, 8)).at(9, Map.of());
+    cold.lags(3, new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, 8)).at(9, Map.of());
     assertThat(pending(9, 7).installed()).isTrue();
   }
 
@@ -470,9 +484,12 @@ class InstallsTest {
       replica.at(8, Map.of());
       replica.foreignCluster = CLUSTER + 1;
     } else {
-      replica.lags(3, new Lack(Lack.ANY_TENANT, 0, 8));
+      replica.lags(3, new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, 8));
     }
-    replica.lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(0, 9, Lack.OPEN)).at(9, Map.of());
+    replica
+        .lists(
+            4, LaggingSwitch.Condition.DOUBTFUL, new UnconfirmedRange(0, 9, UnconfirmedRange.OPEN))
+        .at(9, Map.of());
     replica.foreignCluster = 0;
     replica.lags(3).at(9, Map.of());
     assertThat(pending(9, 7).switches()).extracting(LaggingSwitch::key).containsExactly(4);
@@ -487,7 +504,8 @@ class InstallsTest {
     installs.historyBeganAt(() -> 2);
     installs.revoking(9, List.of(7));
     new Replica(0, 1)
-        .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(0, 8, Lack.OPEN))
+        .lists(
+            4, LaggingSwitch.Condition.DOUBTFUL, new UnconfirmedRange(0, 8, UnconfirmedRange.OPEN))
         .at(9, Map.of());
     assertThat(pending(9, 5).installed()).as("a change that cuts nothing off").isTrue();
     assertThat(pending(9, 7).switches()).as("for all that this member knows").hasSize(1);
@@ -507,9 +525,9 @@ class InstallsTest {
         .lists(
             4,
             LaggingSwitch.Condition.DOUBTFUL,
-            new Lack(Lack.ANY_TENANT, 0, 9),
-            new Lack(7, 9, 10),
-            new Lack(8, 9, Lack.OPEN))
+            new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, 9),
+            new UnconfirmedRange(7, 9, 10),
+            new UnconfirmedRange(8, 9, UnconfirmedRange.OPEN))
         .at(11, Map.of());
     world.run(ofMillis(200));
     assertThat(pending(5, 7).installed()).isFalse();
@@ -520,7 +538,10 @@ class InstallsTest {
 
     log = new AppliedLog(CLUSTER, 12, List.of());
     new Replica(0, 1)
-        .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(Lack.ANY_TENANT, 0, 12))
+        .lists(
+            4,
+            LaggingSwitch.Condition.DOUBTFUL,
+            new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, 12))
         .at(12, Map.of());
     world.run(ofMillis(200));
     assertThat(pending(11, 7).installed()).as("after a replica has loaded again").isTrue();
@@ -532,9 +553,9 @@ class InstallsTest {
     accuser.spoiled = List.of(7);
     accuser.lists(4, LaggingSwitch.Condition.DOUBTFUL).at(9, Map.of());
     accuser.host.kill();
-    var beforeLoading = new Lack(Lack.ANY_TENANT, 0, 9);
-    var firstStay = new Lack(7, 9, 10);
-    var secondStay = new Lack(7, 12, Lack.OPEN);
+    var beforeLoading = new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, 9);
+    var firstStay = new UnconfirmedRange(7, 9, 10);
+    var secondStay = new UnconfirmedRange(7, 12, UnconfirmedRange.OPEN);
 
     log = new AppliedLog(CLUSTER, 11, List.of());
     var later = new Replica(0, 1);
@@ -556,8 +577,8 @@ class InstallsTest {
         .lists(
             4,
             LaggingSwitch.Condition.DOUBTFUL,
-            new Lack(Lack.ANY_TENANT, 0, 13),
-            new Lack(7, 13, Lack.OPEN))
+            new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, 13),
+            new UnconfirmedRange(7, 13, UnconfirmedRange.OPEN))
         .at(13, Map.of());
     world.run(ofSeconds(2));
     assertThat(pending(5, 7).installed()).isFalse();
@@ -574,7 +595,11 @@ class InstallsTest {
     accuser.spoiled = List.of(8);
     log = new AppliedLog(CLUSTER, 11, List.of());
     accuser
-        .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(7, 10, 10), new Lack(6, 10, 11))
+        .lists(
+            4,
+            LaggingSwitch.Condition.DOUBTFUL,
+            new UnconfirmedRange(7, 10, 10),
+            new UnconfirmedRange(6, 10, 11))
         .at(11, Map.of());
     world.run(ofMillis(200));
     assertThat(pending(5, 7).installed()).isFalse();
@@ -593,7 +618,10 @@ class InstallsTest {
     accuser.spoiled = List.of(8);
     log = new AppliedLog(CLUSTER, 11, List.of());
     accuser
-        .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(Lack.ANY_TENANT, 10, 11))
+        .lists(
+            4,
+            LaggingSwitch.Condition.DOUBTFUL,
+            new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 10, 11))
         .at(11, Map.of());
     world.run(ofMillis(200));
     assertThat(pending(5, 7).installed()).isFalse();
@@ -601,7 +629,10 @@ class InstallsTest {
 
     log = new AppliedLog(CLUSTER, 12, List.of());
     accuser
-        .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(Lack.ANY_TENANT, 10, 11))
+        .lists(
+            4,
+            LaggingSwitch.Condition.DOUBTFUL,
+            new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 10, 11))
         .at(12, Map.of());
     world.run(ofMillis(200));
     assertThat(pending(5, 7).installed()).isFalse();
@@ -622,7 +653,10 @@ class InstallsTest {
     accuser.spoiled = List.of(7, 8);
     accuser.arrivals = List.of(new Arrival(7, 10));
     log = new AppliedLog(CLUSTER, 10, List.of());
-    accuser.lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(7, 10, Lack.OPEN)).at(10, Map.of());
+    accuser
+        .lists(
+            4, LaggingSwitch.Condition.DOUBTFUL, new UnconfirmedRange(7, 10, UnconfirmedRange.OPEN))
+        .at(10, Map.of());
     world.run(ofMillis(200));
     assertThat(pending(5, 7).installed()).isTrue();
     assertThat(pending(10, 7).installed()).isFalse();
@@ -643,9 +677,9 @@ class InstallsTest {
         .lists(
             4,
             LaggingSwitch.Condition.DOUBTFUL,
-            new Lack(7, 10, 11),
-            new Lack(6, 9, 9),
-            new Lack(6, 11, Lack.OPEN))
+            new UnconfirmedRange(7, 10, 11),
+            new UnconfirmedRange(6, 9, 9),
+            new UnconfirmedRange(6, 11, UnconfirmedRange.OPEN))
         .at(12, Map.of());
     world.run(ofMillis(200));
     assertThat(pending(5, 7).installed()).isTrue();
@@ -663,8 +697,8 @@ class InstallsTest {
         .lists(
             4,
             LaggingSwitch.Condition.DOUBTFUL,
-            new Lack(Lack.ANY_TENANT, 9, 9),
-            new Lack(7, 11, Lack.OPEN))
+            new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 9, 9),
+            new UnconfirmedRange(7, 11, UnconfirmedRange.OPEN))
         .at(12, Map.of());
     world.run(ofMillis(200));
     assertThat(pending(5, 7).installed()).isFalse();
@@ -675,7 +709,9 @@ class InstallsTest {
     var accuser = new Replica(0, 1);
     accuser.spoiled = List.of(8);
     log = new AppliedLog(CLUSTER, 11, List.of());
-    accuser.lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(7, 10, 10)).at(11, Map.of());
+    accuser
+        .lists(4, LaggingSwitch.Condition.DOUBTFUL, new UnconfirmedRange(7, 10, 10))
+        .at(11, Map.of());
     world.run(ofMillis(200));
     assertThat(pending(5, 7).installed()).isFalse();
     assertThat(pending(11, 7).installed()).isTrue();
@@ -687,7 +723,11 @@ class InstallsTest {
     accuser.spoiled = List.of(7);
     log = new AppliedLog(CLUSTER, 12, List.of());
     accuser
-        .lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(7, 9, 10), new Lack(7, 12, Lack.OPEN))
+        .lists(
+            4,
+            LaggingSwitch.Condition.DOUBTFUL,
+            new UnconfirmedRange(7, 9, 10),
+            new UnconfirmedRange(7, 12, UnconfirmedRange.OPEN))
         .at(12, Map.of());
     world.run(ofMillis(200));
     assertThat(pending(5, 7).installed()).isFalse();

@@ -188,7 +188,7 @@ final class NettyLoop implements Loop {
             .group(thread)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(new Descriptors(Descriptors.FOR_LINKS))
+            .handler(new DescriptorShare(DescriptorShare.FOR_LINKS))
             .childHandler(
                 pipeline(
                     () -> listeningTls(local),

@@ -29,7 +29,7 @@ public final class OwnCertificate {
     Instant now = Instant.now();
     Instant end = tls.certificateExpires();
     if (end.isBefore(now)) {
-      throw new IllegalArgumentException(Expiries.warning(name, end).orElseThrow());
+      throw new IllegalArgumentException(CertificateExpiries.warning(name, end).orElseThrow());
     }
     X509Certificate own = Tls.read(tls.certificate()).getFirst();
     Instant start = own.getNotBefore().toInstant();

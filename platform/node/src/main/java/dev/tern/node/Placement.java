@@ -7,8 +7,8 @@ import java.util.stream.IntStream;
 
 /**
  * Which nodes of a layer run each of its shards. Nodes are numbered by their place in the cluster
- * file. With n nodes, the first replica of shard s is on node s modulo n, and {@link Heirs} says
- * where the second is.
+ * file. With n nodes, the first replica of shard s is on node s modulo n, and {@link
+ * SecondReplicaChoice} says where the second is.
  */
 public final class Placement {
   /** More survivors would each inherit less, but every pair of twins trades heartbeats. */
@@ -24,13 +24,13 @@ public final class Placement {
 
   /** One shard for each node. */
   public static Placement logical(List<Member> nodes) {
-    return new Placement(nodes.size(), Heirs.choose(nodes, 1));
+    return new Placement(nodes.size(), SecondReplicaChoice.choose(nodes, 1));
   }
 
   /** Several shards for each node, so that several others share its work when it fails. */
   public static Placement chassis(List<Member> nodes) {
     int each = Math.clamp(nodes.size() - 1, 1, MOST_HEIRS);
-    return new Placement(nodes.size(), Heirs.choose(nodes, each));
+    return new Placement(nodes.size(), SecondReplicaChoice.choose(nodes, each));
   }
 
   public int nodes() {

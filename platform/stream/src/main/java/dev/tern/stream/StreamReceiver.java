@@ -2,7 +2,7 @@ package dev.tern.stream;
 
 import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
-import dev.tern.node.Scope;
+import dev.tern.node.LoopScope;
 import dev.tern.node.Shard;
 import dev.tern.node.Shards;
 import dev.tern.node.Tuning;
@@ -40,7 +40,7 @@ public final class StreamReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(StreamReceiver.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private final Scope loop;
+  private final LoopScope loop;
   private final String self;
   private final GroupConsumer consumer;
   private final List<Subscription> streams;
@@ -92,7 +92,7 @@ public final class StreamReceiver {
       List<List<Endpoint>> sendersByStream,
       GroupConsumer consumer,
       Tuning tuning) {
-    this.loop = new Scope(loop);
+    this.loop = new LoopScope(loop);
     this.self = self;
     this.consumer = consumer;
     int count = sendersByStream.size();

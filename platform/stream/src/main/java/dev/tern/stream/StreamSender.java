@@ -3,7 +3,7 @@ package dev.tern.stream;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.Loop;
-import dev.tern.node.Scope;
+import dev.tern.node.LoopScope;
 import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
 import dev.tern.stream.Message.Activity;
@@ -26,25 +26,25 @@ public final class StreamSender {
   /** How long a group can wait that its receiver does not need at once. */
   private static final long RELAXED_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  final Refusals refusals;
+  final RefusalLog refusals;
 
   private final StreamPort port;
-  private final Scope loop;
+  private final LoopScope loop;
   private final Tuning tuning;
   private final SnapshotSource snapshots;
   private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
-  private final Rewinds rewinds = new Rewinds();
+  private final RewindPolicy rewinds = new RewindPolicy();
   private ActiveShards active = new ActiveShards();
   private @Nullable Activity relayed;
   private long allFlushedNanos;
   private boolean allFlushDue;
   private @Nullable History prompt;
   private @Nullable History bulk;
-  private @Nullable Past past;
+  private @Nullable PastSnapshots past;
   private volatile @Nullable String uselessBecause;
 
   public StreamSender(Loop loop, Endpoint local, SnapshotSource snapshots, Tuning tuning) {
-    this(new StreamPort(loop, local), new Scope(loop), snapshots, tuning);
+    this(new StreamPort(loop, local), new LoopScope(loop), snapshots, tuning);
     open();
   }
 
@@ -52,13 +52,13 @@ public final class StreamSender {
    * Makes one of several senders at a port, which serves from {@link #open} until its share of that
    * loop ends.
    */
-  public StreamSender(StreamPort port, Scope loop, SnapshotSource snapshots, Tuning tuning) {
+  public StreamSender(StreamPort port, LoopScope loop, SnapshotSource snapshots, Tuning tuning) {
     this.port = port;
     this.loop = loop;
     this.tuning = tuning;
     this.snapshots = snapshots;
     allFlushedNanos = loop.nanoTime() - RELAXED_NANOS;
-    this.refusals = new Refusals(loop);
+    this.refusals = new RefusalLog(loop);
   }
 
   /** Any thread may call this. */
@@ -86,7 +86,7 @@ public final class StreamSender {
   public void start(Position position) {
     prompt = new History(position, tuning);
     bulk = new History(position, tuning);
-    past = new Past(loop, prompt, snapshots);
+    past = new PastSnapshots(loop, prompt, snapshots);
     rewinds.started(position.group(), loop.nanoTime());
     active = new ActiveShards();
     relayed = null;
@@ -101,7 +101,7 @@ public final class StreamSender {
     subscribers.forEach(Subscriber::historyReplaced);
   }
 
-  @Nullable Past past() {
+  @Nullable PastSnapshots past() {
     return past;
   }
 

@@ -142,7 +142,7 @@ final class Subscriber {
     }
 
     Consumer<Snapshot> done = snapshot -> loop.execute(() -> captured(snapshot, wanted));
-    Past past = sender.past();
+    PastSnapshots past = sender.past();
     if (past == null || !snapshots.offersSnapshots()) {
       answer(Verdict.COLD);
     } else if (asked.notAfter() == Message.ANY_GROUP) {

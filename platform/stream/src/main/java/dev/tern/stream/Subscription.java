@@ -69,7 +69,7 @@ final class Subscription {
   private long gains;
   private int snapshotTicks = PATIENCE_TICKS;
   private boolean full;
-  private @Nullable Standby standby;
+  private @Nullable StandbyPolicy standby;
   private boolean sparesStandby;
   private boolean relaxed;
 
@@ -150,7 +150,7 @@ final class Subscription {
     } else if (standby == null || !standby.judges(senders.get(0), senders.get(1))) {
       senders.forEach(sender -> sender.relax(false));
       boolean newcomer = standby != null && !standby.judges(senders.get(0));
-      standby = new Standby(senders.get(0), senders.get(1), loop.nanoTime());
+      standby = new StandbyPolicy(senders.get(0), senders.get(1), loop.nanoTime());
       if (newcomer) {
         standby.awaitWarmUp(loop.nanoTime());
       }

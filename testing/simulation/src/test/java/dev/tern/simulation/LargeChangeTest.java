@@ -12,9 +12,9 @@ import dev.tern.config.parse.OperationParser;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.node.Json;
 import dev.tern.node.Tuning;
-import dev.tern.node.map.Copies;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.ShardMap;
+import dev.tern.node.map.ShardNodes;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -136,7 +136,7 @@ class LargeChangeTest {
   @Test
   void aShardIsHealedAmongLargeChangesThatNeverLetUp() {
     ShardMap apart =
-        ShardMap.of(cluster.file).with(Layer.CHASSIS, 1, new Copies("chassis-1", null, null));
+        ShardMap.of(cluster.file).with(Layer.CHASSIS, 1, new ShardNodes("chassis-1", null, null));
     cluster.posts.values().forEach(post -> post.deliver(apart));
     world.run(ofSeconds(11));
     cluster.builders.values().forEach(host -> host.cost(ofMillis(35)));
@@ -148,7 +148,7 @@ class LargeChangeTest {
     cluster
         .posts
         .get("chassis-0")
-        .deliver(apart.with(Layer.CHASSIS, 1, new Copies("chassis-0", null, null)));
+        .deliver(apart.with(Layer.CHASSIS, 1, new ShardNodes("chassis-0", null, null)));
     for (int tenths = 0; tenths < 30 && !orphaned.get(); tenths++) {
       moveBig();
       world.run(ofMillis(100));

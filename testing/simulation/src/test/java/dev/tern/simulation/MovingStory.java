@@ -5,9 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.Member;
-import dev.tern.node.map.Copies;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.ShardMap;
+import dev.tern.node.map.ShardNodes;
 import dev.tern.node.sim.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -143,7 +143,7 @@ final class MovingStory {
                 .filter(index -> copies(layer, index).move() != null)
                 .boxed()
                 .toList());
-    Copies begun = copies(layer, shard);
+    ShardNodes begun = copies(layer, shard);
     String heir = begun.move().heir();
     String twin = begun.at(!begun.move().first());
     until(
@@ -180,12 +180,12 @@ final class MovingStory {
   void withLogicalShardsDoubling(int deaths) {
     begin();
     mayReload = deaths == 2;
-    List<Copies> former = log.map.logical();
+    List<ShardNodes> former = log.map.logical();
     while (log.map.nodes(Layer.LOGICAL).size() <= 2 * former.size()) {
       add(Layer.LOGICAL);
     }
     until("more shards", () -> log.map.logical().size() > former.size());
-    Copies doomed = copies(Layer.LOGICAL, random.nextInt(former.size()));
+    ShardNodes doomed = copies(Layer.LOGICAL, random.nextInt(former.size()));
     world.run(ofMillis(random.nextInt(2500)));
     doomed.holders().stream().limit(deaths).forEach(this::kill);
     for (int step = 0; step < 10; step++) {
@@ -273,7 +273,7 @@ final class MovingStory {
     story.expectInstalled(limit.minusNanos(world.nanoTime() - began));
   }
 
-  private Copies copies(Layer layer, int shard) {
+  private ShardNodes copies(Layer layer, int shard) {
     return log.map.shards(layer).get(shard);
   }
 

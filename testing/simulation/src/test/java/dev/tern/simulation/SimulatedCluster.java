@@ -7,8 +7,8 @@ import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Layers;
 import dev.tern.node.Loop;
+import dev.tern.node.LoopScope;
 import dev.tern.node.Member;
-import dev.tern.node.Scope;
 import dev.tern.node.Tuning;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapLinks;
@@ -48,7 +48,7 @@ final class SimulatedCluster {
   final Map<String, MapPost> posts = new LinkedHashMap<>();
 
   private final int promptRules;
-  private final Map<SimHost, List<Scope>> scopes = new LinkedHashMap<>();
+  private final Map<SimHost, List<LoopScope>> scopes = new LinkedHashMap<>();
 
   SimulatedCluster(SimWorld world, int logical, int chassis, int switchCount, Tuning tuning) {
     this(world, new CommittedLog(false), file(logical, chassis, tuning), switchCount);
@@ -126,11 +126,11 @@ final class SimulatedCluster {
   private void start(SimHost host, ClusterFile own, ShardMap.Node node, MapPost post) {
     String name = node.name();
     posts.put(name, post);
-    List<Scope> loops = scopes.computeIfAbsent(host, _ -> new ArrayList<>());
-    loops.forEach(Scope::end);
+    List<LoopScope> loops = scopes.computeIfAbsent(host, _ -> new ArrayList<>());
+    loops.forEach(LoopScope::end);
     UnaryOperator<Loop> scoped =
         loop -> {
-          loops.add(new Scope(loop));
+          loops.add(new LoopScope(loop));
           return loops.getLast();
         };
     if (node.layer() == Layer.LOGICAL) {

@@ -1,8 +1,8 @@
 package dev.tern.simulation;
 
-import dev.tern.node.map.Copies;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.ShardMap;
+import dev.tern.node.map.ShardNodes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Random;
@@ -25,22 +25,22 @@ final class WildMaps {
     return next;
   }
 
-  private static Copies edited(ShardMap map, Layer layer, Copies copies, Random random) {
+  private static ShardNodes edited(ShardMap map, Layer layer, ShardNodes copies, Random random) {
     var others = new ArrayList<>(map.nodes(layer).stream().map(ShardMap.Node::name).toList());
     others.removeAll(copies.holders());
     Collections.shuffle(others, random);
     boolean first = random.nextBoolean();
     int choice = random.nextInt(others.isEmpty() ? 2 : 8);
-    Copies.Move move = copies.move();
+    ShardNodes.Move move = copies.move();
     if (move != null && random.nextBoolean()) {
       return copies.with(move.first(), move.heir());
     } else if (choice == 0) {
-      return new Copies(copies.second(), copies.first(), null);
+      return new ShardNodes(copies.second(), copies.first(), null);
     } else if (choice == 1) {
       return copies.at(!first) == null ? copies : copies.with(first, null);
     }
     return choice < 5
         ? copies.with(first, others.getFirst())
-        : copies.with(new Copies.Move(others.getFirst(), first, random.nextBoolean()));
+        : copies.with(new ShardNodes.Move(others.getFirst(), first, random.nextBoolean()));
   }
 }

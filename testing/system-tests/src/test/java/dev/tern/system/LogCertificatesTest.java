@@ -3,9 +3,9 @@ package dev.tern.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
-import dev.tern.consensus.gate.Gate;
-import dev.tern.consensus.gate.Lives;
+import dev.tern.consensus.gate.MemberLives;
 import dev.tern.consensus.gate.Promises;
+import dev.tern.consensus.gate.RestartGate;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
@@ -271,9 +271,9 @@ class LogCertificatesTest {
   private record Heard(CompletableFuture<Boolean> admitted, Queue<String> frames) {}
 
   /** A sole member's gate starts open, so it begins no life, and has nothing to save. */
-  private static Lives firstLife(String name) {
-    var gate = new Gate(name, Promises.NONE, List.of(name), null, false, null);
-    return new Lives(name, Map.of(), gate, null);
+  private static MemberLives firstLife(String name) {
+    var gate = new RestartGate(name, Promises.NONE, List.of(name), null, false, null);
+    return new MemberLives(name, Map.of(), gate, null);
   }
 
   private Heard start(NettyHost host, ClusterFile cluster, Member self) {

@@ -4,13 +4,13 @@ import dev.tern.chassis.table.Update;
 import java.util.Arrays;
 
 /**
- * An update, and those of its switches that are in one {@link Sector}. The compute loop counts it
- * as in flight until each of them has confirmed it, or is reported as lagging.
+ * An update, and those of its switches that are in one {@link SwitchPartition}. The compute loop
+ * counts it as in flight until each of them has confirmed it, or is reported as lagging.
  */
 final class Delivery implements Runnable {
   final Update update;
   final InFlight.Step step;
-  private final Sector sector;
+  private final SwitchPartition partition;
 
   // The compute loop fills these in before it hands the delivery over.
   private int[] keys = new int[2];
@@ -20,9 +20,9 @@ final class Delivery implements Runnable {
   long takenAt;
   private int waitingFor;
 
-  Delivery(Sector sector, Update update, InFlight.Step step) {
+  Delivery(SwitchPartition partition, Update update, InFlight.Step step) {
     this.step = step;
-    this.sector = sector;
+    this.partition = partition;
     this.update = update;
   }
 
@@ -36,17 +36,17 @@ final class Delivery implements Runnable {
   /** Gives the update to its switches, on the driver's loop. */
   @Override
   public void run() {
-    takenAt = sector.driver.now;
+    takenAt = partition.driver.now;
     waitingFor = count;
     for (int i = 0; i < count; i++) {
-      sector.control(keys[i]).add(this);
+      partition.control(keys[i]).add(this);
     }
   }
 
   /** One of its switches has confirmed it, or has begun to lag. */
   void release() {
     if (--waitingFor == 0) {
-      sector.finished(this);
+      partition.finished(this);
     }
   }
 }

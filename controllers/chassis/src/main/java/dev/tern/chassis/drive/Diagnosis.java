@@ -1,10 +1,10 @@
 package dev.tern.chassis.drive;
 
 import dev.tern.confirm.report.Arrival;
-import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.LaggingSwitch.Condition;
 import dev.tern.confirm.report.LaggingSwitch.Contact;
+import dev.tern.confirm.report.UnconfirmedRange;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.util.List;
 import java.util.Objects;
@@ -69,11 +69,11 @@ final class Diagnosis {
   }
 
   private Trouble tableTrouble() {
-    if (control.descent.overdue(control.driver.now)) {
+    if (control.historyCheck.overdue(control.driver.now)) {
       return Trouble.UNKNOWN_HISTORY;
     } else if (control.floor.sealed()) {
       return Trouble.SEALED;
-    } else if (control.trust.wrong() && control.author == Author.US) {
+    } else if (control.trust.wrong() && control.author == VersionAuthor.US) {
       return Trouble.EDITED;
     } else if (!control.trust.vouches() || control.jobs.checkOverdue()) {
       return Trouble.UNCHECKED;
@@ -135,14 +135,14 @@ final class Diagnosis {
   }
 
   private long foreignCluster() {
-    return control.author == Author.ANOTHER_CLUSTER
+    return control.author == VersionAuthor.ANOTHER_CLUSTER
         ? Objects.requireNonNull(control.version).cluster()
         : 0;
   }
 
   /** What input controllers and the twin should now hear of this switch, if anything. */
   @Nullable LaggingSwitch report() {
-    List<Lack> lacks = control.backlog.takeLacks();
+    List<UnconfirmedRange> lacks = control.backlog.takeLacks();
     reported = finding();
     if (reported == null
         || (reported.trouble == Trouble.NONE && reported.twins == null && lacks.isEmpty())) {

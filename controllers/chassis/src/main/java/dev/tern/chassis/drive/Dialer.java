@@ -3,7 +3,7 @@ package dev.tern.chassis.drive;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.chassis.session.Session;
-import dev.tern.node.Expiries;
+import dev.tern.node.CertificateExpiries;
 import dev.tern.node.Loop;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -112,7 +112,7 @@ final class Dialer {
     displaced = false;
     failed = false;
     sweepsLeft = 0;
-    Expiries.forget("switch " + control.record.name());
+    CertificateExpiries.forget("switch " + control.record.name());
   }
 
   /** Whether the last connection ended for want of an answer, or never came about. */

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.tern.chassis.session.Sessions;
 import dev.tern.chassis.session.Stage;
 import dev.tern.confirm.log.Chains;
-import dev.tern.confirm.report.Stamp;
+import dev.tern.confirm.report.HistoryStamp;
 import dev.tern.node.Loop;
 import dev.tern.node.Tls;
 import java.util.ArrayList;
@@ -34,14 +34,14 @@ public final class Driver {
     void askCommitPoint(LongConsumer answer);
 
     /** Runs the task once an input controller knows of nothing against the stamp. */
-    void askToClear(Stamp stamp, Runnable then);
+    void askToClear(HistoryStamp stamp, Runnable then);
 
     void pinged();
 
     void pingAnswered(long tookNanos);
 
     /**
-     * The sectors have been surveyed.
+     * The partitions have been surveyed.
      *
      * @param usualNanos how long a small bundle takes, queue and all
      */
@@ -79,15 +79,15 @@ public final class Driver {
   private static final int FEW_SWITCHES = 10;
 
   private final Listener listener;
-  private final List<Sector> sectors = new ArrayList<>();
+  private final List<SwitchPartition> partitions = new ArrayList<>();
   private final Outlet outlet;
 
   final Loop loop;
   final Writer writer;
-  final Pace pace;
+  final ChassisTimings pace;
   final Sessions sessions;
-  final Allowance allowance;
-  final Rounds rounds = new Rounds();
+  final BulkWorkLimits allowance;
+  final SwitchRotation rounds = new SwitchRotation();
   final BundleRest rest = new BundleRest();
   final Mailbox news;
   private final BundleWindow smallBundles;
@@ -109,7 +109,7 @@ public final class Driver {
   /** The compute loop's end, apart from the fields that the driver writes. */
   private static final class Outlet {
     final Mailbox work;
-    final List<Sector> sectors = new ArrayList<>();
+    final List<SwitchPartition> partitions = new ArrayList<>();
     boolean urgent;
     boolean ticking;
     long sends;
@@ -129,7 +129,7 @@ public final class Driver {
       Loop compute,
       Writer writer,
       @Nullable Tls keys,
-      Pace pace,
+      ChassisTimings pace,
       Listener listener) {
     this.loop = loops.main();
     this.writer = writer;
@@ -138,7 +138,7 @@ public final class Driver {
     outlet = new Outlet(loop);
     news = new Mailbox(compute);
     sessions = new Sessions(loops, keys);
-    allowance = new Allowance(pace);
+    allowance = new BulkWorkLimits(pace);
     int places = Math.ceilDiv(pace.bundles(), pace.drivers());
     smallBundles = new BundleWindow(loop, places, SMALL_PERIOD_NANOS, this::settleSoon);
     bulkyBundles =
@@ -149,27 +149,27 @@ public final class Driver {
             this::settleSoon);
   }
 
-  /** Adds a replica's sector. */
-  public Sector addSector(InFlight inFlight, Sector.Listener hearer) {
-    var sector = new Sector(this, inFlight, hearer);
-    outlet.sectors.add(sector);
-    sector.hurry();
-    post(() -> sectors.add(sector));
-    return sector;
+  /** Adds a replica's partition. */
+  public SwitchPartition addPartition(InFlight inFlight, SwitchPartition.Listener hearer) {
+    var partition = new SwitchPartition(this, inFlight, hearer);
+    outlet.partitions.add(partition);
+    partition.hurry();
+    post(() -> partitions.add(partition));
+    return partition;
   }
 
-  /** Has the next flush hand over the sector's last tasks. */
-  void remove(Sector sector) {
-    outlet.sectors.remove(sector);
-    post(Objects.requireNonNull(sector.takeBatch(listener.head())));
-    post(() -> sectors.remove(sector));
+  /** Has the next flush hand over the partition's last tasks. */
+  void remove(SwitchPartition partition) {
+    outlet.partitions.remove(partition);
+    post(Objects.requireNonNull(partition.takeBatch(listener.head())));
+    post(() -> partitions.remove(partition));
   }
 
   /** Hands over what is urgent. Call it only between groups. */
   public void flush() {
     long group = listener.head();
-    for (int i = 0; i < outlet.sectors.size(); i++) {
-      Runnable batch = outlet.sectors.get(i).takeBatch(group);
+    for (int i = 0; i < outlet.partitions.size(); i++) {
+      Runnable batch = outlet.partitions.get(i).takeBatch(group);
       if (batch != null) {
         post(batch);
       }
@@ -206,7 +206,7 @@ public final class Driver {
             tick = next;
             ticksDue = ticks;
           });
-      outlet.sectors.forEach(Sector::hurry);
+      outlet.partitions.forEach(SwitchPartition::hurry);
     }
     return true;
   }
@@ -296,7 +296,7 @@ public final class Driver {
     if (pinged != null && pinged.ping()) {
       news.add(listener::pinged);
     }
-    sectors.forEach(Sector::tick);
+    partitions.forEach(SwitchPartition::tick);
     if (allowance.mayAudit()) {
       rounds.offerAudit();
     }
@@ -324,7 +324,7 @@ public final class Driver {
     ask(() -> listener.askCommitPoint(group -> post(() -> then.accept(group))));
   }
 
-  void askToClear(Stamp stamp, Runnable then) {
+  void askToClear(HistoryStamp stamp, Runnable then) {
     ask(() -> listener.askToClear(stamp, () -> post(then)));
   }
 
@@ -344,13 +344,14 @@ public final class Driver {
       gathering.cancel();
       gathering = null;
     }
-    sectors.forEach(Sector::gatherNews);
+    partitions.forEach(SwitchPartition::gatherNews);
     hasNews = false;
     newsUrgent = false;
     if (ended != null) {
-      sectors.forEach(sector -> sector.survey(ended.whole));
+      partitions.forEach(partition -> partition.survey(ended.whole));
       long usualNanos = allowance.usualNanos();
-      boolean quiet = !allowance.anyInLine() && sectors.stream().allMatch(Sector::quiet);
+      boolean quiet =
+          !allowance.anyInLine() && partitions.stream().allMatch(SwitchPartition::quiet);
       news.add(
           () -> {
             outlet.ticking = false;

@@ -28,13 +28,13 @@ final class FlowMonitor {
 
   private State state = State.OFF;
   private int run;
-  private long since = Cover.UNKNOWN;
+  private long since = TwinSwitchState.UNKNOWN;
 
   /** The table was right when another replica moved it past this group, or -1. */
   private long rightPast = -1;
 
   /** The twin's run to which an ending monitor leads, unless it has heard something. */
-  private @Nullable Cover heir;
+  private @Nullable TwinSwitchState heir;
 
   /** Whether it has been asked for, and not asked to end. */
   boolean wanted() {
@@ -50,12 +50,12 @@ final class FlowMonitor {
     return run;
   }
 
-  Cover vouching() {
-    return new Cover(Cover.Kind.VOUCHES, run, since);
+  TwinSwitchState vouching() {
+    return new TwinSwitchState(TwinSwitchState.Kind.VOUCHES, run, since);
   }
 
   /** Whether the table was right at a moment within the twin's run, whatever was missed later. */
-  boolean overlapped(Cover twin) {
+  boolean overlapped(TwinSwitchState twin) {
     return rightPast >= twin.since();
   }
 
@@ -65,7 +65,7 @@ final class FlowMonitor {
       state = State.STARTING;
       heir = null;
       run = Long.hashCode(now);
-      since = Cover.UNKNOWN;
+      since = TwinSwitchState.UNKNOWN;
       rightPast = -1;
     }
   }
@@ -77,22 +77,22 @@ final class FlowMonitor {
 
   void missedEdits() {
     run++;
-    since = Cover.UNKNOWN;
+    since = TwinSwitchState.UNKNOWN;
     heir = heir != null && overlapped(heir) ? heir : null;
   }
 
   /** The switch has just listed a version of this group, or swapped one out. */
   void listed(long group) {
-    since = since == Cover.UNKNOWN ? group : since;
+    since = since == TwinSwitchState.UNKNOWN ? group : since;
   }
 
   /**
    * Another replica has moved the switch on.
    *
-   * @param from the last group that the switch was seen to hold, or {@link Cover#UNKNOWN}
+   * @param from the last group that the switch was seen to hold, or {@link TwinSwitchState#UNKNOWN}
    */
   void heardAdvance(long from, boolean checked) {
-    if (from != Cover.UNKNOWN && (inPlace() ? checked : heir != null)) {
+    if (from != TwinSwitchState.UNKNOWN && (inPlace() ? checked : heir != null)) {
       rightPast = from;
     }
   }
@@ -103,7 +103,7 @@ final class FlowMonitor {
   }
 
   /** Stops it. With the cover of a twin that vouches, it first hears what is still on its way. */
-  void stop(Session session, @Nullable Cover twin) {
+  void stop(Session session, @Nullable TwinSwitchState twin) {
     session.watch(false);
     heir = twin;
     state = twin == null ? State.OFF : State.ENDING;
@@ -113,12 +113,14 @@ final class FlowMonitor {
   }
 
   /** The echo after the end is back. Returns what to tell the twin, if anything. */
-  @Nullable Cover ended() {
+  @Nullable TwinSwitchState ended() {
     if (state != State.ENDING) {
       return null;
     }
     state = State.OFF;
-    return heir == null ? null : new Cover(Cover.Kind.HANDED_OVER, heir.monitor(), heir.since());
+    return heir == null
+        ? null
+        : new TwinSwitchState(TwinSwitchState.Kind.HANDED_OVER, heir.monitor(), heir.since());
   }
 
   void disconnected() {

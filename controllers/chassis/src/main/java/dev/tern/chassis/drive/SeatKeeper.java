@@ -48,12 +48,12 @@ final class SeatKeeper {
     if (wanted != null) {
       wanted.sighted(next);
     } else if (sighting == null) {
-      control.sector.fetch(control.key, this::fetched);
+      control.partition.fetch(control.key, this::fetched);
     }
     sighting = next;
   }
 
-  private void fetched(Fill fill) {
+  private void fetched(FullTable fill) {
     if (sighting != null && wanted == null) {
       wanted = new WantedSeats(fill.edits(), fill.group());
       wanted.sighted(sighting);
@@ -100,20 +100,21 @@ final class SeatKeeper {
   }
 
   private void review(WantedSeats wanted) {
-    Author author = control.author;
+    VersionAuthor author = control.author;
     boolean vouched =
         !control.silence.silent()
             && !control.record.deleted()
             && control.trust.vouches()
-            && (author == Author.US || author == Author.UNKNOWN);
+            && (author == VersionAuthor.US || author == VersionAuthor.UNKNOWN);
     wanted.review(vouched, control.backlog.oldestGroup());
     // A table that is only unread, or is changing releases, still forwards.
     boolean dark =
         control.silence.silent()
             || control.trust.wrong()
-            || author == Author.NOBODY
-            || author == Author.ANOTHER_CLUSTER;
-    boolean overrulesTwin = (control.serving() || author == Author.NOBODY) && !vouched && dark;
+            || author == VersionAuthor.NOBODY
+            || author == VersionAuthor.ANOTHER_CLUSTER;
+    boolean overrulesTwin =
+        (control.serving() || author == VersionAuthor.NOBODY) && !vouched && dark;
     report(overrulesTwin ? IntSet.of() : wanted.taken());
   }
 
@@ -131,7 +132,7 @@ final class SeatKeeper {
                 sighting.uplinks());
     if (!Objects.equals(report, reported)) {
       reported = report;
-      control.sector.seats(control.key, report);
+      control.partition.seats(control.key, report);
     }
   }
 

@@ -33,7 +33,8 @@ record Silence(SwitchControl control) {
       return false;
     }
     long usual =
-        3L * session.lateTicks() + 8 * control.driver.allowance.usualNanos() / Pace.TICK_NANOS;
+        3L * session.lateTicks()
+            + 8 * control.driver.allowance.usualNanos() / ChassisTimings.TICK_NANOS;
     return session.quietTicks() >= stallTicks(session) + 3 + Math.min(usual, MOST_SILENT_TICKS);
   }
 
@@ -55,7 +56,7 @@ record Silence(SwitchControl control) {
     if (session == null && !control.dialer.failed()) {
       return Contact.UNSURE;
     }
-    TwinWord twin = control.sector.twin;
+    TwinWord twin = control.partition.twin;
     if (twin.absent() || twin.head() < control.addressedAt) {
       return Contact.LOST;
     }

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The owner of one switch on this replica. It takes the switch's events, and between groups decides
- * what follows from them. It is always in one {@link Mode}; {@link Duty} says who drives, {@link
- * Trust} what is known of the table, and {@link Jobs} what to send.
+ * what follows from them. It is always in one {@link Mode}; {@link DrivingDuty} says who drives,
+ * {@link TableVerification} what is known of the table, and {@link Jobs} what to send.
  */
 final class SwitchControl implements Session.Listener {
   /**
@@ -47,17 +47,17 @@ final class SwitchControl implements Session.Listener {
   private static final int HEAVY_RULES = 1000;
 
   final int key;
-  final Sector sector;
+  final SwitchPartition partition;
   final Driver driver;
   final SwitchTable table;
-  final Backlog backlog = new Backlog();
+  final SwitchBacklog backlog = new SwitchBacklog();
   final Jobs jobs;
   final Dialer dialer;
-  final Duty duty = new Duty();
-  final Trust trust = new Trust();
+  final DrivingDuty duty = new DrivingDuty();
+  final TableVerification trust = new TableVerification();
   final FlowMonitor monitor = new FlowMonitor();
   final FillFloor floor = new FillFloor();
-  final Descent descent = new Descent();
+  final HistoryCheck historyCheck = new HistoryCheck();
   final SeatKeeper seats;
   final Diagnosis diagnosis;
   final Silence silence;
@@ -70,13 +70,13 @@ final class SwitchControl implements Session.Listener {
   /** Null unless the switch is connected. */
   @Nullable Session session;
 
-  Author author = Author.UNKNOWN;
+  VersionAuthor author = VersionAuthor.UNKNOWN;
   @Nullable Version version;
 
   /** The group of the last version that was seen, which an old table that is put back lowers. */
-  long lastRead = Cover.UNKNOWN;
+  long lastRead = TwinSwitchState.UNKNOWN;
 
-  /** Its place in the {@link Rounds}. */
+  /** Its place in the {@link SwitchRotation}. */
   int place;
 
   private Mode mode = Mode.UNSETTLED;
@@ -88,10 +88,10 @@ final class SwitchControl implements Session.Listener {
   /** For how many ticks in a row it has had updates to write, and no job at the switch. */
   private int ticksInLine;
 
-  SwitchControl(Sector sector, SwitchPut record, SwitchTable table) {
+  SwitchControl(SwitchPartition partition, SwitchPut record, SwitchTable table) {
     this.key = record.key();
-    this.sector = sector;
-    this.driver = sector.driver;
+    this.partition = partition;
+    this.driver = partition.driver;
     this.record = record;
     this.addressedAt = record.createdGroup();
     this.table = table;
@@ -104,12 +104,12 @@ final class SwitchControl implements Session.Listener {
 
   /** The group that the switch's table stands for. */
   long head() {
-    return Math.min(sector.head, table.frontier);
+    return Math.min(partition.head, table.frontier);
   }
 
   /** The version, if it is known and this cluster wrote it with these rules. */
   @Nullable Version ours() {
-    return author == Author.US ? version : null;
+    return author == VersionAuthor.US ? version : null;
   }
 
   /** Whether the switch is gone, and nothing more is owed to it. */
@@ -129,7 +129,7 @@ final class SwitchControl implements Session.Listener {
 
   /** The twin may have more luck with the question. */
   private boolean waitsForLeader() {
-    return (floor.open() && driver.leaderless) || descent.overdue(driver.now);
+    return (floor.open() && driver.leaderless) || historyCheck.overdue(driver.now);
   }
 
   /** Whether it holds just what it should, and nothing is going on. */
@@ -159,8 +159,8 @@ final class SwitchControl implements Session.Listener {
     boolean well =
         duty.driving()
             ? duty.cover().drives() && trust.writable() && !silence.stalled() && ticksInLine > 1
-            : duty.standsBy(sector.twin)
-                && duty.twinsCover(sector.twin).vouches()
+            : duty.standsBy(partition.twin)
+                && duty.twinsCover(partition.twin).vouches()
                 && (twins == null || twins.condition() == LaggingSwitch.Condition.SOUND);
     return well && backlog.complete() && backlog.rules() < HEAVY_RULES;
   }
@@ -174,8 +174,8 @@ final class SwitchControl implements Session.Listener {
     if (moved) {
       addressedAt = group;
       hangUp();
-    } else if (author != Author.UNKNOWN) {
-      author = Author.of(version, driver.writer, record.adoptFrom());
+    } else if (author != VersionAuthor.UNKNOWN) {
+      author = VersionAuthor.of(version, driver.writer, record.adoptFrom());
     }
     stir();
   }
@@ -200,9 +200,9 @@ final class SwitchControl implements Session.Listener {
     table.frontier = group;
   }
 
-  void twinSays(Cover cover, @Nullable LaggingSwitch entry) {
+  void twinSays(TwinSwitchState cover, @Nullable LaggingSwitch entry) {
     duty.twinSays(cover, entry);
-    if (cover.kind() == Cover.Kind.HANDED_OVER
+    if (cover.kind() == TwinSwitchState.Kind.HANDED_OVER
         && monitor.inPlace()
         && cover.monitor() == monitor.run()) {
       trust.handedOver();
@@ -216,7 +216,7 @@ final class SwitchControl implements Session.Listener {
     hangUp();
     backlog.confirm(Long.MAX_VALUE);
     driver.allowance.forget(this);
-    tell(Cover.NONE);
+    tell(TwinSwitchState.NONE);
     needReport();
   }
 
@@ -230,7 +230,7 @@ final class SwitchControl implements Session.Listener {
   @Override
   public void connected() {
     session = dialer.connected();
-    sector.connected++;
+    partition.connected++;
     stir();
   }
 
@@ -246,14 +246,14 @@ final class SwitchControl implements Session.Listener {
   }
 
   private void lostConnection() {
-    sector.connected -= session == null ? 0 : 1;
+    partition.connected -= session == null ? 0 : 1;
     session = null;
-    author = Author.UNKNOWN;
+    author = VersionAuthor.UNKNOWN;
     version = null;
     monitor.disconnected();
     trust.lostSight();
     floor.forget();
-    descent.forget();
+    historyCheck.forget();
     jobs.abandon();
     seats.disconnected();
     stir();
@@ -264,7 +264,7 @@ final class SwitchControl implements Session.Listener {
     monitor.heardEdit();
     if (!monitor.wanted()) {
       return;
-    } else if (author == Author.UNKNOWN && !trust.vouches()) {
+    } else if (author == VersionAuthor.UNKNOWN && !trust.vouches()) {
       trust.lostSight(); // Until the version is read, the writer may be another release.
       trust.foundStranger();
     } else {
@@ -285,7 +285,7 @@ final class SwitchControl implements Session.Listener {
   public void missedEdits() {
     monitor.missedEdits();
     trust.missedEdits();
-    author = Author.UNKNOWN;
+    author = VersionAuthor.UNKNOWN;
     stir();
   }
 
@@ -298,11 +298,11 @@ final class SwitchControl implements Session.Listener {
   @Override
   public void echoed(int stamp) {
     if (stamp == FlowMonitor.END_STAMP) {
-      Cover handedOver = monitor.ended();
+      TwinSwitchState handedOver = monitor.ended();
       if (handedOver != null && !duty.driving()) {
         tell(handedOver);
       }
-    } else if (stamp == Duty.PROBE_STAMP) {
+    } else if (stamp == DrivingDuty.PROBE_STAMP) {
       duty.probeAnswered();
     } else {
       driver.pingAnswered(1000L * Math.max(0, stamp(driver.loop.nanoTime()) - stamp));
@@ -354,22 +354,24 @@ final class SwitchControl implements Session.Listener {
   }
 
   private void holds(@Nullable Version held) {
-    author = Author.of(held, driver.writer, record.adoptFrom());
+    author = VersionAuthor.of(held, driver.writer, record.adoptFrom());
     version = held;
-    lastRead = held != null && author == Author.US ? held.group() : Cover.UNKNOWN;
-    if (held != null && held.cluster() == driver.writer.cluster() && held.group() > sector.head) {
-      sector.foundAhead(held.group());
+    lastRead = held != null && author == VersionAuthor.US ? held.group() : TwinSwitchState.UNKNOWN;
+    if (held != null
+        && held.cluster() == driver.writer.cluster()
+        && held.group() > partition.head) {
+      partition.foundAhead(held.group());
       trust.foundStranger();
     }
-    if (author != Author.NOBODY && !floor.sealed()) {
+    if (author != VersionAuthor.NOBODY && !floor.sealed()) {
       floor.forget();
     }
-    if (author != Author.US) {
-      descent.forget();
+    if (author != VersionAuthor.US) {
+      historyCheck.forget();
     }
     if (author.anotherRelease()) {
       trust.leftToOthers(false);
-    } else if (author != Author.US) {
+    } else if (author != VersionAuthor.US) {
       trust.foundWrong();
     }
     stir();
@@ -402,7 +404,7 @@ final class SwitchControl implements Session.Listener {
   /** Twice a second. */
   void sweep() {
     dialer.sweep();
-    if (session != null && speaks() && author == Author.US) {
+    if (session != null && speaks() && author == VersionAuthor.US) {
       session.standInForAgent();
     }
     if (session != null && session.awaiting()) {
@@ -428,14 +430,14 @@ final class SwitchControl implements Session.Listener {
     }
     ticksInLine = mode == Mode.STANDING_BY || awaiting || backlog.isEmpty() ? 0 : ticksInLine + 1;
     if (mode != Mode.WRITING && !backlog.allConfirmed()) {
-      backlog.confirm(Math.min(duty.confirmedByTwin(sector.twin), head()));
+      backlog.confirm(Math.min(duty.confirmedByTwin(partition.twin), head()));
     }
     if (mode == Mode.UNSETTLED
         || (awaiting && silence.stalled())
-        || backlog.age(driver.now) > Pace.LAGGING_NANOS) {
+        || backlog.age(driver.now) > ChassisTimings.LAGGING_NANOS) {
       duty.tick();
-      if (session != null && !awaiting && duty.probes(sector.twin)) {
-        session.echo(Duty.PROBE_STAMP);
+      if (session != null && !awaiting && duty.probes(partition.twin)) {
+        session.echo(DrivingDuty.PROBE_STAMP);
       }
       age();
       stir();
@@ -450,10 +452,10 @@ final class SwitchControl implements Session.Listener {
     // fast as the twin's slowest prompt switch.
     boolean late =
         duty.driving()
-            ? age > Math.max(Pace.LAGGING_NANOS, 16 * driver.allowance.usualNanos())
-            : age > 4 * Pace.LAGGING_NANOS
-                && (!duty.standsBy(sector.twin) || duty.twinsEntry() != null);
-    if (age > Pace.HISTORY_NANOS) {
+            ? age > Math.max(ChassisTimings.LAGGING_NANOS, 16 * driver.allowance.usualNanos())
+            : age > 4 * ChassisTimings.LAGGING_NANOS
+                && (!duty.standsBy(partition.twin) || duty.twinsEntry() != null);
+    if (age > ChassisTimings.HISTORY_NANOS) {
       backlog.dropUpdates();
     } else if (!backlog.isEmpty() && (late || !diagnosis.trouble().harmless())) {
       backlog.lag();
@@ -478,14 +480,14 @@ final class SwitchControl implements Session.Listener {
   void needTicks() {
     if (!toTick) {
       toTick = true;
-      sector.toTick(this);
+      partition.toTick(this);
     }
   }
 
   private void needReport() {
     if (!toReport) {
       toReport = true;
-      sector.toReport(this);
+      partition.toReport(this);
     }
   }
 
@@ -532,11 +534,14 @@ final class SwitchControl implements Session.Listener {
 
   private void reviewDuty() {
     boolean drove = duty.driving();
-    boolean planned = duty.twinsCover(sector.twin).vouches();
+    boolean planned = duty.twinsCover(partition.twin).vouches();
     duty.review(
-        session != null && !silence.stalled() && !waitsForLeader(), sector.twin, backlog, driver);
+        session != null && !silence.stalled() && !waitsForLeader(),
+        partition.twin,
+        backlog,
+        driver);
     if (duty.driving() != drove) {
-      author = Author.UNKNOWN; // The twin has written since, or will.
+      author = VersionAuthor.UNKNOWN; // The twin has written since, or will.
       jobs.changedHands(planned);
       LaggingSwitch twins = duty.twinsEntry();
       if (duty.driving() && twins != null && !twins.spoiled().isEmpty()) {
@@ -546,7 +551,7 @@ final class SwitchControl implements Session.Listener {
   }
 
   private void reviewTrust() {
-    Cover twins = duty.twinsCover(sector.twin);
+    TwinSwitchState twins = duty.twinsCover(partition.twin);
     boolean answers = session != null && !silence.stalled();
     if (session != null && monitor.wanted()) {
       if (author.anotherRelease() && jobs.idle()) {
@@ -582,23 +587,23 @@ final class SwitchControl implements Session.Listener {
       trust.doubted(false);
     } else if (twins != null && twins.condition() != LaggingSwitch.Condition.SOUND) {
       trust.doubted(trust.doubted() || twins.driven());
-    } else if (!duty.driving() && duty.twinsCover(sector.twin).vouches()) {
+    } else if (!duty.driving() && duty.twinsCover(partition.twin).vouches()) {
       trust.doubted(false);
     }
   }
 
-  private Cover cover() {
+  private TwinSwitchState cover() {
     if (!duty.driving() || session == null || waitsForLeader()) {
-      return duty.cover().drives() ? Cover.NONE : duty.cover();
+      return duty.cover().drives() ? TwinSwitchState.NONE : duty.cover();
     } else if (silence.stalled()) {
-      return Cover.STALLED;
+      return TwinSwitchState.STALLED;
     }
-    return trust.vouches() && monitor.inPlace() ? monitor.vouching() : Cover.SERVES;
+    return trust.vouches() && monitor.inPlace() ? monitor.vouching() : TwinSwitchState.SERVES;
   }
 
-  private void tell(Cover cover) {
+  private void tell(TwinSwitchState cover) {
     if (duty.tell(cover)) {
-      sector.cover(key, cover);
+      partition.cover(key, cover);
     }
   }
 
@@ -609,7 +614,7 @@ final class SwitchControl implements Session.Listener {
       return backlog.isEmpty() ? Mode.IDLE : Mode.UNSETTLED;
     } else if (record.deleted()) {
       return Mode.UNSETTLED;
-    } else if (duty.standsBy(sector.twin)) {
+    } else if (duty.standsBy(partition.twin)) {
       return jobs.idle() && !jobs.justWroteMuch() ? Mode.STANDING_BY : Mode.UNSETTLED;
     }
     return duty.driving() && monitor.inPlace() && trust.vouches() && fits() && jobs.routine()

@@ -1,14 +1,14 @@
 package dev.tern.chassis.drive;
 
-import dev.tern.chassis.drive.Allowance.Need;
+import dev.tern.chassis.drive.BulkWorkLimits.Need;
 import dev.tern.chassis.session.Job;
 import dev.tern.chassis.session.Session;
 import dev.tern.chassis.session.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one switch holds while a job needs its whole table: a place in the {@link Allowance}, and
- * {@link TableMemory}. A job that takes long goes on without its place, but never without its
+ * What one switch holds while a job needs its whole table: a place in the {@link BulkWorkLimits},
+ * and {@link TableMemory}. A job that takes long goes on without its place, but never without its
  * memory. If the slow have no more of that and others wait, it is broken off, and the switch then
  * waits among the slow.
  */
@@ -20,8 +20,8 @@ final class TableRoom {
   private static final int MOST_GUESSED_STRAYS = 16_384;
 
   private final SwitchControl control;
-  private final Allowance allowance;
-  final Crowds.Member crowd;
+  private final BulkWorkLimits allowance;
+  final PendingTableReads.Member crowd;
 
   private @Nullable Need place;
   private TableMemory.@Nullable Lease lease;

@@ -31,7 +31,7 @@ public record TwinWord(
   }
 
   /** The group through which a switch has confirmed, given what the twin says of it. */
-  long confirmedThrough(Cover cover, @Nullable LaggingSwitch entry) {
+  long confirmedThrough(TwinSwitchState cover, @Nullable LaggingSwitch entry) {
     if (entry == null) {
       // When the replicas share the switches, each one's whole frontier waits for the other's.
       return cover.drives() ? drivenThrough : promptThrough;

@@ -1,6 +1,6 @@
 package dev.tern.chassis.drive;
 
-import dev.tern.confirm.report.Lack;
+import dev.tern.confirm.report.UnconfirmedRange;
 import dev.tern.universal.UniversalRule;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -30,14 +30,14 @@ final class UnconfirmedChanges {
   private final Int2ObjectMap<Run> carried = new Int2ObjectLinkedOpenHashMap<>();
 
   /** In order of their last group. */
-  private final ArrayDeque<Lack> ended = new ArrayDeque<>();
+  private final ArrayDeque<UnconfirmedRange> ended = new ArrayDeque<>();
 
   private long fingerprint;
 
   /** Notes that the switch may lack anything through the group, as after loading a snapshot. */
   void anythingThrough(long group, Iterable<Integer> carriedTenants) {
     long ofUpdates = fingerprint;
-    ended.add(new Lack(Lack.ANY_TENANT, 0, group));
+    ended.add(new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, group));
     for (int tenant : carriedTenants) {
       if (tenant != UniversalRule.SYSTEM_TENANT) {
         add(tenant, group, false);
@@ -57,7 +57,7 @@ final class UnconfirmedChanges {
     // Every switch carries the system tenant, so its changes wait only where they change something.
     if (leaves || tenant == UniversalRule.SYSTEM_TENANT) {
       Run run = carried.remove(tenant);
-      end(new Lack(tenant, run == null ? group : run.first, group));
+      end(new UnconfirmedRange(tenant, run == null ? group : run.first, group));
       return true;
     }
     int before = carried.size();
@@ -65,15 +65,16 @@ final class UnconfirmedChanges {
     return carried.size() > before;
   }
 
-  private void end(Lack lack) {
+  private void end(UnconfirmedRange lack) {
     if (!lack.equals(ended.peekLast())) {
       ended.add(lack);
     }
     if (ended.size() > MAX_ENDED) {
-      Lack oldest = ended.remove();
-      Lack next = ended.remove();
+      UnconfirmedRange oldest = ended.remove();
+      UnconfirmedRange next = ended.remove();
       ended.addFirst(
-          new Lack(Lack.ANY_TENANT, Math.min(oldest.from(), next.from()), next.through()));
+          new UnconfirmedRange(
+              UnconfirmedRange.ANY_TENANT, Math.min(oldest.from(), next.from()), next.through()));
     }
   }
 
@@ -82,16 +83,18 @@ final class UnconfirmedChanges {
     carried.values().removeIf(run -> run.last <= group);
     carried.values().forEach(run -> run.first = Math.max(run.first, group + 1));
     for (int left = ended.size(); left > 0; left--) {
-      Lack lack = ended.remove();
+      UnconfirmedRange lack = ended.remove();
       if (lack.through() > group) {
-        ended.add(new Lack(lack.tenant(), Math.max(lack.from(), group + 1), lack.through()));
+        ended.add(
+            new UnconfirmedRange(lack.tenant(), Math.max(lack.from(), group + 1), lack.through()));
       }
     }
   }
 
-  List<Lack> list() {
+  List<UnconfirmedRange> list() {
     var all = new ArrayList<>(ended);
-    carried.forEach((tenant, run) -> all.add(new Lack(tenant, run.first, Lack.OPEN)));
+    carried.forEach(
+        (tenant, run) -> all.add(new UnconfirmedRange(tenant, run.first, UnconfirmedRange.OPEN)));
     return all;
   }
 }

@@ -22,10 +22,10 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Sends one bundle up to its barrier or commit: the deletions and additions, within a {@link Swap}
- * and perhaps a {@link BundleSeal}. A small bundle is one write. A large one goes in chunks,
- * encoded only as fast as the switch reads them. The first add opens the bundle: a request to open
- * would only cost the switch a reply.
+ * Sends one bundle up to its barrier or commit: the deletions and additions, within a {@link
+ * VersionSwap} and perhaps a {@link BundleSeal}. A small bundle is one write. A large one goes in
+ * chunks, encoded only as fast as the switch reads them. The first add opens the bundle: a request
+ * to open would only cost the switch a reply.
  */
 final class BundleWriter {
   private static final int CHUNK_BYTES = 60 << 10;
@@ -38,12 +38,12 @@ final class BundleWriter {
       Template.of(
           bundle -> {
             BundleSeal.begin(bundle);
-            Swap.begin(BLANK.rule(), bundle);
+            VersionSwap.begin(BLANK.rule(), bundle);
           });
   private static final Template SEALED_TAIL =
       Template.of(
           bundle -> {
-            Swap.end(BLANK.rule(), bundle);
+            VersionSwap.end(BLANK.rule(), bundle);
             BundleSeal.end(bundle);
           });
 
@@ -107,10 +107,10 @@ final class BundleWriter {
   static BundleWriter emptying(Set<Integer> tables, EncodedRule from, Version to, Delta delta) {
     End head =
         out -> {
-          Swap.begin(from, into(out));
+          VersionSwap.begin(from, into(out));
           tables.forEach(table -> Delta.write(out, DELETE, Rule.of(table, 0, Match.ANY).encode()));
         };
-    return new BundleWriter(head, delta, out -> Swap.end(to.rule(), into(out)), false);
+    return new BundleWriter(head, delta, out -> VersionSwap.end(to.rule(), into(out)), false);
   }
 
   /** A sealed swap, and then a barrier, or the commit in the same trip. */
@@ -121,7 +121,7 @@ final class BundleWriter {
 
   static BundleWriter reserving(Reservation reservation) {
     return new BundleWriter(
-        out -> Swap.reserve(reservation.rule(), into(out)), Delta.NOTHING, _ -> {}, false);
+        out -> VersionSwap.reserve(reservation.rule(), into(out)), Delta.NOTHING, _ -> {}, false);
   }
 
   /** The next chunk. */

@@ -20,7 +20,7 @@ public final class Sessions {
 
   final Loop loop;
   final BulkWork bulk;
-  final Nudges nudges;
+  final LateAnswerProbes nudges;
   final @Nullable Tls keys;
   private final Loops loops;
 
@@ -32,7 +32,7 @@ public final class Sessions {
     this.loops = loops;
     this.loop = loops.main;
     this.bulk = new BulkWork(loop);
-    this.nudges = new Nudges(loop);
+    this.nudges = new LateAnswerProbes(loop);
   }
 
   /** Dials the switch once. */

@@ -1,6 +1,6 @@
 package dev.tern.chassis.session;
 
-import dev.tern.node.Expiries;
+import dev.tern.node.CertificateExpiries;
 import dev.tern.node.Framing;
 import dev.tern.node.Identity;
 import dev.tern.node.Link;
@@ -11,9 +11,10 @@ import io.netty.buffer.ByteBuf;
 import java.util.function.BooleanSupplier;
 
 /**
- * Keeps {@link Expiries} current about one session's switch, which shows a renewed certificate only
- * to new connections. While the warnings are about this switch, it makes one now and then just to
- * look. Dialing the session anew would lose a switch whose certificate has really ended.
+ * Keeps {@link CertificateExpiries} current about one session's switch, which shows a renewed
+ * certificate only to new connections. While the warnings are about this switch, it makes one now
+ * and then just to look. Dialing the session anew would lose a switch whose certificate has really
+ * ended.
  */
 final class ShownCertificate implements LinkHandler {
   private static final int SWEEPS_PER_LOOK = 10;
@@ -36,7 +37,7 @@ final class ShownCertificate implements LinkHandler {
   void note(Link link) {
     Identity peer = link.peer();
     if (peer != null) {
-      Expiries.watch(holder, peer.expires(), record.key());
+      CertificateExpiries.watch(holder, peer.expires(), record.key());
     }
   }
 
@@ -49,8 +50,10 @@ final class ShownCertificate implements LinkHandler {
   }
 
   private boolean warnedOf() {
-    return Expiries.warning(holder).isPresent()
-        && Expiries.firstOfSwitches().filter(first -> first.key() == record.key()).isPresent();
+    return CertificateExpiries.warning(holder).isPresent()
+        && CertificateExpiries.firstOfSwitches()
+            .filter(first -> first.key() == record.key())
+            .isPresent();
   }
 
   @Override

@@ -30,7 +30,7 @@ public final class Delta {
   final List<EncodedRule> ownDeletes;
 
   /** Those that delete come first. */
-  final List<Excerpt> shared;
+  final List<SheetExcerpt> shared;
 
   final List<EncodedRule> ownAdds;
 
@@ -38,7 +38,7 @@ public final class Delta {
     this(deletes, List.of(), adds);
   }
 
-  Delta(List<EncodedRule> ownDeletes, List<Excerpt> shared, List<EncodedRule> ownAdds) {
+  Delta(List<EncodedRule> ownDeletes, List<SheetExcerpt> shared, List<EncodedRule> ownAdds) {
     this(List.of(), 0, ownDeletes, shared, ownAdds);
   }
 
@@ -46,7 +46,7 @@ public final class Delta {
       List<EncodedRule> masks,
       int masked,
       List<EncodedRule> ownDeletes,
-      List<Excerpt> shared,
+      List<SheetExcerpt> shared,
       List<EncodedRule> ownAdds) {
     this.masks = masks;
     this.masked = masked;
@@ -110,7 +110,7 @@ public final class Delta {
 
   private List<EncodedRule> rules(boolean added) {
     var all = new ArrayList<>(added ? ownAdds : ownDeletes);
-    for (Excerpt excerpt : shared) {
+    for (SheetExcerpt excerpt : shared) {
       if (excerpt.sheet.adds == added) {
         all.addAll(excerpt.rules());
       }
@@ -175,7 +175,7 @@ public final class Delta {
     }
 
     private void copy(ByteBuf out, int bytes) {
-      Excerpt from = shared.get(excerpt);
+      SheetExcerpt from = shared.get(excerpt);
       place = from.next(place);
       if (place == from.sheet.rules.size()) {
         excerpt++;

@@ -77,7 +77,7 @@ public final class Deltas {
       List<EncodedRule> removed,
       List<EncodedRule> added,
       int switchKey) {
-    var shared = new Excerpts();
+    var shared = new SheetExcerpts();
     for (RuleEdit edit : large) {
       Translation once = edit.removed().isEmpty() == adds ? edit.translation() : null;
       if (once == null || !once.addTo(shared, adds ? added : removed, switchKey)) {

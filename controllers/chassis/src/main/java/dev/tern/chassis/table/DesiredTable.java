@@ -25,7 +25,7 @@ public final class DesiredTable {
   @Nullable SwitchPut record;
 
   /** Null unless a waiting part may write the switch. */
-  @Nullable Parking parking;
+  @Nullable ParkedChanges parking;
 
   DesiredTable(int key) {
     this.key = key;

@@ -13,9 +13,9 @@ import java.util.function.Consumer;
 final class GroupRules {
   final int key;
   final RuleSet rules = new RuleSet();
-  private final Set<Share> hosts = new LinkedHashSet<>(2);
-  private final List<Share> enforcing = new ArrayList<>();
-  private final List<Share> lifting = new ArrayList<>();
+  private final Set<TenantOnSwitch> hosts = new LinkedHashSet<>(2);
+  private final List<TenantOnSwitch> enforcing = new ArrayList<>();
+  private final List<TenantOnSwitch> lifting = new ArrayList<>();
   private long digest;
   private long flushedDigest;
   boolean changed;
@@ -33,30 +33,30 @@ final class GroupRules {
     digest -= digestOf(((Shared) rules.remove(id)).rule());
   }
 
-  void enforce(Share host) {
+  void enforce(TenantOnSwitch host) {
     enforcing.add(host);
   }
 
-  void lift(Share host) {
+  void lift(TenantOnSwitch host) {
     lifting.add(host);
   }
 
   /** Hands the hosts their edits, and the caller each host that got one. */
-  void flush(Consumer<Share> edited) {
+  void flush(Consumer<TenantOnSwitch> edited) {
     changed = false;
     RuleEdit edit = rules.takeEdit();
     if (digest != flushedDigest) {
-      for (Share host : hosts) {
+      for (TenantOnSwitch host : hosts) {
         host.edit(edit, digest - flushedDigest);
         edited.accept(host);
       }
       flushedDigest = digest;
     }
-    for (Share host : lifting) {
+    for (TenantOnSwitch host : lifting) {
       require(hosts.remove(host) && host.groups.remove(this), "did not enforce");
       host.edit(rules.adding().reversed(), -digest);
     }
-    for (Share host : enforcing) {
+    for (TenantOnSwitch host : enforcing) {
       require(hosts.add(host) && host.groups.add(this), "already enforced");
       host.edit(rules.adding(), digest);
     }
@@ -65,7 +65,7 @@ final class GroupRules {
   }
 
   /** The host has left the tenant's span, which takes all its rules at once. */
-  void forget(Share host) {
+  void forget(TenantOnSwitch host) {
     hosts.remove(host);
   }
 

@@ -63,8 +63,8 @@ final class Merge {
   private final Map<EncodedRule.Key, Slot> slots;
   private final List<EncodedRule> deletes = new ArrayList<>();
   private final List<EncodedRule> adds = new ArrayList<>();
-  private final Sheet deleting = new Sheet(false, deletes, false);
-  private final Sheet adding = new Sheet(true, adds, false);
+  private final RuleSheet deleting = new RuleSheet(false, deletes, false);
+  private final RuleSheet adding = new RuleSheet(true, adds, false);
   private final Int2ObjectMap<Extra> atHome = new Int2ObjectOpenHashMap<>();
 
   /** Where a key goes or comes twice, because an edit that is not here lies in between. */
@@ -127,8 +127,8 @@ final class Merge {
       removed.addAll(extra.removed);
       added.addAll(extra.added);
     }
-    var sharedDeletes = new Excerpt(deleting);
-    var sharedAdds = new Excerpt(adding);
+    var sharedDeletes = new SheetExcerpt(deleting);
+    var sharedAdds = new SheetExcerpt(adding);
     var own = new ArrayList<>(removed);
     own.addAll(added);
     for (EncodedRule rule : own) {

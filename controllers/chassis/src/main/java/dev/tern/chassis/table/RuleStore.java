@@ -138,7 +138,7 @@ public final class RuleStore {
   private static void hold(DesiredTable table, WaitingPart part, Listener listener) {
     if (part.tables.add(table)) {
       if (table.parking == null) {
-        table.parking = new Parking();
+        table.parking = new ParkedChanges();
       }
       table.parking.hold(part);
       tellFrontier(table, listener);
@@ -204,7 +204,7 @@ public final class RuleStore {
   }
 
   private void release(DesiredTable table, Listener listener) {
-    Parking parking = Objects.requireNonNull(table.parking);
+    ParkedChanges parking = Objects.requireNonNull(table.parking);
     for (var whole = parking.takeWhole(); whole != null; whole = parking.takeWhole()) {
       for (TableChange change : whole.getValue()) {
         waiting.count(change.tenant(), whole.getKey(), -1);

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  * what differs, and one bit for each rule that is shared.
  */
 public final class TableComparison {
-  private final Excerpts shared = new Excerpts();
-  private final Excerpt own;
+  private final SheetExcerpts shared = new SheetExcerpts();
+  private final SheetExcerpt own;
   private final List<EncodedRule> strays = new ArrayList<>();
 
   /**
@@ -33,7 +33,7 @@ public final class TableComparison {
                 : fill.stream().map(edit -> edit.only(portion::has, switchKey)).toList(),
             switchKey);
     wanted.shared.forEach(shared::add);
-    own = Excerpt.of(wanted.ownAdds);
+    own = SheetExcerpt.of(wanted.ownAdds);
     if (listsMost) {
       own.sheet.index();
       shared.all.forEach(excerpt -> excerpt.sheet.index());
@@ -70,8 +70,8 @@ public final class TableComparison {
   /** What was listed and is not wanted, and the reverse. A replaced rule is on both sides. */
   public Delta difference() {
     List<EncodedRule> few = own.rules();
-    var many = new ArrayList<Excerpt>();
-    for (Excerpt missing : shared.all) {
+    var many = new ArrayList<SheetExcerpt>();
+    for (SheetExcerpt missing : shared.all) {
       if (2 * missing.size() > missing.sheet.rules.size()) {
         many.add(missing);
       } else {

@@ -37,9 +37,9 @@ final class TenantRules {
   final int key;
   private final IntPredicate holds;
   private final RuleSet shared = new RuleSet();
-  private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<TenantOnSwitch> shares = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<GroupRules> groups = new Int2ObjectOpenHashMap<>(2);
-  private final List<Share> changedShares = new ArrayList<>();
+  private final List<TenantOnSwitch> changedShares = new ArrayList<>();
   private final List<GroupRules> changedGroups = new ArrayList<>();
   private long sharedDigest;
 
@@ -105,11 +105,11 @@ final class TenantRules {
     return rule;
   }
 
-  private Share changing(int switchKey) {
-    return changing(shares.computeIfAbsent(switchKey, _ -> new Share()));
+  private TenantOnSwitch changing(int switchKey) {
+    return changing(shares.computeIfAbsent(switchKey, _ -> new TenantOnSwitch()));
   }
 
-  private Share changing(Share share) {
+  private TenantOnSwitch changing(TenantOnSwitch share) {
     if (!share.changed) {
       share.changed = true;
       changedShares.add(share);
@@ -130,7 +130,7 @@ final class TenantRules {
     if (table.tenants.put(key, this) != null) {
       throw new IllegalStateException("switch " + table.key + " joined tenant " + key + " twice");
     }
-    Share share = changing(table.key);
+    TenantOnSwitch share = changing(table.key);
     share.table = table;
     share.joining = true;
     span++;
@@ -142,7 +142,7 @@ final class TenantRules {
       throw new IllegalStateException("switch " + table.key + " does not carry tenant " + key);
     }
     flush(output);
-    Share share = shares.remove(table.key);
+    TenantOnSwitch share = shares.remove(table.key);
     List<RuleEdit> edits = whole(share, RuleEdit::reversed, output);
     output.change(
         table,
@@ -169,13 +169,13 @@ final class TenantRules {
     if (sharedDigest != flushedDigest) {
       long moved = sharedDigest - flushedDigest;
       var common = new Update(output.number(), key, moved, List.of(edit), span, Span.STAYS);
-      for (Share share : shares.values()) {
+      for (TenantOnSwitch share : shares.values()) {
         if (!share.changed && share.table != null) {
           output.change(share.table, common);
         }
       }
     }
-    for (Share share : changedShares) {
+    for (TenantOnSwitch share : changedShares) {
       flush(share, share.takeEdits(edit), everywhere ? span : changedShares.size(), output);
     }
     changedShares.clear();
@@ -185,7 +185,7 @@ final class TenantRules {
     }
   }
 
-  private void flush(Share share, List<RuleEdit> edits, int width, Output output) {
+  private void flush(TenantOnSwitch share, List<RuleEdit> edits, int width, Output output) {
     DesiredTable table = share.table;
     if (table == null) {
       return;
@@ -205,7 +205,7 @@ final class TenantRules {
     share.joining = false;
   }
 
-  private List<RuleEdit> whole(Share share, UnaryOperator<RuleEdit> as, Output output) {
+  private List<RuleEdit> whole(TenantOnSwitch share, UnaryOperator<RuleEdit> as, Output output) {
     var edits = new ArrayList<RuleEdit>(2);
     if (output.wanted()) {
       share.sets(shared).forEach(set -> edits.add(set.adding()));
@@ -222,7 +222,7 @@ final class TenantRules {
   }
 
   void forEachTable(Consumer<DesiredTable> action) {
-    for (Share share : shares.values()) {
+    for (TenantOnSwitch share : shares.values()) {
       if (share.table != null) {
         action.accept(share.table);
       }

@@ -11,7 +11,7 @@ import java.util.List;
 final class Translation {
   private final List<UniversalRule> rules;
   private final int[] homes;
-  final Sheet sheet;
+  final RuleSheet sheet;
 
   Translation(RuleEdit edit) {
     boolean adds = edit.removed().isEmpty();
@@ -22,12 +22,12 @@ final class Translation {
     }
     var elsewhere = new ArrayList<EncodedRule>(homes.length);
     Deltas.translate(rules, ChassisRecord.WHOLE_SPAN, elsewhere);
-    sheet = new Sheet(adds, elsewhere, edit.page);
+    sheet = new RuleSheet(adds, elsewhere, edit.page);
   }
 
   /** Adds the switch's excerpt and the rules that are at home there, or returns false. */
-  boolean addTo(Excerpts shared, List<EncodedRule> own, int switchKey) {
-    var excerpt = new Excerpt(sheet);
+  boolean addTo(SheetExcerpts shared, List<EncodedRule> own, int switchKey) {
+    var excerpt = new SheetExcerpt(sheet);
     if (!shared.add(excerpt)) {
       return false;
     }

@@ -13,7 +13,7 @@ class BundleRestTest {
       for (int i = 0; i < updatesPerTick; i++) {
         rest.countUpdate();
       }
-      now += Pace.TICK_NANOS;
+      now += ChassisTimings.TICK_NANOS;
       rest.tick(now);
     }
     return rest.nanos() / 1_000_000;

@@ -2,7 +2,7 @@ package dev.tern.chassis.drive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.confirm.report.Lack;
+import dev.tern.confirm.report.UnconfirmedRange;
 import org.junit.jupiter.api.Test;
 
 class UnconfirmedChangesTest {
@@ -12,9 +12,9 @@ class UnconfirmedChangesTest {
   void moreUpdatesOfACarriedTenantAreNoNews() {
     assertThat(lacks.add(7, 10, false)).isTrue();
     assertThat(lacks.add(7, 11, false)).isFalse();
-    assertThat(lacks.list()).containsExactly(new Lack(7, 10, Lack.OPEN));
+    assertThat(lacks.list()).containsExactly(new UnconfirmedRange(7, 10, UnconfirmedRange.OPEN));
     lacks.confirm(10);
-    assertThat(lacks.list()).containsExactly(new Lack(7, 11, Lack.OPEN));
+    assertThat(lacks.list()).containsExactly(new UnconfirmedRange(7, 11, UnconfirmedRange.OPEN));
     lacks.confirm(11);
     assertThat(lacks.list()).isEmpty();
   }
@@ -24,7 +24,9 @@ class UnconfirmedChangesTest {
     lacks.add(7, 10, false);
     lacks.add(7, 12, true);
     lacks.add(7, 20, false);
-    assertThat(lacks.list()).containsExactly(new Lack(7, 10, 12), new Lack(7, 20, Lack.OPEN));
+    assertThat(lacks.list())
+        .containsExactly(
+            new UnconfirmedRange(7, 10, 12), new UnconfirmedRange(7, 20, UnconfirmedRange.OPEN));
   }
 
   @Test
@@ -32,7 +34,9 @@ class UnconfirmedChangesTest {
     for (int group = 1; group <= 5000; group++) {
       lacks.add(group, group, true);
     }
-    assertThat(lacks.list()).hasSize(512).startsWith(new Lack(Lack.ANY_TENANT, 1, 4489));
-    assertThat(lacks.list().get(1)).isEqualTo(new Lack(4490, 4490, 4490));
+    assertThat(lacks.list())
+        .hasSize(512)
+        .startsWith(new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 1, 4489));
+    assertThat(lacks.list().get(1)).isEqualTo(new UnconfirmedRange(4490, 4490, 4490));
   }
 }

@@ -11,7 +11,7 @@ import dev.tern.config.store.Catalog;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.ExternalNetwork.Range;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Resource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +49,7 @@ public record AddressUse(long first, long count, Status status, @Nullable Resour
     Map<Integer, ResourceName> holders = new HashMap<>();
     network.ranges().forEach(range -> holders.put(range.gatewayIp(), name));
     for (Resource owner : state.store.referrers(network)) {
-      holders.put(Objects.requireNonNull(Outlet.of(owner)).ip(), state.store.nameOf(owner));
+      holders.put(Objects.requireNonNull(OutsideAddress.of(owner)).ip(), state.store.nameOf(owner));
     }
     ReleasedAddresses released = state.numbers.addresses;
     boolean allHeld = released.allUnsettled(network) || released.anyLost(network);

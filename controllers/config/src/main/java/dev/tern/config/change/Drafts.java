@@ -15,9 +15,9 @@ import dev.tern.config.schema.Schema;
 import dev.tern.config.schema.SwitchSchema;
 import dev.tern.config.schema.TenantSchema;
 import dev.tern.config.schema.Views;
+import dev.tern.config.state.BudgetSpending;
 import dev.tern.config.state.Deletions;
 import dev.tern.config.state.HistoryOpening;
-import dev.tern.config.state.Spending;
 import dev.tern.config.state.State;
 import dev.tern.config.state.Tombstones;
 import dev.tern.config.store.Catalog;
@@ -95,10 +95,10 @@ public final class Drafts {
   private @Nullable Long2ObjectMap<Draft> reachedById;
 
   private final Function<Draft, @Nullable SubnetMove> planner;
-  private final Consequences consequences;
+  private final DependantDrafts consequences;
   private final NameRoom names = new NameRoom();
   private @Nullable SubnetMove move;
-  private Spending.@Nullable Tab tab;
+  private BudgetSpending.@Nullable Tab tab;
   private boolean lone;
   private boolean failover;
   private List<Operation> taken = List.of();
@@ -116,11 +116,11 @@ public final class Drafts {
     this.access = access;
     this.revision = state.revision + 1;
     this.historyBegan = state.historyBegan;
-    this.consequences = new Consequences(this, store, level);
+    this.consequences = new DependantDrafts(this, store, level);
   }
 
   /** Returns the operations as an operator would have to write them for the same effect. */
-  List<Operation> take(List<Operation> ops, Spending.Tab account) {
+  List<Operation> take(List<Operation> ops, BudgetSpending.Tab account) {
     tab = account;
     account.reach(ops.size());
     lone = ops.size() == 1;
@@ -286,7 +286,9 @@ public final class Drafts {
           && op.verb() == Verb.PUT
           && op.readAt() != 0;
     }
-    if (level < FeatureLevel.MENDED || op.verb() != Verb.PUT || !Outlets.namesAddress(op)) {
+    if (level < FeatureLevel.MENDED
+        || op.verb() != Verb.PUT
+        || !OutsideAddressAllocator.namesAddress(op)) {
       return false;
     }
     ResourceName tenant = ResourceName.ofTenant(op.target().tenant());
@@ -405,10 +407,10 @@ public final class Drafts {
     }
     draft.set(Schema.of(op.target().kind()).edited(draft.fields(), given));
     if (level >= FeatureLevel.MENDED) {
-      Outlets.write(draft, op);
+      OutsideAddressAllocator.write(draft, op);
     }
     if (level >= FeatureLevel.GUESTS) {
-      Consequences.pin(draft, given);
+      DependantDrafts.pin(draft, given);
     } else {
       consequences.moveAtOnce(draft, last, given);
     }

@@ -35,8 +35,8 @@ public record DryRun(
     List<ConfigRecord> records,
     Iterable<View> alsoChanged,
     List<ResourceName> alsoDeleted,
-    List<Cutoff> cutsOff,
-    List<Cutoff> cutsOffUnlessDisabled) {
+    List<GuestCutoff> cutsOff,
+    List<GuestCutoff> cutsOffUnlessDisabled) {
   /**
    * Makes the change in a copy of the state, or throws its {@code Refusal}.
    *

@@ -8,7 +8,7 @@ public enum GuestSight {
   /** The input controller cannot tell yet whether it does. */
   UNHEARD(" (it counts as running until this input controller has heard of its switch)");
 
-  /** What ends the reason of a {@link Cutoff} that is only assumed. */
+  /** What ends the reason of a {@link GuestCutoff} that is only assumed. */
   final String remark;
 
   GuestSight(String remark) {

@@ -46,7 +46,7 @@ final class PortAllocator {
 
   private final Store store;
   private final Numbers numbers;
-  private final Courtesy courtesy;
+  private final ReuseSkipLimit skipLimit;
   private final int level;
 
   /** What the ports have so far. A lone port cannot clash with itself, and needs none. */
@@ -61,7 +61,7 @@ final class PortAllocator {
   PortAllocator(State state) {
     this.store = state.store;
     this.numbers = state.numbers;
-    this.courtesy = new Courtesy(state.levels);
+    this.skipLimit = new ReuseSkipLimit(state.levels);
     this.level = state.levels.current();
   }
 
@@ -225,7 +225,7 @@ final class PortAllocator {
         draft,
         PortSchema.MAC,
         mac -> take(PortSchema.MACS.claim(port.tenant, port.subnet.network(), mac)));
-    courtesy.renew();
+    skipLimit.renew();
     keepIf(draft, PortSchema.OFPORT, ofport -> takeOfport(port, ofport));
   }
 
@@ -264,7 +264,7 @@ final class PortAllocator {
       draft.set(draft.fields().with(PortSchema.MAC, mac(low)));
     }
     if (draft.fields().get(PortSchema.OFPORT) == null && port.switchKey != Resource.NO_KEY) {
-      courtesy.renew();
+      skipLimit.renew();
       int ofport =
           next(
               lastOfports,
@@ -312,7 +312,7 @@ final class PortAllocator {
   private boolean takeOfport(Placed port, int ofport) {
     long slot = slot(port.switchKey, ofport);
     if (vacatedByAnother(slot, port)
-        || courtesy.passesOver(numbers.ofports, slot, port.tenant)
+        || skipLimit.passesOver(numbers.ofports, slot, port.tenant)
         || !take(PortSchema.OFPORTS.claim(port.switchKey, ofport))) {
       return false;
     }

@@ -3,7 +3,7 @@ package dev.tern.config.change;
 import static dev.tern.config.field.Ipv6Literals.SUBNET_PREFIX;
 import static dev.tern.config.schema.SubnetSchema.CIDR6;
 
-import dev.tern.config.change.Outlets.Skipping;
+import dev.tern.config.change.OutsideAddressAllocator.Skipping;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.numbers.ReleasedAddresses;
@@ -17,7 +17,7 @@ import dev.tern.model.ExternalNetwork;
 import dev.tern.model.ExternalNetwork.Range6;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.node.Digests;
@@ -45,18 +45,18 @@ final class Prefixes {
 
   private final Store store;
   private final Drafts drafts;
-  private final Outlets outlets;
+  private final OutsideAddressAllocator outsideAddresses;
   private final int level;
   private final Map<Search, FillingRing> rings = new HashMap<>();
 
   /** What the drafts have or ask for, since some of them are not yet in the store. */
   private final Set<@Nullable Cidr> spokenFor = new HashSet<>();
 
-  Prefixes(Store store, Drafts drafts, Outlets outlets, int level) {
+  Prefixes(Store store, Drafts drafts, OutsideAddressAllocator outsideAddresses, int level) {
     this.store = store;
     this.level = level;
     this.drafts = drafts;
-    this.outlets = outlets;
+    this.outsideAddresses = outsideAddresses;
     for (Draft draft : drafts.of(Kind.SUBNET)) {
       if (draft.live) {
         spokenFor.add(draft.fields().get(CIDR6));
@@ -67,17 +67,17 @@ final class Prefixes {
 
   /** See {@link Written#outsideOf}. */
   Subnet.@Nullable Outside route(Writing it, Cidr prefix, int router) {
-    Outlet outlet = outletOf(router);
-    if (outlet == null) {
+    OutsideAddress outsideAddress = outsideAddressOf(router);
+    if (outsideAddress == null) {
       return null;
     }
-    ExternalNetwork network = networkOf(it, router, outlet);
+    ExternalNetwork network = networkOf(it, router, outsideAddress);
     Range6 range = network.range6();
     boolean had =
         it.continued() instanceof Subnet old
             && prefix.equals(old.cidr6())
             && old.outside() != null
-            && old.outside().outlet().network() == network.key();
+            && old.outside().outsideAddress().network() == network.key();
     if (range == null || !range.serves(prefix)) {
       if (had) {
         throw new Refusal(
@@ -99,10 +99,10 @@ final class Prefixes {
       ReleasedAddresses.standIns(prefix, level)
           .forEach(
               ip ->
-                  outlets.checkPassing(
+                  outsideAddresses.checkPassing(
                       network, ip, prefix.toString(), it.tenant(), CIDR6, vouched));
     }
-    return new Subnet.Outside(outlet, range);
+    return new Subnet.Outside(outsideAddress, range);
   }
 
   /**
@@ -110,8 +110,8 @@ final class Prefixes {
    * still held, so the choice is written into the operation.
    */
   Cidr allocate(Writing it, int router) {
-    Outlet outlet = outletOf(router);
-    Range6 range = outlet == null ? null : networkOf(it, router, outlet).range6();
+    OutsideAddress outsideAddress = outsideAddressOf(router);
+    Range6 range = outsideAddress == null ? null : networkOf(it, router, outsideAddress).range6();
     if (range == null) {
       throw Refusal.invalid("auto needs a router whose external network has a pool6").in(CIDR6);
     }
@@ -176,15 +176,16 @@ final class Prefixes {
     return !spokenFor.contains(prefix)
         && !store.isTaken(SubnetSchema.publicClaim(prefix))
         && ReleasedAddresses.standIns(prefix, level)
-            .noneMatch(ip -> outlets.isSkipped(ip, skipping));
+            .noneMatch(ip -> outsideAddresses.isSkipped(ip, skipping));
   }
 
-  private @Nullable Outlet outletOf(int router) {
-    return router == Resource.NO_KEY ? null : Outlet.of(store.get(Kind.ROUTER, router));
+  private @Nullable OutsideAddress outsideAddressOf(int router) {
+    return router == Resource.NO_KEY ? null : OutsideAddress.of(store.get(Kind.ROUTER, router));
   }
 
-  private ExternalNetwork networkOf(Written it, int router, Outlet outlet) {
+  private ExternalNetwork networkOf(Written it, int router, OutsideAddress outsideAddress) {
     return (ExternalNetwork)
-        it.referent(store.get(Kind.ROUTER, router), Kind.EXTERNAL_NETWORK, outlet.network());
+        it.referent(
+            store.get(Kind.ROUTER, router), Kind.EXTERNAL_NETWORK, outsideAddress.network());
   }
 }

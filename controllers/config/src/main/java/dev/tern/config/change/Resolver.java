@@ -33,7 +33,7 @@ public record Resolver(
     long group,
     long nextRevision,
     int level,
-    Outlets outlets,
+    OutsideAddressAllocator outsideAddresses,
     Map<Claim, Draft> keptSlots) {
   Written resolve(Draft draft) {
     Resource continued = draft.continued();

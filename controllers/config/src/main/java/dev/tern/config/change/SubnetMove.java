@@ -79,7 +79,7 @@ final class SubnetMove {
           && !Balancers.anyNames(port, state.store)
           && !(move.shifts
               && state.levels.current() >= FeatureLevel.MENDED
-              && Consequences.hasFollowers(PortSchema.IP, port, state.store)))) {
+              && DependantDrafts.hasFollowers(PortSchema.IP, port, state.store)))) {
         return null;
       }
     }
@@ -123,7 +123,7 @@ final class SubnetMove {
             || !store.isTaken(PortSchema.MACS.claim(port.tenant(), toNetwork, port.mac())));
   }
 
-  /** Whether {@link PortAllocator} and {@link Seating} would leave the port as it is. */
+  /** Whether {@link PortAllocator} and {@link SeatAllocator} would leave the port as it is. */
   private static boolean keepsItsPlace(State state, Port port) {
     if (port.ifaceId() == null && state.levels.current() >= FeatureLevel.IDENTITY) {
       return false;

@@ -23,17 +23,17 @@ import dev.tern.config.schema.SwitchSchema;
 import dev.tern.config.schema.View;
 import dev.tern.config.schema.Views;
 import dev.tern.config.schema.Written;
+import dev.tern.config.state.BudgetSpending;
 import dev.tern.config.state.Deletions;
-import dev.tern.config.state.Marks;
-import dev.tern.config.state.Spending;
+import dev.tern.config.state.InterfaceMarks;
 import dev.tern.config.state.State;
 import dev.tern.config.state.SwitchMoves;
 import dev.tern.config.state.Tombstones;
-import dev.tern.config.store.Clearance;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.NameRoom;
 import dev.tern.config.store.Notes;
 import dev.tern.config.store.Store;
+import dev.tern.config.store.TenantRemoval;
 import dev.tern.config.table.SmallMap;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
@@ -70,7 +70,7 @@ public final class Transaction {
   private final Store store;
   private final Numbers numbers;
   private final Deletions deletions;
-  private final Marks marks;
+  private final InterfaceMarks marks;
   private final Tombstones tombstones;
   private final SwitchMoves moves;
   private final Access access;
@@ -79,14 +79,14 @@ public final class Transaction {
   private final @Nullable Long mostRules;
   private final Levels levels;
   private final UpPorts upPorts;
-  private final Spending.Tab tab;
+  private final BudgetSpending.Tab tab;
   private final Drafts drafts;
   private final PortAllocator ports;
-  private final Outlets outlets;
+  private final OutsideAddressAllocator outsideAddresses;
   private final Revisions revisions;
 
   /** Null below {@link FeatureLevel#IDENTITY}. */
-  private final @Nullable Seating seating;
+  private final @Nullable SeatAllocator seatAllocator;
 
   /** By the {@link Store#index} of a kind, or of the one whose keys it shares. */
   private final SmallMap lastKeys = new SmallMap();
@@ -116,7 +116,7 @@ public final class Transaction {
 
   public AnswerSpace room = AnswerSpace.ENOUGH;
 
-  Transaction(State state, Access access, Spending.Tab tab) {
+  Transaction(State state, Access access, BudgetSpending.Tab tab) {
     this.tab = tab;
     this.store = state.store;
     this.numbers = state.numbers;
@@ -133,15 +133,15 @@ public final class Transaction {
     this.drafts = new Drafts(state, access);
     this.ports = new PortAllocator(state);
     this.revisions = new Revisions(store, levels.current(), revision);
-    this.seating = levels.current() < FeatureLevel.IDENTITY ? null : new Seating(state);
-    this.outlets = new Outlets(state, drafts, seating);
+    this.seatAllocator = levels.current() < FeatureLevel.IDENTITY ? null : new SeatAllocator(state);
+    this.outsideAddresses = new OutsideAddressAllocator(state, drafts, seatAllocator);
   }
 
   /**
    * Puts the change's end state in the store.
    *
    * @return the operations as an operator would have to write them
-   * @throws Refusal with the store as it was; so too a {@link Spending.Deferral}. Any other
+   * @throws Refusal with the store as it was; so too a {@link BudgetSpending.Deferral}. Any other
    *     exception comes from halfway through a write to the store, and must stop the process
    */
   public List<Operation> run(List<Operation> ops) {
@@ -153,9 +153,9 @@ public final class Transaction {
       }
       SizeCheck sizes = new SizeCheck(store, drafts.all(), levels.current());
       ports.vacate(drafts.of(Kind.PORT));
-      outlets.vacate();
-      if (seating != null) {
-        seating.vacate(drafts.all());
+      outsideAddresses.vacate();
+      if (seatAllocator != null) {
+        seatAllocator.vacate(drafts.all());
       }
       emptyTenants();
       for (int kind = Operation.KINDS.size() - 1; kind >= 0; kind--) {
@@ -168,7 +168,8 @@ public final class Transaction {
         writing = false;
       }
       Resolver resolver =
-          new Resolver(store, drafts, group, revision, levels.current(), outlets, new HashMap<>());
+          new Resolver(
+              store, drafts, group, revision, levels.current(), outsideAddresses, new HashMap<>());
       for (int kind = 0; kind < Operation.KINDS.size(); kind++) {
         putIn(Operation.KINDS.get(kind), resolver);
       }
@@ -190,9 +191,9 @@ public final class Transaction {
       if (mostRules != null && !drafts.isFailover() && !isBoundedByItsTenant(ops, rewrites)) {
         SizeCheck.checkRewritten(rewrites.work(), mostRules, access);
       }
-      List<Cutoff> cutoffs = mustSpare ? cutoffs(sparesOnlyEnabled) : List.of();
+      List<GuestCutoff> cutoffs = mustSpare ? cutoffs(sparesOnlyEnabled) : List.of();
       if (!cutoffs.isEmpty()) {
-        throw new Refusal(Cutoff.problem(cutoffs));
+        throw new Refusal(GuestCutoff.problem(cutoffs));
       }
       if (room.isLimited()) {
         checkRoom(ops);
@@ -208,7 +209,7 @@ public final class Transaction {
       writing = true;
       Notes.save(drafts.all(), store);
       return taken;
-    } catch (Refusal | Spending.Deferral stop) {
+    } catch (Refusal | BudgetSpending.Deferral stop) {
       rollBack();
       throw stop;
     } catch (RuntimeException unforeseen) {
@@ -282,8 +283,8 @@ public final class Transaction {
       numbers.gaveOut(Operation.KINDS.get((int) lastKeys.key(i)), lastKeys.value(i));
     }
     ports.commit(drafts.of(Kind.PORT), group, revision);
-    if (seating != null) {
-      seating.commit(group, revision);
+    if (seatAllocator != null) {
+      seatAllocator.commit(group, revision);
       upPorts.follow(drafts.of(Kind.PORT));
     }
     adoptDeleted(effects);
@@ -295,7 +296,7 @@ public final class Transaction {
     if (levels.current() >= FeatureLevel.MENDED) {
       deletions.add(drafts.all(), revision);
       marks.commit(drafts.of(Kind.PORT));
-      outlets.commit(group);
+      outsideAddresses.commit(group);
       moves.add(drafts.of(Kind.SWITCH), store, group);
     }
     report(effects);
@@ -303,8 +304,8 @@ public final class Transaction {
 
   /** Passes on each tenant whose tenures the change has taken into another round. */
   public void forEachRoundEnded(IntConsumer tenant) {
-    for (int i = 0; seating != null && i < seating.roundsEnded.size(); i++) {
-      tenant.accept((int) seating.roundsEnded.key(i));
+    for (int i = 0; seatAllocator != null && i < seatAllocator.roundsEnded.size(); i++) {
+      tenant.accept((int) seatAllocator.roundsEnded.key(i));
     }
   }
 
@@ -414,8 +415,8 @@ public final class Transaction {
   }
 
   /** Call while the store holds the change. */
-  List<Cutoff> cutoffs(boolean onlyEnabled) {
-    List<Cutoff> found = new ArrayList<>();
+  List<GuestCutoff> cutoffs(boolean onlyEnabled) {
+    List<GuestCutoff> found = new ArrayList<>();
     for (Draft draft : drafts.of(Kind.PORT)) {
       if (draft.before != null) {
         judge(
@@ -438,21 +439,21 @@ public final class Transaction {
       Resource old,
       @Nullable Resource now,
       boolean onlyEnabled,
-      List<Cutoff> found) {
+      List<GuestCutoff> found) {
     var was = (Port) old;
-    String reason = Cutoff.reason(was, (Port) now, store, upPorts::isTaken, sparesBlindly);
+    String reason = GuestCutoff.reason(was, (Port) now, store, upPorts::isTaken, sparesBlindly);
     if (reason == null && was.enabled() && sight != null) {
       reason = assumedReason(was, (Port) now, sight);
     }
     if (reason != null && !(onlyEnabled && now instanceof Port port && !port.enabled())) {
-      found.add(new Cutoff(tenant, old.name(), reason));
+      found.add(new GuestCutoff(tenant, old.name(), reason));
     }
   }
 
   private @Nullable String assumedReason(Port was, @Nullable Port now, IntFunction<GuestSight> of) {
     for (GuestSight unseen : List.of(GuestSight.UNADOPTED, GuestSight.UNHEARD)) {
       String reason =
-          Cutoff.reason(
+          GuestCutoff.reason(
               was,
               now,
               store,
@@ -558,7 +559,7 @@ public final class Transaction {
     for (Draft tenant : drafts.of(Kind.TENANT)) {
       if (tenant.before != null && tenant.savedDependants != null) {
         writing = true;
-        Clearance.remove(store, tenant.before.key(), tenant.savedDependants);
+        TenantRemoval.remove(store, tenant.before.key(), tenant.savedDependants);
         tenant.savedDependants.forEach(draft -> draft.cleared = true);
         writing = false;
       }
@@ -603,8 +604,9 @@ public final class Transaction {
       Schema<?> schema = Schema.of(draft.name.kind());
       Written written = resolver.resolve(draft);
       Resource resource = schema.build(written);
-      if (seating != null && resource instanceof Port port) {
-        resource = seating.migrate(draft, seating.seat(draft, port, revision), resolver);
+      if (seatAllocator != null && resource instanceof Port port) {
+        resource =
+            seatAllocator.migrate(draft, seatAllocator.seat(draft, port, revision), resolver);
       }
       resource = revisions.unlessSame(draft, resource);
       List<Claim> claims = store.claimsOf(resource);

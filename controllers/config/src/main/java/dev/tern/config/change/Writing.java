@@ -11,7 +11,7 @@ import dev.tern.config.schema.Written;
 import dev.tern.config.store.Draft;
 import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
@@ -144,17 +144,17 @@ record Writing(Resolver resolver, Draft draft, int tenant, long revision) implem
 
   @Override
   public Cidr freePrefix(int router) {
-    return resolver.outlets().prefixes().allocate(this, router);
+    return resolver.outsideAddresses().prefixes().allocate(this, router);
   }
 
   @Override
   public Subnet.@Nullable Outside outsideOf(Cidr prefix, int router) {
-    return resolver.outlets().prefixes().route(this, prefix, router);
+    return resolver.outsideAddresses().prefixes().route(this, prefix, router);
   }
 
   @Override
-  public Outlet outlet(
+  public OutsideAddress outsideAddress(
       Field<String> network, Field<Integer> address, boolean used, boolean sameUse) {
-    return resolver.outlets().of(this, network, address, used, sameUse);
+    return resolver.outsideAddresses().of(this, network, address, used, sameUse);
   }
 }

@@ -13,8 +13,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What large changes may still spend, as one input controller has worked it out. {@code Spending}
- * counts against the latest. Every number is in here, so none is frozen into the replay of a log.
+ * What large changes may still spend, as one input controller has worked it out. {@code
+ * BudgetSpending} counts against the latest. Every number is in here, so none is frozen into the
+ * replay of a log.
  *
  * @param seen the last {@link Footprint#number} that it accounts for
  * @param resources how many the later changes may reach together, before the next is deferred

@@ -65,7 +65,9 @@ public sealed interface Command {
     static final byte TYPE = 54;
     static final byte ENABLED_TYPE = 55;
 
-    /** Logs may hold these, which go by {@code migrating_to} alone: see {@code Cutoff.reason}. */
+    /**
+     * Logs may hold these, which go by {@code migrating_to} alone: see {@code GuestCutoff.reason}.
+     */
     static final byte BLIND_TYPE = 51;
 
     static final byte BLIND_ENABLED_TYPE = 53;

@@ -6,8 +6,8 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.store.Directory;
 import dev.tern.config.store.Draft;
-import dev.tern.config.store.Holdings;
 import dev.tern.config.store.Store;
+import dev.tern.config.store.TenantResources;
 import dev.tern.config.table.SharedTable;
 import dev.tern.config.table.TaggedIndex;
 import dev.tern.model.Kind;
@@ -360,7 +360,7 @@ public final class UpPorts {
     }
   }
 
-  private void name(Holdings tenant) {
+  private void name(TenantResources tenant) {
     tenant.records.forEach(
         row -> {
           if (tenant.records.resource(row) instanceof Port port

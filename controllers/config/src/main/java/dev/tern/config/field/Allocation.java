@@ -50,7 +50,7 @@ public record Allocation(Pool pool, @Nullable Field<String> scope, @Nullable Fie
     return new Allocation(Pool.OFPORTS, switchReference, null);
   }
 
-  /** The kind's {@code build} gets it from {@code Written.outlet}. */
+  /** The kind's {@code build} gets it from {@code Written.outsideAddress}. */
   public static Allocation outsideAddressOn(Field<String> externalNetwork) {
     return new Allocation(Pool.OUTSIDE_ADDRESSES, externalNetwork, null);
   }

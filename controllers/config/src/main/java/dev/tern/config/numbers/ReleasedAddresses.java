@@ -8,7 +8,7 @@ import dev.tern.config.table.Section;
 import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
@@ -71,11 +71,13 @@ public final class ReleasedAddresses implements Section {
     return STAND_INS.contains(ip);
   }
 
-  /** A resource's outlet. For a subnet that is routed outside, its address is the stand-in. */
-  public static @Nullable Outlet guardedOf(@Nullable Resource resource, int level) {
+  /**
+   * A resource's outside address. For a subnet that is routed outside, its address is the stand-in.
+   */
+  public static @Nullable OutsideAddress guardedOf(@Nullable Resource resource, int level) {
     return resource instanceof Subnet subnet && subnet.outside() != null
-        ? subnet.outside().outlet().withIp(standIn(requireNonNull(subnet.cidr6()), level))
-        : Outlet.of(resource);
+        ? subnet.outside().outsideAddress().withIp(standIn(requireNonNull(subnet.cidr6()), level))
+        : OutsideAddress.of(resource);
   }
 
   private static boolean changesPrefix(Draft draft) {
@@ -89,8 +91,8 @@ public final class ReleasedAddresses implements Section {
    */
   public void release(List<Draft> drafts, Int2LongMap datapaths, long group, int level) {
     for (Draft draft : drafts) {
-      Outlet old = guardedOf(draft.before, level);
-      Outlet now = guardedOf(draft.after, level);
+      OutsideAddress old = guardedOf(draft.before, level);
+      OutsideAddress now = guardedOf(draft.after, level);
       if (old != null
           && old.at() != null
           && !(now != null
@@ -120,7 +122,7 @@ public final class ReleasedAddresses implements Section {
         release(datapath, ANY_ADDRESS, network.key(), group);
         for (Resource owner : store.referrers(network)) {
           if (!owner.bindings().isEmpty()) {
-            release(datapath, requireNonNull(Outlet.of(owner)).ip(), owner.tenant(), group);
+            release(datapath, requireNonNull(OutsideAddress.of(owner)).ip(), owner.tenant(), group);
           }
         }
       }

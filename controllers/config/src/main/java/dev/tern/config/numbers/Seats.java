@@ -4,7 +4,7 @@ import dev.tern.model.Port.Binding;
 import dev.tern.model.Switch;
 import io.netty.buffer.ByteBuf;
 
-/** What {@code Seating} remembers from one change to the next. */
+/** What {@code SeatAllocator} remembers from one change to the next. */
 public final class Seats {
   public static final int COUNT = Binding.LAST_OFPORT - Binding.FIRST_SEAT + 1;
 

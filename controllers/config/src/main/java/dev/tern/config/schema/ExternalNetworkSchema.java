@@ -28,7 +28,10 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** An external network in the API. {@code Drafts} rewrites its {@code Outlets} with it. */
+/**
+ * An external network in the API. {@code Drafts} rewrites its {@code OutsideAddressAllocator} with
+ * it.
+ */
 public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
   private static final KindFields<ExternalNetwork> FIELDS = new KindFields<>();
 
@@ -260,7 +263,7 @@ public final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
   @Override
   List<Claim> claims(ExternalNetwork network, Resources others) {
     return network.ranges().stream()
-        .map(range -> OutletFields.ADDRESSES.claim(network.key(), range.gatewayIp()))
+        .map(range -> OutsideAddressFields.ADDRESSES.claim(network.key(), range.gatewayIp()))
         .toList();
   }
 }

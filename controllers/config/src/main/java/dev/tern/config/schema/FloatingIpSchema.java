@@ -11,26 +11,29 @@ import dev.tern.config.field.Resources;
 import dev.tern.config.field.ValueType;
 import dev.tern.model.FloatingIp;
 import dev.tern.model.Kind;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Router;
 import dev.tern.model.Subnet;
 import java.util.List;
 
-/** A floating IP in the API. {@link Outlets} chooses its address and its switch. */
+/** A floating IP in the API. {@code OutsideAddressAllocator} chooses its address and its switch. */
 public final class FloatingIpSchema extends Schema<FloatingIp> {
   private static final KindFields<FloatingIp> FIELDS = new KindFields<>();
 
   public static final Field<String> EXTERNAL_NETWORK =
       FIELDS
           .reference(
-              0, "external_network", Kind.EXTERNAL_NETWORK, floating -> floating.outlet().network())
+              0,
+              "external_network",
+              Kind.EXTERNAL_NETWORK,
+              floating -> floating.outsideAddress().network())
           .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
           .required();
   public static final Field<Integer> IP =
       FIELDS
-          .value(1, "ip", ValueType.IP, floating -> floating.outlet().ip())
+          .value(1, "ip", ValueType.IP, floating -> floating.outsideAddress().ip())
           .is(Dependants.NONE, Allocation.outsideAddressOn(EXTERNAL_NETWORK), Loss.byLeaving())
           .kept()
           .echoed()
@@ -40,7 +43,7 @@ public final class FloatingIpSchema extends Schema<FloatingIp> {
           .reference(2, "port", Kind.PORT, FloatingIp::port)
           .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
           .about("Its subnet's router must have the same external network.");
-  static final Field<String> GATEWAY_SWITCH = OutletFields.gatewaySwitch(FIELDS, 3);
+  static final Field<String> GATEWAY_SWITCH = OutsideAddressFields.gatewaySwitch(FIELDS, 3);
 
   private static final Unique PORTS = new Unique(PORT, _ -> "the port");
 
@@ -57,21 +60,21 @@ public final class FloatingIpSchema extends Schema<FloatingIp> {
     boolean same =
         it.continued() instanceof FloatingIp old
             && old.port() == port
-            && old.outlet().network() == network;
+            && old.outsideAddress().network() == network;
     if (!same && port != Resource.NO_KEY && it.isNamed() && !it.isPutBack()) {
       checkWayOut(it, (Port) it.saved(Kind.PORT, port), network);
     }
-    Outlet outlet =
-        it.outlet(EXTERNAL_NETWORK, IP, port != Resource.NO_KEY, same && !it.follows(PORT));
-    return new FloatingIp(it.tenant(), it.key(), it.name(), it.revision(), outlet, port);
+    OutsideAddress outsideAddress =
+        it.outsideAddress(EXTERNAL_NETWORK, IP, port != Resource.NO_KEY, same && !it.follows(PORT));
+    return new FloatingIp(it.tenant(), it.key(), it.name(), it.revision(), outsideAddress, port);
   }
 
   private static void checkWayOut(Written it, Port port, int network) {
     var subnet = (Subnet) it.referent(port, Kind.SUBNET, port.subnet());
     if (!(subnet.routed()
         && it.referent(subnet, Kind.ROUTER, subnet.router()) instanceof Router router
-        && router.outlet() != null
-        && router.outlet().network() == network)) {
+        && router.outsideAddress() != null
+        && router.outsideAddress().network() == network)) {
       throw new Refusal(
               Problem.Code.CONFLICT,
               "subnet "
@@ -84,7 +87,7 @@ public final class FloatingIpSchema extends Schema<FloatingIp> {
 
   @Override
   List<Claim> claims(FloatingIp floating, Resources others) {
-    List<Claim> claims = OutletFields.claims(floating.outlet());
+    List<Claim> claims = OutsideAddressFields.claims(floating.outsideAddress());
     if (floating.port() != Resource.NO_KEY) {
       claims.add(PORTS.claim(floating.tenant(), floating.port()));
     }

@@ -31,7 +31,10 @@ import java.util.Objects;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A port in the API. {@code PortAllocator} and {@code Seating} choose what a caller leaves out. */
+/**
+ * A port in the API. {@code PortAllocator} and {@code SeatAllocator} choose what a caller leaves
+ * out.
+ */
 public final class PortSchema extends Schema<Port> {
   private static final KindFields<Port> FIELDS = new KindFields<>();
 

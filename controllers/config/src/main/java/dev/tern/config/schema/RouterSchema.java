@@ -14,7 +14,7 @@ import dev.tern.config.field.ValueType;
 import dev.tern.model.Cidr;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Resource;
 import dev.tern.model.Router;
 import dev.tern.model.Router.Route;
@@ -46,7 +46,10 @@ public final class RouterSchema extends Schema<Router> {
               22,
               "external_network",
               Kind.EXTERNAL_NETWORK,
-              router -> router.outlet() == null ? Resource.NO_KEY : router.outlet().network())
+              router ->
+                  router.outsideAddress() == null
+                      ? Resource.NO_KEY
+                      : router.outsideAddress().network())
           .is(Dependants.NONE, Allocation.GIVEN, Loss.byLeaving())
           .since(FeatureLevel.GUESTS)
           .about("The router's subnets reach it through source NAT.");
@@ -56,13 +59,13 @@ public final class RouterSchema extends Schema<Router> {
               23,
               "external_ip",
               ValueType.IP,
-              router -> router.outlet() == null ? null : router.outlet().ip())
+              router -> router.outsideAddress() == null ? null : router.outsideAddress().ip())
           .is(Dependants.NONE, Allocation.outsideAddressOn(EXTERNAL_NETWORK), Loss.byLeaving())
           .since(FeatureLevel.GUESTS)
           .kept()
           .echoed()
           .about("The address that the outside sees. Allocated if left out.");
-  static final Field<String> GATEWAY_SWITCH = OutletFields.gatewaySwitch(FIELDS, 24);
+  static final Field<String> GATEWAY_SWITCH = OutsideAddressFields.gatewaySwitch(FIELDS, 24);
 
   static final RouterSchema INSTANCE = new RouterSchema();
 
@@ -83,19 +86,23 @@ public final class RouterSchema extends Schema<Router> {
 
   @Override
   public Router build(Written it) {
-    Outlet outlet = null;
+    OutsideAddress outsideAddress = null;
     if (it.fields().get(EXTERNAL_NETWORK) != null) {
-      outlet = it.outlet(EXTERNAL_NETWORK, EXTERNAL_IP, true, true);
+      outsideAddress = it.outsideAddress(EXTERNAL_NETWORK, EXTERNAL_IP, true, true);
     } else if (it.fields().get(EXTERNAL_IP) != null
-        && (it.namesOutside() || !(it.before() instanceof Router old && old.outlet() != null))) {
+        && (it.namesOutside()
+            || !(it.before() instanceof Router old && old.outsideAddress() != null))) {
       throw Refusal.invalid("needs an external_network").in(EXTERNAL_IP);
     }
-    return new Router(it.tenant(), it.key(), it.name(), it.revision(), routes(it, ROUTES), outlet);
+    return new Router(
+        it.tenant(), it.key(), it.name(), it.revision(), routes(it, ROUTES), outsideAddress);
   }
 
   @Override
   List<Claim> claims(Router router, Resources others) {
-    return router.outlet() == null ? List.of() : OutletFields.claims(router.outlet());
+    return router.outsideAddress() == null
+        ? List.of()
+        : OutsideAddressFields.claims(router.outsideAddress());
   }
 
   @Override

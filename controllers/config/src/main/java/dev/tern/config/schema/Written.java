@@ -6,7 +6,7 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.node.FeatureLevel;
@@ -85,7 +85,8 @@ public interface Written {
    * @param used whether it leads anywhere
    * @param sameUse whether it leads where it did
    */
-  Outlet outlet(Field<String> network, Field<Integer> address, boolean used, boolean sameUse);
+  OutsideAddress outsideAddress(
+      Field<String> network, Field<Integer> address, boolean used, boolean sameUse);
 
   /** The /64 that the subnet has from the pool behind this router, or else a free one. */
   Cidr freePrefix(int router);

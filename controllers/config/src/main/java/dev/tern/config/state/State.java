@@ -37,7 +37,7 @@ public final class State {
   public final Store store;
   public final Numbers numbers;
   public final Deletions deletions;
-  public final Marks marks;
+  public final InterfaceMarks marks;
   public final Tombstones tombstones;
   public final Successions successions = new Successions();
   public final SwitchMoves moves = new SwitchMoves();
@@ -46,7 +46,7 @@ public final class State {
   public final GroupTimes times = new GroupTimes();
   public final UpPorts upPorts;
   public final Tokens tokens = new Tokens();
-  public final Spending spending = new Spending();
+  public final BudgetSpending spending = new BudgetSpending();
   public final Answers answers;
   public final AnswerRooms rooms;
 
@@ -71,7 +71,7 @@ public final class State {
     store = new Store();
     numbers = new Numbers();
     deletions = new Deletions(new StoredTable());
-    marks = new Marks(new StoredTable());
+    marks = new InterfaceMarks(new StoredTable());
     tombstones = new Tombstones();
     upPorts = new UpPorts(() -> this.levels);
     answers = new Answers();

@@ -13,10 +13,10 @@ import java.util.stream.IntStream;
 
 /** A store's resources at one moment, as bytes. Any thread may read them. */
 public final class FrozenRecords {
-  private final Directory<Holdings> tenants;
+  private final Directory<TenantResources> tenants;
   private final Directory<SwitchHoldings> switches;
 
-  FrozenRecords(Directory<Holdings> tenants, Directory<SwitchHoldings> switches) {
+  FrozenRecords(Directory<TenantResources> tenants, Directory<SwitchHoldings> switches) {
     this.tenants = tenants;
     this.switches = switches;
   }
@@ -31,7 +31,7 @@ public final class FrozenRecords {
   public void byTenant(Records.Sink sink) {
     switches.all().forEach(host -> passOwner(host, sink));
     var sorter = new Sorter();
-    for (Holdings holdings : tenants.all()) {
+    for (TenantResources holdings : tenants.all()) {
       passOwner(holdings, sink);
       sorter.add(holdings.records);
       sorter.pass(sink);
@@ -51,7 +51,7 @@ public final class FrozenRecords {
       tombstones.forEach(each -> pass(each, toOwners));
     }
     var sorter = new Sorter();
-    for (Holdings holdings : tenants.all()) {
+    for (TenantResources holdings : tenants.all()) {
       if (wanted.test(holdings.key)) {
         passOwner(holdings, toOwners);
         sorter.add(holdings.records);

@@ -72,9 +72,9 @@ public final class Loader implements Records.Sink {
   public void finish() {
     endRun();
     CompletableFuture<Void> sorted = CompletableFuture.runAsync(this::sortOwners);
-    List<List<Holdings>> tasks = new ArrayList<>();
+    List<List<TenantResources>> tasks = new ArrayList<>();
     int records = RECORDS_PER_TASK;
-    for (Holdings holdings : store.tenants.all()) {
+    for (TenantResources holdings : store.tenants.all()) {
       if (records >= RECORDS_PER_TASK) {
         tasks.add(new ArrayList<>());
         records = 0;
@@ -105,13 +105,13 @@ public final class Loader implements Records.Sink {
     owners.forEach(it -> (it.kind() == Kind.SWITCH ? store.switches : store.tenants).sort(it));
   }
 
-  private static SharedEntries index(List<Holdings> tenants) {
+  private static SharedEntries index(List<TenantResources> tenants) {
     var shared = new SharedEntries();
     tenants.forEach(holdings -> index(holdings, shared));
     return shared;
   }
 
-  private static void index(Holdings holdings, SharedEntries shared) {
+  private static void index(TenantResources holdings, SharedEntries shared) {
     holdings.reserve();
     // No row was ever freed, so they count from 0.
     Resource[] resources = new Resource[holdings.records.size()];

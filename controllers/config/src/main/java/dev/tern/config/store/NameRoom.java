@@ -35,7 +35,7 @@ public final class NameRoom {
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       if (draft.before == null && draft.after != null && draft.name.kind().inTenant()) {
-        Holdings holdings = store.holdings(draft.after.tenant());
+        TenantResources holdings = store.holdings(draft.after.tenant());
         long ofTenant = ByteBufUtil.utf8Bytes(draft.name.tenant());
         if (holdings.nameBytes() + ofTenant * holdings.records.size()
             > Limits.NAME_BYTES_PER_TENANT) {

@@ -6,7 +6,7 @@ import dev.tern.model.FloatingIp;
 import dev.tern.model.IpAddress;
 import dev.tern.model.LoadBalancer;
 import dev.tern.model.Network;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Router;
@@ -259,7 +259,7 @@ public final class RuleEstimate {
               + (subnet.services().any() ? SHARED_PER_SERVICES : 0)
               + (subnet.cidr6() == null ? 0 : SHARED_PER_CIDR6);
       case Router router ->
-          router.routes().size() + (router.outlet() == null ? 0 : SHARED_PER_OUTLET);
+          router.routes().size() + (router.outsideAddress() == null ? 0 : SHARED_PER_OUTLET);
       case Network network -> network.mtuOrDefault() == Network.DEFAULT_MTU ? 0 : SHARED_PER_MTU;
       case LoadBalancer balancer ->
           SHARED_PER_BALANCER
@@ -280,7 +280,9 @@ public final class RuleEstimate {
           * balancer.members().stream().mapToInt(each -> Math.max(1, each.seats().size())).sum();
     }
     return resource.bindings().size()
-        * (resource instanceof Port port ? localRules(port) : localRules(Outlet.of(resource)));
+        * (resource instanceof Port port
+            ? localRules(port)
+            : localRules(OutsideAddress.of(resource)));
   }
 
   /** Gives each switch and what the resource puts on it alone, as if no port were migrating. */
@@ -298,7 +300,7 @@ public final class RuleEstimate {
     } else {
       resource
           .bindings()
-          .forEach(at -> action.accept(at.switchKey(), localRules(Outlet.of(resource))));
+          .forEach(at -> action.accept(at.switchKey(), localRules(OutsideAddress.of(resource))));
     }
   }
 
@@ -318,8 +320,9 @@ public final class RuleEstimate {
         + (balancer.check() == null ? 0 : LOCAL_PER_CHECK);
   }
 
-  private static int localRules(@Nullable Outlet outlet) {
-    return LOCAL_PER_OUTLET + (outlet == null || outlet.firstRange() == null ? 0 : 1);
+  private static int localRules(@Nullable OutsideAddress outsideAddress) {
+    return LOCAL_PER_OUTLET
+        + (outsideAddress == null || outsideAddress.firstRange() == null ? 0 : 1);
   }
 
   private static int localRules(Port port) {

@@ -42,8 +42,8 @@ import org.pcollections.TreePMap;
  * checks nothing, but a port's subnet must be present when the port is added or removed.
  *
  * <p>A look-up in a large store costs what its cache misses cost. So each tenant is in one piece,
- * its {@link Holdings}, and so is each switch, its {@link SwitchHoldings}. What a tenant owns is
- * held as bytes and decoded on demand: equal resources need not be the same object.
+ * its {@link TenantResources}, and so is each switch, its {@link SwitchHoldings}. What a tenant
+ * owns is held as bytes and decoded on demand: equal resources need not be the same object.
  *
  * <p>Threads may share a store that nobody writes to, and {@link #referrers} counts as writing.
  */
@@ -51,11 +51,11 @@ public final class Store implements Resources {
   /** A copy of such a name takes little more than a reference does. */
   private static final int SHORT_NAME = 16;
 
-  private static final Holdings NOTHING = new Holdings(Resource.NO_KEY, null, 0);
+  private static final TenantResources NOTHING = new TenantResources(Resource.NO_KEY, null, 0);
 
   private static final int RECENT_BITS = 8;
 
-  public final Directory<Holdings> tenants;
+  public final Directory<TenantResources> tenants;
   public final Directory<SwitchHoldings> switches;
 
   /** By kind and key, one more than the tenant's key. */
@@ -94,7 +94,7 @@ public final class Store implements Resources {
   private final ByteBuf scratch = Unpooled.buffer(0);
 
   public Store() {
-    tenants = new Directory<>(Holdings::new);
+    tenants = new Directory<>(TenantResources::new);
     switches = new Directory<>(SwitchHoldings::new);
     tenantByKey =
         new ArrayList<>(Collections.nCopies(Operation.KINDS.size(), SharedTable.ofNumbers()));
@@ -212,7 +212,7 @@ public final class Store implements Resources {
     if (known != null) {
       return known;
     }
-    Holdings holdings = holdings(current);
+    TenantResources holdings = holdings(current);
     int row = holdings.row(kind, key);
     if (row == Records.NONE) {
       holdings = holdingsWith(kind, key);
@@ -232,7 +232,7 @@ public final class Store implements Resources {
 
   @Override
   public String name(Kind kind, int key) {
-    Holdings holdings =
+    TenantResources holdings =
         directory(kind) == null && known(id(kind, key)) == null ? holdings(current) : NOTHING;
     int row = holdings.isEmpty() ? Records.NONE : holdings.row(kind, key);
     String name = row == Records.NONE ? get(kind, key).name() : holdings.records.name(row);
@@ -255,7 +255,7 @@ public final class Store implements Resources {
     return claims[claim.unique().index].touch(claim.scope(), claim.value());
   }
 
-  private Holdings holdingsWith(Kind kind, int key) {
+  private TenantResources holdingsWith(Kind kind, int key) {
     long tenant = tenantByKey.get(index(kind)).number(key);
     return tenant == 0 ? NOTHING : holdings((int) (tenant - 1));
   }
@@ -268,7 +268,7 @@ public final class Store implements Resources {
     return find(around(name), name.kind(), name.name());
   }
 
-  public @Nullable Resource find(Holdings holdings, Kind kind, String name) {
+  public @Nullable Resource find(TenantResources holdings, Kind kind, String name) {
     int row = holdings.row(kind, name);
     if (row == Records.NONE) {
       return null;
@@ -285,7 +285,7 @@ public final class Store implements Resources {
       Holder holder = directory.find(name.name());
       return holder == null ? Resource.NO_KEY : holder.key;
     }
-    Holdings holdings = around(name);
+    TenantResources holdings = around(name);
     int row = holdings.row(name.kind(), name.name());
     return row == Records.NONE ? Resource.NO_KEY : holdings.records.key(row);
   }
@@ -310,8 +310,8 @@ public final class Store implements Resources {
   }
 
   /** The holdings that the name is, or would be, among. */
-  private Holdings around(ResourceName name) {
-    Holdings holdings =
+  private TenantResources around(ResourceName name) {
+    TenantResources holdings =
         name.kind().inTenant() ? tenants.find(name.tenant()) : tenants.find(Resource.SYSTEM_TENANT);
     if (holdings == null) {
       return NOTHING;
@@ -335,7 +335,7 @@ public final class Store implements Resources {
     if (directory != null) {
       return directory.inOrder()::navigableKeySet;
     }
-    Holdings holdings = around(name).frozen();
+    TenantResources holdings = around(name).frozen();
     return () -> holdings.namesAround(name.kind(), name.name(), Catalog.NEIGHBOURS);
   }
 
@@ -345,7 +345,7 @@ public final class Store implements Resources {
     if (directory != null) {
       return directory.inOrder().tailMap(name, false).values().stream();
     }
-    Holdings holdings = holdings(tenant);
+    TenantResources holdings = holdings(tenant);
     return holdings.count(kind) == 0
         ? Stream.empty()
         : NameOrder.after(holdings.records, kind, name).mapToObj(holdings.records::resource);
@@ -372,11 +372,11 @@ public final class Store implements Resources {
     return directory(kind) != null ? count(kind) : holdings(tenant).count(kind);
   }
 
-  public Holdings holdings(int tenant) {
+  public TenantResources holdings(int tenant) {
     return requireNonNullElse(tenants.find(tenant), NOTHING);
   }
 
-  Holdings toWrite(int tenant) {
+  TenantResources toWrite(int tenant) {
     current = tenant;
     return tenants.toWrite(tenant, recordsEdition).prepare(edition);
   }
@@ -494,7 +494,7 @@ public final class Store implements Resources {
       directory.sort(resource);
       return null;
     }
-    Holdings holdings = toWrite(resource.tenant());
+    TenantResources holdings = toWrite(resource.tenant());
     ResourceCodec.write(scratch.clear(), resource);
     int row = holdings.records.add(scratch.array(), 0, scratch.writerIndex());
     holdings.index(row, resource, true);
@@ -529,7 +529,7 @@ public final class Store implements Resources {
       link(NOTHING, Records.NONE, id, resource, claimsOf(resource), false);
       return;
     }
-    Holdings holdings = toWrite(resource.tenant());
+    TenantResources holdings = toWrite(resource.tenant());
     int row = holdings.row(kindOf(id), (int) id);
     link(holdings, row, id, resource, claimsOf(resource), false);
     key(id, holdings.key, false);
@@ -559,7 +559,7 @@ public final class Store implements Resources {
    * claims; see {@link #hold}.
    */
   public void swap(Resource now) {
-    Holdings holdings = toWrite(now.tenant());
+    TenantResources holdings = toWrite(now.tenant());
     ResourceCodec.write(scratch.clear(), now);
     int row = holdings.row(now.kind(), now.key());
     holdings.records.set(row, scratch.array(), 0, scratch.writerIndex());
@@ -571,7 +571,7 @@ public final class Store implements Resources {
     if (claim.unique().valueInTenant == null) {
       hold(claim, held ? id(owner) : Resource.NO_KEY);
     } else {
-      Holdings holdings = toWrite(owner.tenant());
+      TenantResources holdings = toWrite(owner.tenant());
       holdings.hold(claim, holdings.row(owner.kind(), owner.key()), held);
     }
   }
@@ -606,7 +606,7 @@ public final class Store implements Resources {
 
   /** Enters the resource's claims and references, or takes them out. */
   private void link(
-      Holdings holdings,
+      TenantResources holdings,
       int row,
       long id,
       Resource resource,

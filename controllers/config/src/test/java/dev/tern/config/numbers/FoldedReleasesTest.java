@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.Driver;
 import dev.tern.config.command.Command;
-import dev.tern.config.state.Leavers;
+import dev.tern.config.state.StaleSwitches;
 import dev.tern.confirm.tier.Settled;
 import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
@@ -88,7 +88,7 @@ class FoldedReleasesTest {
     assertThat(driver.machine.departures(List.of(1, 2)).tenants())
         .hasEntrySatisfying(1, left -> assertThat(left).containsExactlyInAnyOrder(acme, bolt))
         .hasEntrySatisfying(2, left -> assertThat(left).isEmpty());
-    Leavers leavers = driver.machine.leavers();
+    StaleSwitches leavers = driver.machine.leavers();
     assertThat(leavers.of(driver.catalog(), 1, List.of(bolt), List.of()).map(Resource::name))
         .containsExactly("hv-1");
     assertThat(leavers.of(driver.catalog(), 1, List.of(acme + bolt), List.of())).isEmpty();

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class DirectoryTest {
   @Test
   void namesMayHaveOneHash() {
-    var directory = new Directory<Holdings>(Holdings::new, name -> 1 + name.hashCode() % 2);
+    var directory =
+        new Directory<TenantResources>(TenantResources::new, name -> 1 + name.hashCode() % 2);
     Map<String, Tenant> model = new HashMap<>();
     var random = new SplittableRandom(1);
     for (int key = 1; key < 2_000; key++) {
@@ -32,7 +33,7 @@ class DirectoryTest {
       directory = directory.copy();
       assertThat(directory.size()).isEqualTo(model.size());
       for (int i = 0; i < 8; i++) {
-        Holdings found = directory.find("t" + i);
+        TenantResources found = directory.find("t" + i);
         assertThat(found == null ? null : found.owner).isEqualTo(model.get("t" + i));
       }
     }

@@ -82,7 +82,7 @@ record BadRecord(ByteBuf file, int at) {
 
   /** A CRC is linear, so this is what the wrong bits alone add to it. */
   private int mismatch() {
-    return Seal.checksum(file.array(), start(), length()) ^ checksum();
+    return FileEnvelope.checksum(file.array(), start(), length()) ^ checksum();
   }
 
   /** Undoes one step of the CRC. */

@@ -1,30 +1,31 @@
 package dev.tern.consensus.disk;
 
-import dev.tern.consensus.net.Doubt;
+import dev.tern.consensus.net.LogDoubt;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Where a data folder keeps the latest {@link Doubt}, so that no restart ends it. */
+/** Where a data folder keeps the latest {@link LogDoubt}, so that no restart ends it. */
 final class DoubtFile {
   static final String FILE = "doubt";
 
   private DoubtFile() {}
 
-  static Doubt read(Path folder) throws IOException {
+  static LogDoubt read(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     if (!Files.exists(file)) {
-      return Doubt.NONE;
+      return LogDoubt.NONE;
     }
-    ByteBuf in = Seal.DOUBT.unwrap(file, Files.readAllBytes(file));
-    return new Doubt(in.readLong(), Wire.readString(in));
+    ByteBuf in = FileEnvelope.DOUBT.unwrap(file, Files.readAllBytes(file));
+    return new LogDoubt(in.readLong(), Wire.readString(in));
   }
 
-  static void write(Path folder, Doubt doubt) throws IOException {
+  static void write(Path folder, LogDoubt doubt) throws IOException {
     Durable.replace(
         folder.resolve(FILE),
-        Seal.DOUBT.wrap(out -> Wire.writeString(out.writeLong(doubt.era()), doubt.evidence())));
+        FileEnvelope.DOUBT.wrap(
+            out -> Wire.writeString(out.writeLong(doubt.era()), doubt.evidence())));
   }
 }

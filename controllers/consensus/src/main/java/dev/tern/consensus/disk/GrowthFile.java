@@ -1,24 +1,24 @@
 package dev.tern.consensus.disk;
 
-import dev.tern.consensus.net.Enlargement;
+import dev.tern.consensus.net.PendingVoters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Where a data folder keeps a {@link Enlargement} whose outcome its log does not show yet. */
+/** Where a data folder keeps a {@link PendingVoters} whose outcome its log does not show yet. */
 final class GrowthFile {
   static final String FILE = "growth";
 
   private GrowthFile() {}
 
-  static Enlargement read(Path folder) throws IOException {
+  static PendingVoters read(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     return Files.exists(file)
-        ? Enlargement.read(Seal.GROWTH.unwrap(file, Files.readAllBytes(file)))
-        : Enlargement.NONE;
+        ? PendingVoters.read(FileEnvelope.GROWTH.unwrap(file, Files.readAllBytes(file)))
+        : PendingVoters.NONE;
   }
 
-  static void write(Path folder, Enlargement growth) throws IOException {
-    Durable.replace(folder.resolve(FILE), Seal.GROWTH.wrap(growth::write));
+  static void write(Path folder, PendingVoters growth) throws IOException {
+    Durable.replace(folder.resolve(FILE), FileEnvelope.GROWTH.wrap(growth::write));
   }
 }

@@ -1,6 +1,6 @@
 package dev.tern.consensus.disk;
 
-import dev.tern.consensus.gate.Lives;
+import dev.tern.consensus.gate.MemberLives;
 import dev.tern.node.Wire;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,16 +9,16 @@ import java.util.Map;
 
 /** The files of a data folder that hold a number for each member's name. */
 enum NamesFile {
-  /** The {@link Lives} that this member knows. */
-  LIVES("lives", Seal.LIVES),
+  /** The {@link MemberLives} that this member knows. */
+  LIVES("lives", FileEnvelope.LIVES),
 
   /** When the latest certificate that it has seen of each voter expires, in seconds. */
-  CERTIFICATES("certificates", Seal.CERTIFICATES);
+  CERTIFICATES("certificates", FileEnvelope.CERTIFICATES);
 
   final String fileName;
-  private final Seal seal;
+  private final FileEnvelope seal;
 
-  NamesFile(String fileName, Seal seal) {
+  NamesFile(String fileName, FileEnvelope seal) {
     this.fileName = fileName;
     this.seal = seal;
   }

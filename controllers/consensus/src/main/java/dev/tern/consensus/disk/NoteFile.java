@@ -1,7 +1,7 @@
 package dev.tern.consensus.disk;
 
+import dev.tern.consensus.gate.BootNote;
 import dev.tern.consensus.gate.LogEnd;
-import dev.tern.consensus.gate.Note;
 import dev.tern.consensus.gate.Promises;
 import dev.tern.node.Member;
 import dev.tern.node.Wire;
@@ -19,7 +19,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a member keeps its {@link Note}: a file in memory that outlives the process but not the
+ * Where a member keeps its {@link BootNote}: a file in memory that outlives the process but not the
  * boot. It is named after the member and not its data folder, so that it also speaks against a
  * wrong folder. One write replaces it whole, and no kill can come in the middle of that.
  */
@@ -55,9 +55,9 @@ public final class NoteFile implements Closeable {
   }
 
   /** Returns null if there is no readable note from this boot. */
-  @Nullable Note read() {
+  @Nullable BootNote read() {
     try {
-      ByteBuf in = Seal.NOTE.unwrap(path, Files.readAllBytes(path));
+      ByteBuf in = FileEnvelope.NOTE.unwrap(path, Files.readAllBytes(path));
       if (!Wire.readString(in).equals(bootId)) {
         return null;
       }
@@ -67,18 +67,18 @@ public final class NoteFile implements Closeable {
               in.readLong(),
               Wire.readString(in),
               new LogEnd(in.readLong(), in.readLong()));
-      return new Note(promises, in.readBoolean());
+      return new BootNote(promises, in.readBoolean());
     } catch (IOException e) {
       return null;
     }
   }
 
   /** One thread at a time. */
-  void write(Note note) throws IOException {
+  void write(BootNote note) throws IOException {
     Promises promises = note.promises();
     file.seek(0);
     file.write(
-        Seal.NOTE
+        FileEnvelope.NOTE
             .wrapIn(
                 scratch,
                 out -> {

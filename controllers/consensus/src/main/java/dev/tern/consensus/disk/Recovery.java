@@ -6,9 +6,9 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import dev.tern.consensus.gate.LogEnd;
-import dev.tern.consensus.net.Doubt;
-import dev.tern.consensus.net.Enlargement;
+import dev.tern.consensus.net.LogDoubt;
 import dev.tern.consensus.net.PeerNames;
+import dev.tern.consensus.net.PendingVoters;
 import dev.tern.node.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A data folder, read and checked at start. Damage makes it an old disk, which the restart gate
  * knows how to handle: a damaged log is cut before the damage, and any other damaged file empties
- * the folder. Either makes it {@link Forgetful}. Nothing is destroyed but a torn last append; the
- * rest goes to a subfolder.
+ * the folder. Either makes it {@link DataLossMarker}. Nothing is destroyed but a torn last append;
+ * the rest goes to a subfolder.
  *
  * @param snapshot the default instance if there is none
  * @param state that snapshot's content
@@ -36,8 +36,8 @@ record Recovery(
     Vote vote,
     Map<String, Long> lives,
     Map<String, Long> certificates,
-    Doubt doubt,
-    Enlargement growth,
+    LogDoubt doubt,
+    PendingVoters growth,
     SnapshotMeta snapshot,
     @Nullable SnapshotFile state,
     LogScan log) {
@@ -147,7 +147,7 @@ record Recovery(
             .findFirst()
             .orElseThrow();
     LOG.warn("{}; keeping it in {}, and fetching what is lost from the leader", damage, aside);
-    Forgetful.mark(folder);
+    DataLossMarker.mark(folder);
     Durable.createFolder(aside);
     return aside;
   }

@@ -42,7 +42,7 @@ final class Segment implements Closeable {
   }
 
   static final String SUFFIX = ".log";
-  private static final int HEADER_BYTES = Seal.OVERHEAD_BYTES + Long.BYTES;
+  private static final int HEADER_BYTES = FileEnvelope.OVERHEAD_BYTES + Long.BYTES;
   static final int RECORD_HEADER_BYTES = 8;
 
   final Path path;
@@ -63,7 +63,7 @@ final class Segment implements Closeable {
   /** Turns a file that is empty or full of zeros into a segment. */
   static Segment create(Path blank, long firstIndex) throws IOException {
     try (var file = new RandomAccessFile(blank.toFile(), "rw")) {
-      file.write(Seal.SEGMENT.wrap(out -> out.writeLong(firstIndex)));
+      file.write(FileEnvelope.SEGMENT.wrap(out -> out.writeLong(firstIndex)));
       file.getFD().sync();
     }
     Path path = pathOf(blank, firstIndex);
@@ -78,7 +78,8 @@ final class Segment implements Closeable {
   /** Opens a file whose header is good; {@link #scan} comes next. */
   static Segment open(Path path) throws IOException {
     try (var in = Files.newInputStream(path)) {
-      return new Segment(path, Seal.SEGMENT.unwrap(path, in.readNBytes(HEADER_BYTES)).readLong());
+      return new Segment(
+          path, FileEnvelope.SEGMENT.unwrap(path, in.readNBytes(HEADER_BYTES)).readLong());
     }
   }
 
@@ -109,7 +110,7 @@ final class Segment implements Closeable {
     int length = file.getInt(at);
     if (length <= 0
         || length > file.capacity() - start
-        || Seal.checksum(file.array(), start, length) != file.getInt(at + Integer.BYTES)) {
+        || FileEnvelope.checksum(file.array(), start, length) != file.getInt(at + Integer.BYTES)) {
       return null;
     }
     return V2Decoder.INSTANCE.decode(Arrays.copyOfRange(file.array(), start, start + length));
@@ -133,7 +134,7 @@ final class Segment implements Closeable {
     }
     ByteBuffer records = ByteBuffer.allocate(size);
     for (byte[] entry : encoded) {
-      records.putInt(entry.length).putInt(Seal.checksum(entry, 0, entry.length)).put(entry);
+      records.putInt(entry.length).putInt(FileEnvelope.checksum(entry, 0, entry.length)).put(entry);
     }
     records.flip();
     for (long start = bytes(); records.hasRemaining(); ) {

@@ -45,7 +45,7 @@ public record SnapshotFile(Path path, Header header, long imageBytes, List<Snaps
   /** How the transfer of a snapshot ends if the leader's files are unreadable or damaged. */
   public static final RaftError UNUSABLE = RaftError.EBADNODE;
 
-  private static final int HEADER_BYTES = Seal.OVERHEAD_BYTES + 25;
+  private static final int HEADER_BYTES = FileEnvelope.OVERHEAD_BYTES + 25;
   static final int BUFFER_BYTES = 64 << 10;
 
   /**
@@ -109,7 +109,7 @@ public record SnapshotFile(Path path, Header header, long imageBytes, List<Snaps
   private static void write(OutputStream out, Header header, List<SnapshotPart> parts, Image image)
       throws IOException {
     out.write(
-        Seal.SNAPSHOT.wrap(
+        FileEnvelope.SNAPSHOT.wrap(
             parts.isEmpty() ? 1 : 2,
             body ->
                 body.writeLong(header.cluster)
@@ -160,9 +160,9 @@ public record SnapshotFile(Path path, Header header, long imageBytes, List<Snaps
     boolean hasParts;
     try (var in = new DataInputStream(Files.newInputStream(file))) {
       byte[] sealed = in.readNBytes(HEADER_BYTES);
-      ByteBuf body = Seal.SNAPSHOT.unwrap(file, sealed);
+      ByteBuf body = FileEnvelope.SNAPSHOT.unwrap(file, sealed);
       header = new Header(body.readLong(), body.readBoolean(), body.readLong(), body.readLong());
-      hasParts = Seal.version(sealed) > 1;
+      hasParts = FileEnvelope.version(sealed) > 1;
       if (checkedBytes < 0 || checksum(in, checkedBytes) != in.readInt()) {
         throw new DamagedException(file, "it is cut short, or its checksum is wrong");
       }

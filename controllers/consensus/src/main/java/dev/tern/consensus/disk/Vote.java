@@ -16,14 +16,14 @@ record Vote(String member, long cluster, long term, String candidate) {
   static final String FILE = "vote";
 
   static Vote read(Path file) throws IOException {
-    ByteBuf in = Seal.VOTE.unwrap(file, Files.readAllBytes(file));
+    ByteBuf in = FileEnvelope.VOTE.unwrap(file, Files.readAllBytes(file));
     return new Vote(Wire.readString(in), in.readLong(), in.readLong(), Wire.readString(in));
   }
 
   void write(Path file) throws IOException {
     Durable.replace(
         file,
-        Seal.VOTE.wrap(
+        FileEnvelope.VOTE.wrap(
             out -> {
               Wire.writeString(out, member);
               Wire.writeString(out.writeLong(cluster).writeLong(term), candidate);

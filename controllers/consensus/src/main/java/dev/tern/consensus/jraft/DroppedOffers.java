@@ -1,7 +1,7 @@
 package dev.tern.consensus.jraft;
 
-import static dev.tern.consensus.jraft.Internals.field;
-import static dev.tern.consensus.jraft.Internals.read;
+import static dev.tern.consensus.jraft.JRaftInternals.field;
+import static dev.tern.consensus.jraft.JRaftInternals.read;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.Replicator;

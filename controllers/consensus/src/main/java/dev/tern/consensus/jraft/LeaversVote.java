@@ -20,13 +20,13 @@ public final class LeaversVote {
    */
   public static RequestVoteRequest eased(
       NodeImpl node, long snapshotIndex, RequestVoteRequest vote) {
-    long second = Internals.membersIndex(node);
+    long second = JRaftInternals.membersIndex(node);
     // Not the committed index: where one member stays, JRaft starts that at the end of the log.
     if (node.getCurrentConf().contains(node.getServerId())
         || second <= Math.max(snapshotIndex, node.getLastAppliedLogIndex())) {
       return vote;
     }
-    ConfigurationEntry first = Internals.log(node).getConfiguration(second - 1);
+    ConfigurationEntry first = JRaftInternals.log(node).getConfiguration(second - 1);
     boolean hasFirst =
         first.getOldConf().contains(node.getServerId())
             && !first.getConf().contains(node.getServerId())

@@ -54,7 +54,7 @@ public final class LogMarks {
   }
 
   private long at(long index, int stepsLeft) {
-    LogEntry entry = stepsLeft == 0 ? null : Internals.log(node).getEntry(index);
+    LogEntry entry = stepsLeft == 0 ? null : JRaftInternals.log(node).getEntry(index);
     if (entry == null) {
       Marked end = snapshotEnd;
       return end.index == index ? end.mark : UNKNOWN;

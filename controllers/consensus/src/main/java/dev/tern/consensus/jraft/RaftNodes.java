@@ -40,7 +40,7 @@ public final class RaftNodes {
   }
 
   public static synchronized NodeImpl create(String name) {
-    Internals.loadKeepingSignal();
+    JRaftInternals.loadKeepingSignal();
     return new NodeImpl(GROUP, PeerNames.id(name));
   }
 

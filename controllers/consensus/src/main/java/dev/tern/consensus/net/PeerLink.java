@@ -6,7 +6,7 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
-import dev.tern.consensus.gate.Lives;
+import dev.tern.consensus.gate.MemberLives;
 import dev.tern.node.Identity;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
@@ -94,7 +94,7 @@ public final class PeerLink implements LinkHandler {
   private long ownLife;
 
   private Map<String, Long> toldLives = Map.of();
-  private Doubt toldDoubt = Doubt.NONE;
+  private LogDoubt toldDoubt = LogDoubt.NONE;
 
   /** The tick at which the last bytes came. */
   long heardAtTick;
@@ -170,7 +170,7 @@ public final class PeerLink implements LinkHandler {
    * Closes it if either end has a later life by now. Else the peer learns of any new life or doubt.
    */
   void review(long cluster, Roster own) {
-    Lives lives = peers.lives();
+    MemberLives lives = peers.lives();
     if (ownLife != lives.of(peers.self.name()) || !lives.admits(name, life)) {
       close("a later process has the name");
     } else if (!name.isEmpty()

@@ -1,8 +1,8 @@
 package dev.tern.consensus.net;
 
 import com.google.protobuf.Message;
-import dev.tern.consensus.gate.Lives;
 import dev.tern.consensus.gate.LogEnd;
+import dev.tern.consensus.gate.MemberLives;
 import dev.tern.consensus.gate.Voters;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Identity;
@@ -109,9 +109,9 @@ public final class Peers {
   private String lack = "";
   private Map<String, Long> removed = Map.of();
   private Roster own;
-  private @Nullable Lives lives;
-  private volatile Doubt doubt = Doubt.NONE;
-  private Enlargement growth = Enlargement.NONE;
+  private @Nullable MemberLives lives;
+  private volatile LogDoubt doubt = LogDoubt.NONE;
+  private PendingVoters growth = PendingVoters.NONE;
   private volatile List<Member> voters = List.of();
 
   /**
@@ -129,7 +129,7 @@ public final class Peers {
             List.of(),
             List.of(),
             Map.of(),
-            Doubt.NONE,
+            LogDoubt.NONE,
             growth,
             false,
             List.of(),
@@ -140,7 +140,7 @@ public final class Peers {
     this.listener = listener;
   }
 
-  public void start(ClusterFile cluster, Lives lives) {
+  public void start(ClusterFile cluster, MemberLives lives) {
     this.lives = lives;
     file = cluster;
     listed = cluster.inputs();
@@ -279,7 +279,7 @@ public final class Peers {
         removed);
   }
 
-  Lives lives() {
+  MemberLives lives() {
     return Objects.requireNonNull(lives);
   }
 
@@ -302,13 +302,13 @@ public final class Peers {
     }
   }
 
-  public void raise(Doubt raised) {
+  public void raise(LogDoubt raised) {
     doubt = doubt.orLater(raised);
     reviewLinks();
   }
 
   /** The latest that any member has raised. For any thread. */
-  public Doubt doubt() {
+  public LogDoubt doubt() {
     return doubt;
   }
 
@@ -350,19 +350,19 @@ public final class Peers {
   }
 
   /** Takes the growth that this member's disk has, to tell the others. */
-  public void expect(Enlargement saved) {
+  public void expect(PendingVoters saved) {
     growth = saved;
   }
 
-  public Enlargement growthAt(String member) {
+  public PendingVoters growthAt(String member) {
     return saidBy(member)
         .map(Roster::growth)
         .filter(Objects::nonNull)
-        .reduce(Enlargement.NONE, Enlargement::and);
+        .reduce(PendingVoters.NONE, PendingVoters::and);
   }
 
   /** Whether it has said that its disk has this growth, or is of a release that cannot save one. */
-  public boolean hasSaved(String member, Enlargement wanted) {
+  public boolean hasSaved(String member, PendingVoters wanted) {
     return saidBy(member)
         .map(Roster::growth)
         .anyMatch(saved -> saved == null || saved.and(wanted).equals(saved));

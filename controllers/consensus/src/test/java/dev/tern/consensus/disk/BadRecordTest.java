@@ -23,7 +23,9 @@ class BadRecordTest {
       entry[i] = (byte) (3 | random.nextInt());
     }
     ByteBuf file = Unpooled.wrappedBuffer(new byte[4 * SECTOR]).writerIndex(at);
-    return file.writeInt(length).writeInt(Seal.checksum(entry, 0, length)).writeBytes(entry);
+    return file.writeInt(length)
+        .writeInt(FileEnvelope.checksum(entry, 0, length))
+        .writeBytes(entry);
   }
 
   private static boolean unfinishedWith(ByteBuf file, int at, int position, int wrongBits) {

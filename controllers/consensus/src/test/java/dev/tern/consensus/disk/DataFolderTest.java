@@ -176,7 +176,7 @@ class DataFolderTest {
   @ParameterizedTest
   @ValueSource(strings = {"zeroed", "cut short", "deleted"})
   void aLogThatHasLostItsEndIsDamaged(String how) throws IOException {
-    Forgetful.unmark(data);
+    DataLossMarker.unmark(data);
     Files.delete(NoteFile.pathOf(member));
     Path last = segments().getLast();
     byte[] whole = Files.readAllBytes(last);
@@ -197,7 +197,7 @@ class DataFolderTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nothingVouchesForADiskThatHasDroppedItsLastWrites(boolean rebooted) throws IOException {
-    Forgetful.unmark(data);
+    DataLossMarker.unmark(data);
     if (rebooted) {
       Files.delete(NoteFile.pathOf(member));
     }
@@ -334,7 +334,8 @@ class DataFolderTest {
     ByteBuffer vote = ByteBuffer.wrap(Files.readAllBytes(data.resolve("vote"))).putInt(4, 2);
     int end = vote.limit() - 4;
     Files.write(
-        data.resolve("vote"), vote.putInt(end, Seal.checksum(vote.array(), 0, end)).array());
+        data.resolve("vote"),
+        vote.putInt(end, FileEnvelope.checksum(vote.array(), 0, end)).array());
     assertThatThrownBy(() -> open(false)).hasMessageContaining("has format 2");
     assertThat(setAside()).isEmpty();
   }

@@ -18,8 +18,8 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.util.Endpoint;
+import dev.tern.consensus.jraft.CorrectedReplies;
 import dev.tern.consensus.jraft.LinkRpcFactory;
-import dev.tern.consensus.jraft.Replies;
 import dev.tern.node.Member;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -97,7 +97,7 @@ class FailedSyncTest {
                     () ->
                         callback.complete(
                             request instanceof GetFileRequest get
-                                ? Replies.readFile(get, Replies.closure(_ -> {}))
+                                ? CorrectedReplies.readFile(get, CorrectedReplies.closure(_ -> {}))
                                 : null,
                             null)));
     var client =

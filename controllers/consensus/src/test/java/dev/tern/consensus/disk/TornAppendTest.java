@@ -112,7 +112,7 @@ class TornAppendTest {
   @Test
   void aMarkThatIsOldOrMissingExcusesNoHole() throws IOException {
     keepPages(0b11110);
-    Files.write(markFile, Seal.END.wrap(out -> out.writeLong(1).writeLong(SAVED)));
+    Files.write(markFile, FileEnvelope.END.wrap(out -> out.writeLong(1).writeLong(SAVED)));
     assertThatThrownBy(() -> open(true)).hasMessageContaining("entry 4 cannot be read");
     Files.delete(markFile);
     assertThatThrownBy(() -> open(true)).hasMessageContaining("entry 4 cannot be read");

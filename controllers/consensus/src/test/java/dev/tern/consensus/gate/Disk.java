@@ -20,7 +20,7 @@ interface Disk {
 
   void close();
 
-  Note noteAtStart();
+  BootNote noteAtStart();
 
   Promises promises();
 

@@ -121,7 +121,7 @@ final class FolderDisk implements Disk {
   }
 
   @Override
-  public Note noteAtStart() {
+  public BootNote noteAtStart() {
     return folder.noteAtStart();
   }
 

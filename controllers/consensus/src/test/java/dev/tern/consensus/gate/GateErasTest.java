@@ -2,22 +2,24 @@ package dev.tern.consensus.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.consensus.gate.Report.Standing;
+import dev.tern.consensus.gate.GateReport.Standing;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** When the gate of the empty member a starts an era, given what the others answer. */
-class GateErasTest implements Gate.Effects {
+class GateErasTest implements RestartGate.Effects {
   private static final Voters THREE = new Voters(List.of("a", "b", "c"), List.of());
 
-  private final Gate gate = new Gate("a", Promises.NONE, THREE.current(), null, false, this);
+  private final RestartGate gate =
+      new RestartGate("a", Promises.NONE, THREE.current(), null, false, this);
   private List<String> listed = THREE.current();
   private long term;
 
   @Override
-  public Report report() {
-    return new Report(0, term, LogEnd.EMPTY, Standing.UNPROVEN, THREE, listed, List.of(), 0, true);
+  public GateReport report() {
+    return new GateReport(
+        0, term, LogEnd.EMPTY, Standing.UNPROVEN, THREE, listed, List.of(), 0, true);
   }
 
   @Override
@@ -36,8 +38,8 @@ class GateErasTest implements Gate.Effects {
   @Override
   public void opened() {}
 
-  private static Report disk(long term, long index, Voters voters, boolean forgetful) {
-    return new Report(
+  private static GateReport disk(long term, long index, Voters voters, boolean forgetful) {
+    return new GateReport(
         1,
         term,
         new LogEnd(1, index),
@@ -49,7 +51,7 @@ class GateErasTest implements Gate.Effects {
         forgetful);
   }
 
-  private void hear(Report b, Report c) {
+  private void hear(GateReport b, GateReport c) {
     for (int round = 0; round < 4; round++) {
       Map.of("b", b, "c", c).forEach((peer, report) -> gate.heard(peer, gate.round(), report));
     }

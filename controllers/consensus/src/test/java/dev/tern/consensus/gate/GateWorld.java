@@ -81,7 +81,9 @@ final class GateWorld implements AutoCloseable {
   int failedWrites;
   int wordsNeeded;
 
-  /** A world without {@link Lives}, in which even a dead process's late messages are taken. */
+  /**
+   * A world without {@link MemberLives}, in which even a dead process's late messages are taken.
+   */
   GateWorld(
       long seed, int founders, Weakness weakness, boolean mayLose, Function<String, Disk> newDisk) {
     this(seed, founders, weakness, mayLose, false, newDisk);
@@ -91,7 +93,7 @@ final class GateWorld implements AutoCloseable {
    * Starts the founders.
    *
    * @param mayLose whether most disks may be lost, and an operator may force a recovery
-   * @param fenced whether members keep {@link Lives}
+   * @param fenced whether members keep {@link MemberLives}
    */
   GateWorld(
       long seed,
@@ -355,7 +357,7 @@ final class GateWorld implements AutoCloseable {
   }
 
   boolean open(String name) {
-    return running.containsKey(name) && member(name).gate.state() == Gate.State.OPEN;
+    return running.containsKey(name) && member(name).gate.state() == RestartGate.State.OPEN;
   }
 
   @Override

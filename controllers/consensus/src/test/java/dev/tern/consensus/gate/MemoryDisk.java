@@ -16,8 +16,8 @@ final class MemoryDisk implements Disk {
 
   private Content content = Content.EMPTY;
   private Map<String, Long> lives = Map.of();
-  private Note note;
-  private Note noteAtStart;
+  private BootNote note;
+  private BootNote noteAtStart;
   private boolean noting;
   private int writesLeft = -1;
 
@@ -45,12 +45,12 @@ final class MemoryDisk implements Disk {
     content = next;
     step();
     if (noting) {
-      note = new Note(promises(), true);
+      note = new BootNote(promises(), true);
     }
   }
 
   @Override
-  public Note noteAtStart() {
+  public BootNote noteAtStart() {
     return noteAtStart;
   }
 
@@ -95,14 +95,14 @@ final class MemoryDisk implements Disk {
   @Override
   public void doubtNote() {
     Promises before = noteAtStart == null ? Promises.NONE : noteAtStart.promises();
-    note = new Note(noting ? promises() : before, false);
+    note = new BootNote(noting ? promises() : before, false);
     noting = false;
   }
 
   @Override
   public void keepNote() {
     noting = true;
-    note = new Note(promises(), true);
+    note = new BootNote(promises(), true);
   }
 
   @Override
@@ -114,7 +114,7 @@ final class MemoryDisk implements Disk {
   public void saveLog(List<Entry> log) {
     int shared = Entry.shared(content.log, log);
     if (shared < content.log.size()) {
-      note = noting ? new Note(promises(log.subList(0, shared)), true) : note;
+      note = noting ? new BootNote(promises(log.subList(0, shared)), true) : note;
       write(withLog(log.subList(0, shared), content.snapshot));
     }
     write(withLog(log, content.snapshot));

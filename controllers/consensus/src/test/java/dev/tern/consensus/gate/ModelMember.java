@@ -1,7 +1,7 @@
 package dev.tern.consensus.gate;
 
+import dev.tern.consensus.gate.GateReport.Standing;
 import dev.tern.consensus.gate.GateWorld.Weakness;
-import dev.tern.consensus.gate.Report.Standing;
 import dev.tern.node.receipt.Receipt;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,28 +15,29 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * One process of a textbook Raft member behind the real {@link Gate} and {@link Ballot}. Like
- * JRaft, a leader sends entries before its own disk has them, remembers acknowledgements from
- * processes that have since died, and changes the members through a joint configuration.
+ * One process of a textbook Raft member behind the real {@link RestartGate} and {@link
+ * VoteHoldback}. Like JRaft, a leader sends entries before its own disk has them, remembers
+ * acknowledgements from processes that have since died, and changes the members through a joint
+ * configuration.
  */
-final class ModelMember implements Gate.Effects, Lives.Effects {
+final class ModelMember implements RestartGate.Effects, MemberLives.Effects {
   private record Reply(boolean granted, long term) {}
 
   final String name;
   final Disk disk;
-  final Gate gate;
+  final RestartGate gate;
 
   /** Null in a world where no process outlives its successor's start. */
-  final Lives lives;
+  final MemberLives lives;
 
   private final GateWorld world;
   private final List<String> listed;
-  private final Ballot ballot = new Ballot();
+  private final VoteHoldback voteHoldback = new VoteHoldback();
   private final Set<String> votes = new TreeSet<>();
   private final Map<String, Integer> acknowledged = new HashMap<>();
-  private final Map<String, Report> reports = new TreeMap<>();
+  private final Map<String, GateReport> reports = new TreeMap<>();
   private final int drawnAtStart;
-  private final Alibi alibi = new Alibi(this::has);
+  private final ReceiptComparison receiptComparison = new ReceiptComparison(this::has);
 
   /** The processes to which it had a link when its last hearing began. */
   private Set<ModelMember> cleared = Set.of();
@@ -58,12 +59,12 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
     drawnAtStart = world.drawn.size();
     log = disk.open();
     committed = disk.snapshotLength();
-    Note note =
+    BootNote note =
         world.weakness == Weakness.NO_GATE || world.resuming
-            ? new Note(disk.promises(), true)
+            ? new BootNote(disk.promises(), true)
             : disk.noteAtStart();
-    gate = new Gate(name, disk.promises(), voters().current(), note, mayFound, this);
-    lives = world.fenced ? new Lives(name, disk.livesAtStart(), gate, this) : null;
+    gate = new RestartGate(name, disk.promises(), voters().current(), note, mayFound, this);
+    lives = world.fenced ? new MemberLives(name, disk.livesAtStart(), gate, this) : null;
     gate.start();
   }
 
@@ -93,7 +94,7 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
     world.askWitness(
         this,
         receipts -> {
-          receipts.forEach(alibi::shown);
+          receipts.forEach(receiptComparison::shown);
           cleared = linked;
           if (refuted()) {
             stepDown();
@@ -104,7 +105,8 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
   private boolean refuted() {
     Promises saved = disk.promises();
     return world.weakness != Weakness.NO_RECEIPTS
-        && alibi.refutation(new Promises(1, saved.term(), "", saved.log()), voters().current())
+        && receiptComparison.refutation(
+                new Promises(1, saved.term(), "", saved.log()), voters().current())
             != null;
   }
 
@@ -221,13 +223,13 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
   void ask(String peer) {
     long round = gate.round();
     boolean recall = gate.recalls(peer);
-    if (gate.state() != Gate.State.OPEN) {
+    if (gate.state() != RestartGate.State.OPEN) {
       world.call(this, peer, it -> it.asked(recall), (_, report) -> heard(peer, round, report));
     }
   }
 
-  private Report asked(boolean recall) {
-    if (recall && gate.state() == Gate.State.OPEN && !voters().contains(name) && !leader) {
+  private GateReport asked(boolean recall) {
+    if (recall && gate.state() == RestartGate.State.OPEN && !voters().contains(name) && !leader) {
       rejoined =
           new Voters(
               Stream.concat(voters().current().stream(), Stream.of(name)).sorted().toList(),
@@ -237,7 +239,7 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
     return report();
   }
 
-  private void heard(String peer, long round, Report report) {
+  private void heard(String peer, long round, GateReport report) {
     gate.heard(peer, round, report);
     reports.put(peer, report);
     if (world.weakness == Weakness.ONE_ROUND && gate.round() == round + 1 && !gate.mayFollow()) {
@@ -246,13 +248,13 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
   }
 
   @Override
-  public Report report() {
+  public GateReport report() {
     Standing standing =
         leader ? Standing.LEADER : gate.mayFollow() ? Standing.FOLLOWER : Standing.UNPROVEN;
     Promises saved = disk.promises();
     boolean unsynced = leader && world.weakness != Weakness.REPORTS_ONLY_DISK;
     LogEnd end = unsynced ? Entry.end(log) : saved.log();
-    return new Report(
+    return new GateReport(
         saved.cluster(), term(), end, standing, voters(), listed, List.of(), 0, disk.forgetful());
   }
 
@@ -334,7 +336,7 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
             if (reply.granted && world.weakness == Weakness.COUNTS_VOTES_AT_ONCE) {
               count(peer, term);
             } else if (reply.granted && clears().test(voter)) {
-              ballot.granted(
+              voteHoldback.granted(
                   term,
                   running -> echo(voter, running),
                   counts -> {

@@ -120,9 +120,9 @@ class JRaftQuirksTest {
   @Test
   void aFollowerStandsByADeadLeaderUntilItForgetsIt() throws IOException {
     start(NEVER_MILLIS);
-    Forgeries.deliver(node, Forgeries.heartbeat(node, "b", 1, LogEnd.EMPTY));
+    SyntheticMessages.deliver(node, SyntheticMessages.heartbeat(node, "b", 1, LogEnd.EMPTY));
     assertThat(granted(node.handlePreVoteRequest(askedByC(2, true)))).isFalse();
-    Internals.forgetLeaderWasHeard(node);
+    JRaftInternals.forgetLeaderWasHeard(node);
     assertThat(granted(node.handlePreVoteRequest(askedByC(2, true)))).isTrue();
   }
 
@@ -130,7 +130,7 @@ class JRaftQuirksTest {
   void anEmptyMemberVotesInAnyTermUnlessItsVoteIsSpent() throws IOException {
     start(NEVER_MILLIS);
     assertThat(granted(node.handleRequestVoteRequest(askedByC(4, false)))).isTrue();
-    Forgeries.spendVote(node, 5);
+    SyntheticMessages.spendVote(node, 5);
     assertThat(granted(node.handleRequestVoteRequest(askedByC(5, false)))).isFalse();
   }
 
@@ -139,13 +139,13 @@ class JRaftQuirksTest {
     start(NEVER_MILLIS);
     var saved = new CompletableFuture<Message>();
     node.handleAppendEntriesRequest(
-        Forgeries.heartbeat(node, "b", 1, LogEnd.EMPTY).toBuilder()
+        SyntheticMessages.heartbeat(node, "b", 1, LogEnd.EMPTY).toBuilder()
             .addEntries(EntryMeta.newBuilder().setTerm(1).setType(EntryType.ENTRY_TYPE_NO_OP))
             .build(),
-        Replies.closure(saved::complete));
+        CorrectedReplies.closure(saved::complete));
     assertThat(saved).succeedsWithin(Duration.ofSeconds(60));
     assertThat(node.getLastCommittedIndex()).isZero();
-    Forgeries.deliver(node, Forgeries.heartbeat(node, "b", 1, new LogEnd(1, 1)));
+    SyntheticMessages.deliver(node, SyntheticMessages.heartbeat(node, "b", 1, new LogEnd(1, 1)));
     await(() -> node.getLastCommittedIndex() == 1);
   }
 
@@ -155,7 +155,7 @@ class JRaftQuirksTest {
     await(() -> !termsLed.isEmpty());
     RequestVoteRequest vote = askedByC(1000, true);
     await(() -> granted(node.handlePreVoteRequest(vote)) && node.isLeader());
-    assertThat(granted(Replies.toPreVote(node, vote, termsLed.getLast()))).isFalse();
+    assertThat(granted(CorrectedReplies.toPreVote(node, vote, termsLed.getLast()))).isFalse();
   }
 
   @Test
@@ -164,7 +164,7 @@ class JRaftQuirksTest {
     RequestVoteRequest vote =
         askedByC(2, true).toBuilder().setServerId(PeerNames.id("new").toString()).build();
     assertThat(granted(node.handlePreVoteRequest(vote))).isFalse();
-    assertThat(granted(Replies.toPreVote(node, vote, 0))).isTrue();
+    assertThat(granted(CorrectedReplies.toPreVote(node, vote, 0))).isTrue();
   }
 
   @Test

@@ -8,7 +8,7 @@ import dev.tern.config.command.Budget;
 import dev.tern.config.command.Cost;
 import dev.tern.config.command.Footprint;
 import dev.tern.config.command.Result;
-import dev.tern.input.history.Reach;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Deadlines;
 import dev.tern.input.http.InputMetrics;
@@ -359,7 +359,7 @@ public final class Admission {
       bulk.charge(cost, answer.group(), now);
       newUnits += Unwritten.unitsOf(cost.rules());
       if (footprint != null && !footprint.bySwitch().isEmpty()) {
-        debts.add(Reach.of(answer), footprint.bySwitch(), now);
+        debts.add(ChangeScope.of(answer), footprint.bySwitch(), now);
       }
       wide.saved(cost, answer.group(), now);
     } else if (footprint != null && cost.result() instanceof Result.Deferred) {

@@ -3,7 +3,7 @@ package dev.tern.input.admission;
 import dev.tern.config.command.FewRules;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.tier.Pending;
-import dev.tern.input.history.Reach;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.http.Deadlines;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
@@ -29,10 +29,10 @@ final class Debts {
 
   /** Answers once: when the change is installed, or when the time runs out. */
   public interface Installing {
-    void await(Reach change, long timeoutNanos, Consumer<Pending> answer);
+    void await(ChangeScope change, long timeoutNanos, Consumer<Pending> answer);
   }
 
-  private record Unpaid(Reach reach, Int2LongMap bySwitch, long sinceNanos) {}
+  private record Unpaid(ChangeScope reach, Int2LongMap bySwitch, long sinceNanos) {}
 
   /** What a switch has lately written while it had much to write, and how long that took. */
   private static final class Speed {
@@ -68,7 +68,7 @@ final class Debts {
     this.installs = installs;
   }
 
-  void add(Reach reach, Int2LongMap bySwitch, long now) {
+  void add(ChangeScope reach, Int2LongMap bySwitch, long now) {
     if (nobodyBelow) {
       return;
     }

@@ -21,8 +21,8 @@ import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.NotAfter;
 import dev.tern.node.http.Request;
 import dev.tern.node.http.RequestHandler;
+import dev.tern.node.http.RequestMemory;
 import dev.tern.node.http.Response;
-import dev.tern.node.http.Room;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -174,7 +174,7 @@ public final class Api implements RequestHandler {
       who.access.checkRead(ResourceName.ofTenant(tenant));
     }
     if (request.lease().crowded()) {
-      return completedFuture(Room.FULL);
+      return completedFuture(RequestMemory.FULL);
     }
     CompletableFuture<Response> refusal = open.enter(who.access.key(), request);
     return refusal != null ? refusal : answer(match, request, who);

@@ -14,7 +14,7 @@ import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.input.balance.MemberHealth.Finding;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
-import dev.tern.input.health.Fitness;
+import dev.tern.input.health.SwitchFitness;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.OwnChanges;
 import dev.tern.model.ConfigRecord;
@@ -108,7 +108,7 @@ public final class DownMembers implements Consumer<Group> {
               .intStream()
               .filter(key -> !found.containsKey(key) && !machine.upPorts().seatsOn(key).isEmpty())
               .forEach(key -> found.put(key, IntSet.of()));
-          return health.review(key -> Fitness.of(key, now), found);
+          return health.review(key -> SwitchFitness.of(key, now), found);
         },
         loop);
   }

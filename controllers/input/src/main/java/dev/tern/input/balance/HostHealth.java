@@ -1,6 +1,6 @@
 package dev.tern.input.balance;
 
-import dev.tern.input.health.Fitness;
+import dev.tern.input.health.SwitchFitness;
 import dev.tern.model.LoadBalancer;
 import dev.tern.model.Port;
 import dev.tern.universal.CheckResults;
@@ -15,7 +15,7 @@ final class HostHealth {
   /** The keys of those with a member here. */
   final IntSet balancers = new IntOpenHashSet(2);
 
-  private Fitness settled = Fitness.UNKNOWN;
+  private SwitchFitness settled = SwitchFitness.UNKNOWN;
   private int fitFor;
   private int missedFor;
 
@@ -24,11 +24,12 @@ final class HostHealth {
 
   /** Returns whether its members may now be judged otherwise. */
   @SuppressWarnings("UndefinedEquals") // Both are sets.
-  boolean review(Fitness fitness, @Nullable IntSet reported) {
+  boolean review(SwitchFitness fitness, @Nullable IntSet reported) {
     IntSet found = reported == null && results != null ? IntSet.of() : reported;
-    fitFor = fitness == Fitness.FIT ? Math.min(fitFor + 1, Fitness.REVIEWS) : 0;
+    fitFor = fitness == SwitchFitness.FIT ? Math.min(fitFor + 1, SwitchFitness.REVIEWS) : 0;
     missedFor = fitness.missedFor(missedFor);
-    Fitness now = Math.max(fitFor, missedFor) == Fitness.REVIEWS ? fitness : Fitness.UNKNOWN;
+    SwitchFitness now =
+        Math.max(fitFor, missedFor) == SwitchFitness.REVIEWS ? fitness : SwitchFitness.UNKNOWN;
     boolean changed = now != settled || !Objects.equals(found, results);
     settled = now;
     results = found;
@@ -37,8 +38,8 @@ final class HostHealth {
 
   /** A member of which nothing is known stays as it is. */
   boolean findsDown(LoadBalancer balancer, LoadBalancer.Member member, Port.Binding seat) {
-    if (settled != Fitness.FIT) {
-      return settled == Fitness.LOST || member.down();
+    if (settled != SwitchFitness.FIT) {
+      return settled == SwitchFitness.LOST || member.down();
     }
     if (balancer.check() == null || results == null || results.contains(CheckResults.OFF)) {
       return false;

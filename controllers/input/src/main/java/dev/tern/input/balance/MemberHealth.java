@@ -1,6 +1,6 @@
 package dev.tern.input.balance;
 
-import dev.tern.input.health.Fitness;
+import dev.tern.input.health.SwitchFitness;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.LoadBalancer;
 import dev.tern.model.LoadBalancer.Member;
@@ -120,7 +120,7 @@ final class MemberHealth {
   }
 
   /** Returns whether there is something to save. */
-  boolean review(IntFunction<Fitness> contact, Int2ObjectMap<IntSet> results) {
+  boolean review(IntFunction<SwitchFitness> contact, Int2ObjectMap<IntSet> results) {
     credit = Math.min(credit + RETURNS, SAVED_RETURNS);
     copies.replaceAll((_, owed) -> owed - COPIES_PER_REVIEW);
     copies.values().removeIf(owed -> owed <= 0);

@@ -12,8 +12,8 @@ import dev.tern.config.schema.Operation;
 import dev.tern.config.store.Catalog;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.input.clock.Duties;
-import dev.tern.input.health.Fitness;
-import dev.tern.input.history.Reach;
+import dev.tern.input.health.SwitchFitness;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.OwnChanges;
 import dev.tern.input.waits.InstallWaits;
@@ -142,7 +142,7 @@ public final class FinishedMigrations implements Consumer<Group> {
     }
     var status = new CompletableFuture<InstallStatus>();
     waits.installs().status(status::complete);
-    return status.thenApply(now -> key -> Fitness.of(key, now) == Fitness.LOST);
+    return status.thenApply(now -> key -> SwitchFitness.of(key, now) == SwitchFitness.LOST);
   }
 
   private List<Moved> nextInTurn() {
@@ -169,7 +169,7 @@ public final class FinishedMigrations implements Consumer<Group> {
       List<Port.Binding> running =
           sources.stream().filter(at -> !(overdue(moved) && lost.test(at.switchKey()))).toList();
       return waits
-          .confirmed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()), worker)
+          .confirmed(new ChangeScope(moved.group, List.of(moved.port.tenant()), List.of()), worker)
           .thenAccept(
               everywhere -> {
                 if (everywhere || !running.equals(sources)) {

@@ -10,7 +10,7 @@ import dev.tern.confirm.Installs;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
-import dev.tern.input.health.Fitness;
+import dev.tern.input.health.SwitchFitness;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.OwnChanges;
 import dev.tern.model.ExternalNetwork;
@@ -84,8 +84,8 @@ public final class GatewayFailover {
     GatewayHealth health = healthByUplink.computeIfAbsent(network.label(), GatewayHealth::new);
     health.review(
         Set.copyOf(network.switches()),
-        key -> Fitness.of(key, now),
-        key -> Fitness.seenOn(key, now));
+        key -> SwitchFitness.of(key, now),
+        key -> SwitchFitness.seenOn(key, now));
     List<Integer> down = health.down(network.switches(), network.downSwitches());
     String task = "the failover of external network " + network.name();
     if (Set.copyOf(down).equals(Set.copyOf(network.downSwitches())) || changes.resting(task)) {

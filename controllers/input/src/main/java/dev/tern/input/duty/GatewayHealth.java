@@ -1,7 +1,7 @@
 package dev.tern.input.duty;
 
 import dev.tern.confirm.report.LaggingSwitch;
-import dev.tern.input.health.Fitness;
+import dev.tern.input.health.SwitchFitness;
 import dev.tern.universal.AgentReport;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -32,16 +32,17 @@ final class GatewayHealth {
 
     /** It forwards without an agent, but only the agent finds its uplink after a restart. */
     boolean down() {
-      return (lost && missedFor == Fitness.REVIEWS) || (agentless && shaken > 0);
+      return (lost && missedFor == SwitchFitness.REVIEWS) || (agentless && shaken > 0);
     }
 
-    void review(Fitness fitness, @Nullable LaggingSwitch entry, Predicate<String> noLink) {
-      LaggingSwitch listed = fitness == Fitness.UNKNOWN ? null : entry;
+    void review(SwitchFitness fitness, @Nullable LaggingSwitch entry, Predicate<String> noLink) {
+      LaggingSwitch listed = fitness == SwitchFitness.UNKNOWN ? null : entry;
       String reason = listed == null ? "" : listed.reason();
-      Fitness now = noLink.test(reason) ? Fitness.LOST : fitness;
-      lost = now == Fitness.LOST;
+      SwitchFitness now = noLink.test(reason) ? SwitchFitness.LOST : fitness;
+      lost = now == SwitchFitness.LOST;
       agentless = reason.endsWith(AgentReport.MISSING);
-      boolean well = now == Fitness.FIT && !agentless && !reason.contains(AgentReport.NO_TUNNEL);
+      boolean well =
+          now == SwitchFitness.FIT && !agentless && !reason.contains(AgentReport.NO_TUNNEL);
       missedFor = now.missedFor(missedFor);
       wellFor = well ? Math.min(wellFor + 1, REVIEWS_UNTIL_BACK) : 0;
       boolean mayHaveRestarted = lost || (listed != null && !listed.spoiled().isEmpty());
@@ -60,11 +61,11 @@ final class GatewayHealth {
   }
 
   /**
-   * @param entries see {@link Fitness#seenOn}
+   * @param entries see {@link SwitchFitness#seenOn}
    */
   void review(
       Set<Integer> switches,
-      IntFunction<Fitness> fitness,
+      IntFunction<SwitchFitness> fitness,
       IntFunction<@Nullable LaggingSwitch> entries) {
     Int2ObjectMap<Course> next = new Int2ObjectOpenHashMap<>();
     for (int key : switches) {

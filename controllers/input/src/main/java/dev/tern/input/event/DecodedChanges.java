@@ -1,7 +1,7 @@
 package dev.tern.input.event;
 
 import dev.tern.config.command.Altered;
-import dev.tern.input.history.Place;
+import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.SavedChange;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +16,7 @@ final class DecodedChanges {
 
   record Decoded(long revision, SavedChange.Origin origin, List<Altered.Step> steps, int bytes) {}
 
-  private final SequencedMap<Place, Decoded> large = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<ChangePlace, Decoded> large = new LinkedHashMap<>(16, 0.75f, true);
   private long bytes;
 
   Decoded of(SavedChange change) {
@@ -24,10 +24,10 @@ final class DecodedChanges {
   }
 
   private synchronized Decoded remembered(SavedChange change) {
-    Decoded decoded = large.get(Place.of(change));
+    Decoded decoded = large.get(ChangePlace.of(change));
     if (decoded == null) {
       decoded = decode(change);
-      large.put(Place.of(change), decoded);
+      large.put(ChangePlace.of(change), decoded);
       // No change counts for over half, or the next small one would push the largest out.
       bytes += weight(decoded);
       while (bytes > KEPT_BYTES) {

@@ -1,7 +1,7 @@
 package dev.tern.input.event;
 
-import dev.tern.input.history.Place;
-import dev.tern.input.history.Reach;
+import dev.tern.input.history.ChangePlace;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.SavedChange;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaited earlier changes that were not installed when last looked at
  * @param tenants the set of the {@link OwedTenants}, or the empty string
  */
-public record EventCursor(long cluster, Place next, List<Awaited> awaited, String tenants) {
+public record EventCursor(long cluster, ChangePlace next, List<Awaited> awaited, String tenants) {
   /** Of those that have had no event, and of those that have had one and are not packed. */
   static final int MOST_AWAITED = 200;
 
@@ -47,7 +47,7 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
       Pattern.compile(
           "(?:\\.q([-\\w]{1,%d}))?(?:\\.p([-\\w]{1,%<d}))?".formatted(PackedPlaces.MOST_LETTERS));
 
-  public EventCursor(long cluster, Place next, List<Awaited> awaited) {
+  public EventCursor(long cluster, ChangePlace next, List<Awaited> awaited) {
     this(cluster, next, awaited, "");
   }
 
@@ -87,15 +87,15 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
   }
 
   /** The number is the sort of a run, or the date of a sweep. */
-  record Awaited(Place place, Debt debt, long number) {
-    Awaited(Place place, Debt debt) {
+  record Awaited(ChangePlace place, Debt debt, long number) {
+    Awaited(ChangePlace place, Debt debt) {
       this(place, debt, ANY_SORT);
     }
   }
 
   /** The same for changes that reach the same tenants and switches, and seldom for others. */
   static int sortOf(SavedChange change) {
-    Reach reach = change.reach();
+    ChangeScope reach = change.reach();
     return (reach.tenants().hashCode() + 65_599 * (reach.switches().hashCode() - 1)) & 0xff_ffff;
   }
 
@@ -105,7 +105,7 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
 
   /** For a follower who has seen everything through a group. */
   public static EventCursor after(Position seen) {
-    return new EventCursor(seen.cluster(), new Place(seen.group() + 1, 0), List.of());
+    return new EventCursor(seen.cluster(), new ChangePlace(seen.group() + 1, 0), List.of());
   }
 
   /** The group as of which a list was read, from its {@code cursor}. */
@@ -121,14 +121,14 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
     Matcher part = HEAD.matcher(text);
     if (part.lookingAt()) {
       long cluster = HexFormat.fromHexDigitsToLong(part.group(1));
-      var next = new Place(Long.parseLong(part.group(2)), Integer.parseInt(part.group(3)));
+      var next = new ChangePlace(Long.parseLong(part.group(2)), Integer.parseInt(part.group(3)));
       List<Awaited> awaited = new ArrayList<>();
       int end = part.end();
       for (part.usePattern(AWAITED);
           part.region(end, text.length()).lookingAt();
           end = part.end()) {
         var place =
-            new Place(
+            new ChangePlace(
                 next.group() - Long.parseLong(part.group(1)), Integer.parseInt(part.group(3)));
         long number = part.group(4) == null ? ANY_SORT : Long.parseLong(part.group(4));
         awaited.add(new Awaited(place, Debt.of(part.group(2).charAt(0)), number));
@@ -150,7 +150,8 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
 
   private EventCursor with(String packedTenants, @Nullable String packed, String text) {
     try {
-      List<Place> places = packed == null ? List.of() : PackedPlaces.unpack(packed, next.group());
+      List<ChangePlace> places =
+          packed == null ? List.of() : PackedPlaces.unpack(packed, next.group());
       Stream<Awaited> told = places.stream().map(at -> new Awaited(at, Debt.TOLD));
       return new EventCursor(
           cluster,
@@ -166,7 +167,7 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
     return Call.invalid("cursor", "the cursor of an earlier answer", text);
   }
 
-  List<Place> owed(Debt debt) {
+  List<ChangePlace> owed(Debt debt) {
     return awaited.stream().filter(each -> each.debt == debt).map(Awaited::place).toList();
   }
 
@@ -174,7 +175,7 @@ public record EventCursor(long cluster, Place next, List<Awaited> awaited, Strin
   public String toString() {
     var text = new StringBuilder("1.").append(HexFormat.of().toHexDigits(cluster));
     text.append('.').append(next.group()).append('-').append(next.index());
-    List<Place> told = owed(Debt.TOLD);
+    List<ChangePlace> told = owed(Debt.TOLD);
     boolean packs = told.size() > MOST_AWAITED;
     for (Awaited each : awaited) {
       if (packs && each.debt == Debt.TOLD) {

@@ -2,11 +2,11 @@ package dev.tern.input.event;
 
 import dev.tern.input.event.EventCursor.Awaited;
 import dev.tern.input.event.EventCursor.Debt;
+import dev.tern.input.history.ChangePlace;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.GroupHistory.Entry;
 import dev.tern.input.history.InstallDates;
-import dev.tern.input.history.Place;
-import dev.tern.input.history.Reach;
 import dev.tern.input.history.SavedChange;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
@@ -57,7 +57,7 @@ final class EventFeed {
       LongUnaryOperator nextGroup,
       Predicate<SavedChange> wanted,
       Function<SavedChange, CompletableFuture<Boolean>> installed,
-      Function<Reach, CompletableFuture<Boolean>> confirmed,
+      Function<ChangeScope, CompletableFuture<Boolean>> confirmed,
       LongSupplier installedThrough,
       InstallDates dates,
       Supplier<CompletableFuture<?>> keepDates,
@@ -70,16 +70,16 @@ final class EventFeed {
      * Passes on the groups' changes from one place through another, until that is enough. Gives the
      * first place that it has not passed, which is beyond each group that it has gone through.
      */
-    Place scan(
+    ChangePlace scan(
         List<Entry> entries,
-        Place from,
-        Place until,
+        ChangePlace from,
+        ChangePlace until,
         BooleanSupplier enough,
         Consumer<SavedChange> each) {
-      Place next = from;
+      ChangePlace next = from;
       for (Entry entry : entries) {
         for (SavedChange change : entry.changes()) {
-          Place place = Place.of(change);
+          ChangePlace place = ChangePlace.of(change);
           if (place.compareTo(from) >= 0) {
             if (place.compareTo(until) > 0 || enough.getAsBoolean()) {
               return place;
@@ -87,7 +87,7 @@ final class EventFeed {
             each.accept(change);
           }
         }
-        next = OwedRuns.later(next, new Place(entry.group() + 1, 0));
+        next = OwedRuns.later(next, new ChangePlace(entry.group() + 1, 0));
       }
       return next;
     }
@@ -127,14 +127,14 @@ final class EventFeed {
   CompletableFuture<Page> look(EventCursor cursor, int limit, long nowNanos) {
     dueAt = null;
     List<Candidate> candidates = new ArrayList<>();
-    for (Place place : cursor.owed(Debt.UNTOLD)) {
+    for (ChangePlace place : cursor.owed(Debt.UNTOLD)) {
       for (Entry entry : source.history.from(place.group(), 1, SCANNED_BYTES)) {
         entry.changes().stream()
             .filter(change -> change.index() == place.index())
             .forEach(change -> consider(entry, change, candidates));
       }
     }
-    Place next = scan(cursor.next(), candidates.size() + limit, candidates);
+    ChangePlace next = scan(cursor.next(), candidates.size() + limit, candidates);
     var second = new SecondEvents(cursor, source, listBits, level);
     List<CompletableFuture<?>> asked = new ArrayList<>();
     Long last = secondLookAt;
@@ -156,11 +156,11 @@ final class EventFeed {
   }
 
   /** Adds candidates until there are enough, and returns the place after the last one seen. */
-  private Place scan(Place from, int enough, List<Candidate> candidates) {
-    Place next = from;
+  private ChangePlace scan(ChangePlace from, int enough, List<Candidate> candidates) {
+    ChangePlace next = from;
     for (long bytes = 0; bytes < SCANNED_BYTES; ) {
       long group = source.nextGroup.applyAsLong(next.group());
-      next = group > next.group() ? new Place(group, 0) : next;
+      next = group > next.group() ? new ChangePlace(group, 0) : next;
       List<Entry> kept = source.history.from(group, 1, SCANNED_BYTES);
       if (kept.isEmpty()) {
         break;
@@ -170,12 +170,12 @@ final class EventFeed {
       for (SavedChange change : entry.changes()) {
         if (change.index() >= next.index()) {
           if (candidates.size() == enough) {
-            return new Place(entry.group(), change.index());
+            return new ChangePlace(entry.group(), change.index());
           }
           consider(entry, change, candidates);
         }
       }
-      next = new Place(entry.group() + 1, 0);
+      next = new ChangePlace(entry.group() + 1, 0);
     }
     return next;
   }
@@ -190,15 +190,15 @@ final class EventFeed {
       EventCursor last,
       List<Candidate> candidates,
       SecondEvents second,
-      Place end,
+      ChangePlace end,
       Filling page,
       long nowNanos) {
     second.tell(page::take);
     List<Awaited> untold = new ArrayList<>();
-    Place next = end;
+    ChangePlace next = end;
     long rest = PATIENCE_NANOS;
     for (Candidate candidate : candidates) {
-      Place place = Place.of(candidate.change);
+      ChangePlace place = ChangePlace.of(candidate.change);
       boolean installed = candidate.installed.join();
       boolean due = installed || nowNanos - candidate.appliedNanos >= PATIENCE_NANOS;
       if (due && page.take(new Event(place.group(), candidate.change, installed))) {

@@ -72,16 +72,17 @@ final class EventIndex {
   }
 
   /** The first group from this one on that may concern the follower. It may be yet to come. */
-  synchronized long nextGroup(Interest interest, long from) {
+  synchronized long nextGroup(FollowerFilter interest, long from) {
     if (interest.wantsAll()) {
       return from;
     }
     catchUp();
-    return Math.min(groups.next(interest.topic(), from), groups.next(Interest.ANY_SWITCH, from));
+    return Math.min(
+        groups.next(interest.topic(), from), groups.next(FollowerFilter.ANY_SWITCH, from));
   }
 
   /** The same for port events. */
-  synchronized long nextPortEvent(Interest interest, long from) {
+  synchronized long nextPortEvent(FollowerFilter interest, long from) {
     if (interest.wantsAll()) {
       return from;
     }
@@ -108,7 +109,7 @@ final class EventIndex {
       if (entry == null) {
         groups.dropBefore(Math.max(history.oldest(), groups.end + 1));
       } else {
-        entry.changes().forEach(change -> Interest.topicsOf(change, groups::note));
+        entry.changes().forEach(change -> FollowerFilter.topicsOf(change, groups::note));
         groups.end++;
       }
     }
@@ -118,7 +119,7 @@ final class EventIndex {
       return;
     }
     for (UpPorts.Event event : events) {
-      Interest.topicsOf(event, portEvents::note);
+      FollowerFilter.topicsOf(event, portEvents::note);
       portEvents.end++;
     }
   }

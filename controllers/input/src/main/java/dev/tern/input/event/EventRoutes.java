@@ -14,9 +14,9 @@ import dev.tern.input.event.EventFeed.Event;
 import dev.tern.input.event.EventFeed.Page;
 import dev.tern.input.event.Followers.Mark;
 import dev.tern.input.event.Followers.Watch;
+import dev.tern.input.history.ChangePlace;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.GroupHistory;
-import dev.tern.input.history.Place;
-import dev.tern.input.history.Reach;
 import dev.tern.input.history.SavedChange;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
@@ -75,7 +75,7 @@ public record EventRoutes(
 
     News skipTo(Mark mark) {
       EventCursor old = changes.cursor();
-      var next = mark.group() > old.next().group() ? new Place(mark.group(), 0) : old.next();
+      var next = mark.group() > old.next().group() ? new ChangePlace(mark.group(), 0) : old.next();
       return new News(
           new Page(List.of(), new EventCursor(old.cluster(), next, old.awaited(), old.tenants())),
           new PortFeed(List.of(), Math.max(ports.next(), mark.portEvent())));
@@ -108,13 +108,13 @@ public record EventRoutes(
    * With a switch, only for its ports. A write of the switch ends the wait, since it may be gone.
    */
   private CompletableFuture<Response> follow(Call call, Asked asked, @Nullable Switch node) {
-    var interest = new Interest(call.access(), node == null ? Resource.NO_KEY : node.key());
+    var interest = new FollowerFilter(call.access(), node == null ? Resource.NO_KEY : node.key());
     var written = new AtomicBoolean();
     News start = start(call, node);
     Predicate<SavedChange> wanted =
         change -> {
           if (node != null
-              && Place.of(change).compareTo(start.changes().cursor().next()) >= 0
+              && ChangePlace.of(change).compareTo(start.changes().cursor().next()) >= 0
               && change.reach().switches().contains(node.key())) {
             written.set(true);
           }
@@ -136,7 +136,7 @@ public record EventRoutes(
   private CompletableFuture<News> poll(
       Call call,
       Asked asked,
-      Interest interest,
+      FollowerFilter interest,
       Predicate<SavedChange> wanted,
       News start,
       BooleanSupplier ended) {
@@ -181,7 +181,7 @@ public record EventRoutes(
   }
 
   /** A tenant learns nothing of others by naming them. A yes drops them from its cursor. */
-  private CompletableFuture<Boolean> confirmed(Reach reach, Access reader, Executor worker) {
+  private CompletableFuture<Boolean> confirmed(ChangeScope reach, Access reader, Executor worker) {
     return reader.role() == Access.Role.TENANT && !reach.tenants().contains(reader.key())
         ? CompletableFuture.completedFuture(true)
         : waits.confirmed(reach, worker);
@@ -209,7 +209,7 @@ public record EventRoutes(
     int mark = text.indexOf(PortFeed.MARK);
     EventCursor changes = start(call, mark <= 0 ? text : text.substring(0, mark));
     // An earlier switch of that name had another key, so its ports' leaving would go untold.
-    var created = new Place(node == null ? 0 : node.createdGroup(), 0);
+    var created = new ChangePlace(node == null ? 0 : node.createdGroup(), 0);
     if (node != null && changes.next().compareTo(created) <= 0) {
       if (!text.isEmpty()) {
         throw registeredSince(node);
@@ -222,7 +222,7 @@ public record EventRoutes(
   private EventCursor start(Call call, String text) {
     if (text.isEmpty()) {
       long from = history.notLost(call.number("from", history.newest() + 1, 1, Long.MAX_VALUE));
-      return new EventCursor(state.cluster(), new Place(from, 0), List.of());
+      return new EventCursor(state.cluster(), new ChangePlace(from, 0), List.of());
     }
     EventCursor cursor = EventCursor.parse(text);
     if (cursor.cluster() != state.cluster()) {
@@ -231,7 +231,7 @@ public record EventRoutes(
     return cursor;
   }
 
-  private Response print(News news, Interest interest, boolean resources) {
+  private Response print(News news, FollowerFilter interest, boolean resources) {
     Function<ResourceName, @Nullable View> now =
         resources && !news.changes().events().isEmpty() ? reader(interest) : null;
     String cursor = news.changes().cursor().toString() + PortFeed.MARK + news.ports().next();
@@ -251,7 +251,7 @@ public record EventRoutes(
    * Gives resources as they are now. Thousands follow a switch, and must neither each take a
    * catalog for a port, nor the machine's lock for each of many.
    */
-  private Function<ResourceName, @Nullable View> reader(Interest interest) {
+  private Function<ResourceName, @Nullable View> reader(FollowerFilter interest) {
     return new Function<>() {
       private int singles = interest.hasSwitch() ? FEW_RESOURCES : 0;
       private @Nullable Catalog catalog;
@@ -271,7 +271,7 @@ public record EventRoutes(
   private void write(
       JsonGenerator json,
       Event event,
-      Interest interest,
+      FollowerFilter interest,
       @Nullable Function<ResourceName, @Nullable View> now) {
     Access reader = interest.reader();
     json.writeStartObject().writeNumberProperty("group", event.group());

@@ -38,7 +38,7 @@ public final class Followers {
    *
    * @param woken gives a mark such that nothing from {@code from} until there concerns the reader
    */
-  record Watch(Interest interest, Mark from, CompletableFuture<Mark> woken) {}
+  record Watch(FollowerFilter interest, Mark from, CompletableFuture<Mark> woken) {}
 
   final EventIndex index;
   final DecodedChanges decoded = new DecodedChanges();
@@ -75,7 +75,7 @@ public final class Followers {
   }
 
   /** Call before looking, so that nothing falls between the look and the sleep. */
-  synchronized Watch watch(Interest interest) {
+  synchronized Watch watch(FollowerFilter interest) {
     if (!scanning) {
       scanning = true;
       next = end();
@@ -136,9 +136,11 @@ public final class Followers {
     Mark to = endOfNews(from);
     IntSet topics = new IntOpenHashSet();
     boolean all =
-        !ready.getAsBoolean() || !gather(from, to, topics) || topics.contains(Interest.ANY_SWITCH);
+        !ready.getAsBoolean()
+            || !gather(from, to, topics)
+            || topics.contains(FollowerFilter.ANY_SWITCH);
     if (!to.equals(from)) {
-      topics.add(Interest.EVERYTHING);
+      topics.add(FollowerFilter.EVERYTHING);
     }
     List<Watch> concerned = new ArrayList<>();
     synchronized (this) {
@@ -158,11 +160,11 @@ public final class Followers {
       if (entry == null) {
         return false;
       }
-      entry.changes().forEach(change -> Interest.topicsOf(change, topics::add));
+      entry.changes().forEach(change -> FollowerFilter.topicsOf(change, topics::add));
     }
     List<UpPorts.Event> events = ports.get().from(from.portEvent, Integer.MAX_VALUE);
     if (events != null) {
-      events.forEach(event -> Interest.topicsOf(event, topics::add));
+      events.forEach(event -> FollowerFilter.topicsOf(event, topics::add));
     }
     return events != null;
   }

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.schema.Access;
 import dev.tern.config.state.HistoryStarts;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.GroupHistory.Entry;
-import dev.tern.input.history.Reach;
 import dev.tern.input.history.SavedChange;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
@@ -16,7 +16,7 @@ import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.InstallWaits.Standing;
-import dev.tern.input.waits.Until;
+import dev.tern.input.waits.WaitCondition;
 import dev.tern.node.http.Response;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -38,8 +38,8 @@ public record GroupRoutes(
 
   private CompletableFuture<Response> one(Call call) {
     long group = Call.parseNumber("group", call.variable("n"), 0, Long.MAX_VALUE);
-    Until until = Until.of(call, Until.INSTALLED, Until.REACHABLE);
-    long deadline = until != Until.SAVED ? call.installDeadline() : System.nanoTime();
+    WaitCondition until = WaitCondition.of(call, WaitCondition.INSTALLED, WaitCondition.REACHABLE);
+    long deadline = until != WaitCondition.SAVED ? call.installDeadline() : System.nanoTime();
     // Even for a group that is here: how it stands depends on what came later, such as a forget.
     return configuration
         .caughtUp(call)
@@ -50,7 +50,7 @@ public record GroupRoutes(
                       group,
                       changes.stream().map(SavedChange::reach).toList(),
                       reach ->
-                          until != Until.SAVED
+                          until != WaitCondition.SAVED
                               ? waits.until(
                                   call,
                                   until,
@@ -77,8 +77,10 @@ public record GroupRoutes(
   }
 
   private static CompletableFuture<Standing> together(
-      long group, List<Reach> parts, Function<Reach, CompletableFuture<Standing>> wait) {
-    return Reach.ofGroup(group, parts).stream()
+      long group,
+      List<ChangeScope> parts,
+      Function<ChangeScope, CompletableFuture<Standing>> wait) {
+    return ChangeScope.ofGroup(group, parts).stream()
         .map(wait)
         .reduce((some, more) -> some.thenCombine(more, Standing::and))
         .orElseThrow();

@@ -2,8 +2,8 @@ package dev.tern.input.event;
 
 import dev.tern.input.event.EventCursor.Awaited;
 import dev.tern.input.event.EventCursor.Debt;
+import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.GroupHistory.Entry;
-import dev.tern.input.history.Place;
 import dev.tern.input.history.SavedChange;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
@@ -29,10 +29,10 @@ final class OwedRuns {
     /** An {@link EventCursor#sortOf}, or {@link EventCursor#ANY_SORT}. */
     final int sort;
 
-    Place from;
-    Place until;
+    ChangePlace from;
+    ChangePlace until;
 
-    private Run(int sort, Place from, Place until) {
+    private Run(int sort, ChangePlace from, ChangePlace until) {
       this.sort = sort;
       this.from = from;
       this.until = until;
@@ -76,7 +76,7 @@ final class OwedRuns {
     oneRun = level < FeatureLevel.MENDED;
     takesTenants = level >= FeatureLevel.REGION;
     tenants = new OwedTenants(cursor, source);
-    Iterator<Place> ends = cursor.owed(Debt.UNTIL).iterator();
+    Iterator<ChangePlace> ends = cursor.owed(Debt.UNTIL).iterator();
     for (Awaited each : cursor.awaited()) {
       if (each.debt() == Debt.FROM) {
         var run = new Run((int) each.number(), each.place(), ends.next());
@@ -113,7 +113,7 @@ final class OwedRuns {
   }
 
   /** The change is null if it has left the history. */
-  void add(Place place, @Nullable SavedChange change) {
+  void add(ChangePlace place, @Nullable SavedChange change) {
     boolean crowded = !tenants.isEmpty() || ofAll.size() == EventCursor.MOST_RUNS;
     if (!crowded || !(setAside(place, change, true) || addToTenant(change))) {
       addToRun(place, change);
@@ -124,7 +124,7 @@ final class OwedRuns {
     return takesTenants && change != null && tenants.add(change);
   }
 
-  void addToRun(Place place, @Nullable SavedChange change) {
+  void addToRun(ChangePlace place, @Nullable SavedChange change) {
     int at = ofAll.size();
     while (at > 0 && ofAll.get(at - 1).from.compareTo(place) > 0) {
       at--;
@@ -147,7 +147,7 @@ final class OwedRuns {
    * @param change null if it has left the history
    * @param mayOpen whether it may start a run
    */
-  boolean setAside(Place place, @Nullable SavedChange change, boolean mayOpen) {
+  boolean setAside(ChangePlace place, @Nullable SavedChange change, boolean mayOpen) {
     if (oneRun || (change != null && scanned > SCANNED_BYTES)) {
       return false;
     } else if (change == null) {
@@ -167,7 +167,7 @@ final class OwedRuns {
   }
 
   /** Takes the place into the run, unless a change that is not owed would come with it. */
-  private boolean extend(Run run, Place place) {
+  private boolean extend(Run run, ChangePlace place) {
     long limit = scanned + SCANNED_BYTES;
     for (long group = Math.max(run.until.group(), source.history().oldest());
         group <= place.group();
@@ -177,7 +177,7 @@ final class OwedRuns {
         return false;
       }
       for (SavedChange change : entry.changes()) {
-        Place between = Place.of(change);
+        ChangePlace between = ChangePlace.of(change);
         if (between.compareTo(run.until) > 0
             && between.compareTo(place) < 0
             && holds(run, change)) {
@@ -190,7 +190,7 @@ final class OwedRuns {
     return true;
   }
 
-  static Place later(Place one, Place other) {
+  static ChangePlace later(ChangePlace one, ChangePlace other) {
     return one.compareTo(other) > 0 ? one : other;
   }
 
@@ -201,7 +201,7 @@ final class OwedRuns {
             Stream.of(summedBefore, summed)
                 .distinct()
                 .filter(group -> group != 0)
-                .map(group -> new Awaited(new Place(group, 0), Debt.SUMMED))),
+                .map(group -> new Awaited(new ChangePlace(group, 0), Debt.SUMMED))),
         each().stream()
             .flatMap(
                 run ->

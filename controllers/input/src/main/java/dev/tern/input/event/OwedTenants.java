@@ -3,9 +3,9 @@ package dev.tern.input.event;
 import dev.tern.input.event.EventCursor.Awaited;
 import dev.tern.input.event.EventCursor.Debt;
 import dev.tern.input.event.EventFeed.Event;
+import dev.tern.input.history.ChangePlace;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.GroupHistory;
-import dev.tern.input.history.Place;
-import dev.tern.input.history.Reach;
 import dev.tern.input.history.SavedChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,26 +28,26 @@ final class OwedTenants {
   private final EventFeed.Source source;
   private final List<Asked> asked = new ArrayList<>();
   private TenantSet tenants;
-  private Place from;
-  private Place until;
+  private ChangePlace from;
+  private ChangePlace until;
 
   /** The changes of the recovered tenants have been told up to here. */
-  private Place told;
+  private ChangePlace told;
 
-  private Place scanned;
+  private ChangePlace scanned;
   private boolean telling;
 
   OwedTenants(EventCursor cursor, EventFeed.Source source) {
     this.source = source;
     tenants = new TenantSet(cursor.tenants());
-    List<Place> places = cursor.owed(Debt.OF_TENANTS);
+    List<ChangePlace> places = cursor.owed(Debt.OF_TENANTS);
     from = places.isEmpty() ? cursor.next() : places.get(0);
     told = scanned = places.isEmpty() ? from : places.get(1);
     until = places.isEmpty() ? from : places.get(2);
   }
 
   private static int tenantOf(SavedChange change) {
-    Reach reach = change.reach();
+    ChangeScope reach = change.reach();
     return reach.tenants().size() == 1 && reach.switches().isEmpty()
         ? reach.tenants().getFirst()
         : 0;
@@ -55,7 +55,7 @@ final class OwedTenants {
 
   /** Returns false if there is no room, or the change is not of one tenant alone. */
   boolean add(SavedChange change) {
-    Place place = Place.of(change);
+    ChangePlace place = ChangePlace.of(change);
     boolean first = tenants.isEmpty();
     // One that has recovered is told only from where the telling stands.
     if ((tenants.isRecovered(tenantOf(change)) && isTelling() && place.compareTo(told) < 0)
@@ -99,7 +99,7 @@ final class OwedTenants {
     long oldest = source.history().oldest();
     if (!isEmpty() && from.group() < oldest) {
       summed.accept(Math.min(oldest - 1, until.group()));
-      from = new Place(oldest, 0);
+      from = new ChangePlace(oldest, 0);
       told = OwedRuns.later(told, from);
       tenants = from.compareTo(until) > 0 ? new TenantSet("") : tenants;
       telling &= !isEmpty();
@@ -111,7 +111,11 @@ final class OwedTenants {
     List<Integer> some = tenants.takeTurn(EventCursor.MOST_AWAITED);
     List<CompletableFuture<Boolean>> answers =
         some.stream()
-            .map(key -> source.confirmed().apply(new Reach(until.group(), List.of(key), List.of())))
+            .map(
+                key ->
+                    source
+                        .confirmed()
+                        .apply(new ChangeScope(until.group(), List.of(key), List.of())))
             .toList();
     return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
         .thenRun(
@@ -145,9 +149,9 @@ final class OwedTenants {
    *
    * @param waits is given those that are not installed after all
    */
-  void tell(Predicate<Event> take, BiConsumer<Place, SavedChange> waits) {
+  void tell(Predicate<Event> take, BiConsumer<ChangePlace, SavedChange> waits) {
     for (Asked each : asked) {
-      Place place = Place.of(each.change);
+      ChangePlace place = ChangePlace.of(each.change);
       if (!each.installed.join()) {
         waits.accept(place, each.change);
       } else if (!take.test(new Event(place.group(), each.change, true))) {

@@ -1,6 +1,6 @@
 package dev.tern.input.event;
 
-import dev.tern.input.history.Place;
+import dev.tern.input.history.ChangePlace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedCollection;
@@ -20,11 +20,11 @@ final class PackedPlaces {
   private PackedPlaces() {}
 
   /** How many of the newest take no more than so many bits. The places are in rising order. */
-  static int fitting(SequencedCollection<Place> places, int mostBits) {
+  static int fitting(SequencedCollection<ChangePlace> places, int mostBits) {
     var out = new GammaCode();
-    Place later = top(places.getLast().group());
+    ChangePlace later = top(places.getLast().group());
     int count = 0;
-    for (Place place : places.reversed()) {
+    for (ChangePlace place : places.reversed()) {
       write(out, later, place);
       if (out.written() > mostBits) {
         break;
@@ -36,10 +36,10 @@ final class PackedPlaces {
   }
 
   /** The places are in rising order, and none is past the group. */
-  static String pack(List<Place> places, long group) {
+  static String pack(List<ChangePlace> places, long group) {
     var out = new GammaCode();
-    Place later = top(group);
-    for (Place place : places.reversed()) {
+    ChangePlace later = top(group);
+    for (ChangePlace place : places.reversed()) {
       write(out, later, place);
       later = place;
     }
@@ -47,25 +47,25 @@ final class PackedPlaces {
   }
 
   /** Throws an {@link IllegalArgumentException} for a text that {@link #pack} cannot have made. */
-  static List<Place> unpack(String text, long group) {
+  static List<ChangePlace> unpack(String text, long group) {
     var in = new GammaCode(text);
-    List<Place> places = new ArrayList<>();
-    for (Place later = top(group); in.hasMore(); later = places.getLast()) {
+    List<ChangePlace> places = new ArrayList<>();
+    for (ChangePlace later = top(group); in.hasMore(); later = places.getLast()) {
       long groups = in.read() - 1;
       long index = groups == 0 ? later.index() - in.read() : in.read() - 1;
-      if (groups >= later.group() || index < 0 || index > Place.LAST_INDEX) {
+      if (groups >= later.group() || index < 0 || index > ChangePlace.LAST_INDEX) {
         throw new IllegalArgumentException("not a place");
       }
-      places.add(new Place(later.group() - groups, (int) index));
+      places.add(new ChangePlace(later.group() - groups, (int) index));
     }
     return places.reversed();
   }
 
-  private static Place top(long group) {
-    return new Place(group + 1, 0);
+  private static ChangePlace top(long group) {
+    return new ChangePlace(group + 1, 0);
   }
 
-  private static void write(GammaCode out, Place later, Place place) {
+  private static void write(GammaCode out, ChangePlace later, ChangePlace place) {
     long groups = later.group() - place.group();
     out.write(groups + 1);
     out.write(groups == 0 ? later.index() - place.index() : place.index() + 1L);

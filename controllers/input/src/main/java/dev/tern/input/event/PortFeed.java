@@ -30,7 +30,7 @@ public record PortFeed(List<UpPorts.Event> events, long next) {
   }
 
   /** Up to {@code limit} further events that are of interest. */
-  PortFeed look(UpPorts ports, EventIndex index, Interest interest, int limit) {
+  PortFeed look(UpPorts ports, EventIndex index, FollowerFilter interest, int limit) {
     List<UpPorts.Event> found = new ArrayList<>();
     long at = next;
     for (int round = 0; round < ROUNDS && found.size() < limit && at < ports.next(); round++) {

@@ -4,9 +4,9 @@ import dev.tern.input.event.EventCursor.Awaited;
 import dev.tern.input.event.EventCursor.Debt;
 import dev.tern.input.event.EventFeed.Event;
 import dev.tern.input.event.OwedRuns.Run;
+import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.GroupHistory.Entry;
-import dev.tern.input.history.Place;
 import dev.tern.input.history.SavedChange;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class SecondEvents {
 
   /** A change, or null for all through its group, and whether it is installed. */
   private record Asked(
-      Place place, @Nullable SavedChange change, CompletableFuture<Boolean> installed) {}
+      ChangePlace place, @Nullable SavedChange change, CompletableFuture<Boolean> installed) {}
 
   /**
    * A run's first and last change. Like changes wait for the same switches, so while both wait, the
@@ -46,24 +46,24 @@ final class SecondEvents {
   }
 
   /** A run's next changes, and the place after the last one that was looked at. */
-  private record Stretch(Ends ends, List<Asked> asked, Place scanned) {}
+  private record Stretch(Ends ends, List<Asked> asked, ChangePlace scanned) {}
 
   private final EventFeed.Source source;
   private final int listBits;
-  private final TreeSet<Place> listed;
+  private final TreeSet<ChangePlace> listed;
   private final OwedRuns runs;
   private final Sweeps sweeps;
   private final boolean maySweep;
 
   /** The end of the runs that hold all changes, or null if there are none. */
-  private final @Nullable Place sweptUntil;
+  private final @Nullable ChangePlace sweptUntil;
 
   private final List<Asked> askedOfList = new ArrayList<>();
   private final List<Stretch> stretches = new ArrayList<>();
   private @Nullable Asked askedOfSum;
 
   /** The listed change that the next look begins with, or null for the first. */
-  private @Nullable Place resume;
+  private @Nullable ChangePlace resume;
 
   /** Whether a run has moved on, and has more. */
   private boolean moved;
@@ -97,7 +97,7 @@ final class SecondEvents {
     CompletableFuture<?> ofTenants = runs.tenants.ask(runs::sum);
     long through =
         Math.clamp(source.installedThrough().getAsLong(), runs.summedBefore, runs.summed);
-    askedOfSum = through == 0 ? null : ask(new Place(through, Place.LAST_INDEX), null);
+    askedOfSum = through == 0 ? null : ask(new ChangePlace(through, ChangePlace.LAST_INDEX), null);
     List<Ends> ends =
         runs.each().stream()
             .map(run -> new Ends(run, askOfEnd(run, run.from), askOfEnd(run, run.until)))
@@ -118,11 +118,11 @@ final class SecondEvents {
   }
 
   private void askOfList() {
-    List<Place> some =
+    List<ChangePlace> some =
         (resume == null ? listed : listed.tailSet(resume))
             .stream().limit(EventCursor.MOST_AWAITED).toList();
     resume = some.isEmpty() ? null : listed.higher(some.getLast());
-    for (Place place : some) {
+    for (ChangePlace place : some) {
       SavedChange change = changeAt(place);
       if (change == null && isLong()) {
         listed.remove(place);
@@ -152,7 +152,7 @@ final class SecondEvents {
     return CompletableFuture.allOf(asked.map(Asked::installed).toArray(CompletableFuture[]::new));
   }
 
-  private @Nullable SavedChange changeAt(Place place) {
+  private @Nullable SavedChange changeAt(ChangePlace place) {
     Entry entry = source.history().find(place.group());
     if (entry != null && (lastRead == null || lastRead.group() != entry.group())) {
       lastRead = entry;
@@ -163,7 +163,7 @@ final class SecondEvents {
         : lastChanges.get(place.index());
   }
 
-  private Asked ask(Place place, @Nullable SavedChange change) {
+  private Asked ask(ChangePlace place, @Nullable SavedChange change) {
     return new Asked(
         place,
         change,
@@ -173,7 +173,7 @@ final class SecondEvents {
             : source.installed().apply(change));
   }
 
-  private @Nullable Asked askOfEnd(Run run, Place place) {
+  private @Nullable Asked askOfEnd(Run run, ChangePlace place) {
     SavedChange change = run.takesAll() ? null : changeAt(place);
     return change != null && runs.holds(run, change) ? ask(place, change) : null;
   }
@@ -192,9 +192,12 @@ final class SecondEvents {
     GroupHistory.Run kept = source.history().run(run.from.group(), SCANNED_BYTES / shares);
     if (kept.first() > run.from.group()) {
       asked.add(
-          ask(new Place(Math.min(kept.first() - 1, run.until.group()), Place.LAST_INDEX), null));
+          ask(
+              new ChangePlace(
+                  Math.min(kept.first() - 1, run.until.group()), ChangePlace.LAST_INDEX),
+              null));
     }
-    Place scanned =
+    ChangePlace scanned =
         source.scan(
             kept.entries(),
             run.from,
@@ -202,7 +205,7 @@ final class SecondEvents {
             () -> asked.size() == most,
             change -> {
               if (runs.holds(run, change)) {
-                asked.add(ask(Place.of(change), change));
+                asked.add(ask(ChangePlace.of(change), change));
               }
             });
     return new Stretch(ends, asked, scanned);
@@ -225,7 +228,7 @@ final class SecondEvents {
     boolean oldest = true;
     for (Stretch stretch : stretches) {
       Run run = stretch.ends.run;
-      Place before = run.from;
+      ChangePlace before = run.from;
       advance(stretch, told, run.takesAll() ? oldest : stretch.ends.lastInstalled());
       moved |= !run.isEmpty() && !run.from.equals(before);
       oldest &= !run.takesAll() || run.isEmpty();
@@ -267,13 +270,13 @@ final class SecondEvents {
     run.from = OwedRuns.later(run.from, stretch.scanned);
   }
 
-  private static Place after(Place place) {
-    return place.index() == Place.LAST_INDEX
-        ? new Place(place.group() + 1, 0)
-        : new Place(place.group(), place.index() + 1);
+  private static ChangePlace after(ChangePlace place) {
+    return place.index() == ChangePlace.LAST_INDEX
+        ? new ChangePlace(place.group() + 1, 0)
+        : new ChangePlace(place.group(), place.index() + 1);
   }
 
-  void add(Place place) {
+  void add(ChangePlace place) {
     listed.add(place);
   }
 
@@ -281,7 +284,7 @@ final class SecondEvents {
   Stream<Awaited> owed() {
     int room = isLong() ? PackedPlaces.fitting(listed, listBits - runs.tenants.bits()) : 0;
     while (isLong() && listed.size() > room) {
-      Place oldest = listed.removeFirst();
+      ChangePlace oldest = listed.removeFirst();
       runs.add(oldest, changeAt(oldest));
     }
     return Stream.of(

@@ -3,9 +3,9 @@ package dev.tern.input.event;
 import dev.tern.input.event.EventCursor.Awaited;
 import dev.tern.input.event.EventCursor.Debt;
 import dev.tern.input.event.EventFeed.Event;
+import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.InstallDates;
-import dev.tern.input.history.Place;
 import dev.tern.input.history.SavedChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +22,8 @@ final class Sweeps {
   private static final int SCANNED_BYTES = 4 << 20;
 
   /** Every change from {@link #from} to just before the end has been told, if it has this date. */
-  private record Swept(Place end, long date) {
-    boolean has(Place place, long dated) {
+  private record Swept(ChangePlace end, long date) {
+    boolean has(ChangePlace place, long dated) {
       return place.compareTo(end) < 0 && dated <= date;
     }
   }
@@ -33,7 +33,7 @@ final class Sweeps {
   private final EventFeed.Source source;
   private final InstallDates dates;
   private final List<Asked> asked = new ArrayList<>();
-  private Place from;
+  private ChangePlace from;
   private Swept last;
 
   /** Its date is 0 until its first step. */
@@ -41,7 +41,7 @@ final class Sweeps {
 
   private boolean wanted;
   private boolean halfway;
-  private Place scanned;
+  private ChangePlace scanned;
 
   Sweeps(EventCursor cursor, EventFeed.Source source) {
     this.source = source;
@@ -59,21 +59,21 @@ final class Sweeps {
   }
 
   boolean haveTold(SavedChange change) {
-    return wanted && haveTold(Place.of(change), dates.of(change.reach()));
+    return wanted && haveTold(ChangePlace.of(change), dates.of(change.reach()));
   }
 
-  private boolean haveTold(Place place, long date) {
+  private boolean haveTold(ChangePlace place, long date) {
     return place.compareTo(from) >= 0 && (last.has(place, date) || current.has(place, date));
   }
 
   /** Asks about the next few changes. That has the log record them, for the next sweep. */
-  CompletableFuture<?> ask(Place until) {
+  CompletableFuture<?> ask(ChangePlace until) {
     return wanted
         ? source.keepDates().get().thenComposeAsync(_ -> step(until), source.worker())
         : CompletableFuture.completedFuture(true);
   }
 
-  private CompletableFuture<Void> step(Place until) {
+  private CompletableFuture<Void> step(ChangePlace until) {
     long since = dates.since();
     long now = dates.now();
     if (since > now || now < Math.max(current.date, last.date)) {
@@ -84,7 +84,7 @@ final class Sweeps {
     }
     GroupHistory.Run kept = source.history().run(current.end.group(), SCANNED_BYTES);
     if (kept.first() > current.end.group()) {
-      from = new Place(kept.first(), 0);
+      from = new ChangePlace(kept.first(), 0);
       current = new Swept(from, current.date);
     }
     scanned =
@@ -105,15 +105,15 @@ final class Sweeps {
 
   private void consider(SavedChange change) {
     long date = dates.of(change.reach());
-    if (source.wants(change) && !haveTold(Place.of(change), date)) {
+    if (source.wants(change) && !haveTold(ChangePlace.of(change), date)) {
       asked.add(new Asked(change, date <= current.date, source.installed().apply(change)));
     }
   }
 
   /** Offers the events of the changes that were asked about. */
-  void tell(Predicate<Event> take, Place until) {
+  void tell(Predicate<Event> take, ChangePlace until) {
     for (Asked each : asked) {
-      Place place = Place.of(each.change);
+      ChangePlace place = ChangePlace.of(each.change);
       if (each.due
           && !(each.installed.join() && take.test(new Event(place.group(), each.change, true)))) {
         current = new Swept(place, current.date);
@@ -130,7 +130,7 @@ final class Sweeps {
   }
 
   /** The change at this place waits, and nothing else lets those behind it pass. */
-  void stalledAt(Place place) {
+  void stalledAt(ChangePlace place) {
     if (!wanted || place.compareTo(from) < 0) {
       last = current = new Swept(place, 0);
     }
@@ -140,7 +140,7 @@ final class Sweeps {
   }
 
   /** What lies before this place has been told in order or set aside, so no sweep may tell it. */
-  void skipTo(Place place) {
+  void skipTo(ChangePlace place) {
     from = OwedRuns.later(from, place);
     current = new Swept(OwedRuns.later(current.end, from), current.date);
   }

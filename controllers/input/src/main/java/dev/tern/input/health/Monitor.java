@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Result;
 import dev.tern.confirm.Installs;
-import dev.tern.confirm.seats.Hearing;
+import dev.tern.confirm.seats.HeardSwitches;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.consensus.LogStatus;
 import dev.tern.consensus.ReplicatedLog;
@@ -149,7 +149,7 @@ public final class Monitor {
                     installs.status(status -> worker.execute(() -> weigh(status, hearing)))));
   }
 
-  private void weigh(InstallStatus status, Hearing hearing) {
+  private void weigh(InstallStatus status, HeardSwitches hearing) {
     foreign = foreign.after(status, hearing, state.group());
     deaf = !status.knowsAll();
     orphans =

@@ -1,9 +1,9 @@
 package dev.tern.input.health;
 
 import dev.tern.model.Resource;
+import dev.tern.node.CertificateExpiries;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
-import dev.tern.node.Expiries;
 import dev.tern.node.Identity;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
@@ -108,19 +108,21 @@ public final class NodeProbes implements AutoCloseable {
         Json.MAPPER.readTree(response.body()),
         response
             .sslSession()
-            .flatMap(session -> Expiries.warning(member.name(), Identity.of(session).expires())));
+            .flatMap(
+                session ->
+                    CertificateExpiries.warning(member.name(), Identity.of(session).expires())));
   }
 
   /** The same for this node, which is not probed. */
   public JsonNode withOwnWarning(String name, JsonNode status) {
-    return withWarning(status, Expiries.warning(name));
+    return withWarning(status, CertificateExpiries.warning(name));
   }
 
   /** A node that has nothing else to say is shown with the certificates that end soon. */
   private JsonNode withWarning(JsonNode status, Optional<String> own) {
     if (status instanceof ObjectNode fields && !status.hasNonNull("detail")) {
       Stream.of(
-              own.or(() -> Expiries.warning("the authority", authorityExpires)),
+              own.or(() -> CertificateExpiries.warning("the authority", authorityExpires)),
               status.optional(AdminRoutes.EXPIRING_SWITCH).flatMap(this::warnOfSwitch))
           .flatMap(Optional::stream)
           .reduce((one, other) -> one + "; " + other)
@@ -130,12 +132,14 @@ public final class NodeProbes implements AutoCloseable {
   }
 
   private Optional<String> warnOfSwitch(JsonNode reported) {
-    var first = Json.MAPPER.treeToValue(reported, Expiries.OfSwitch.class);
+    var first = Json.MAPPER.treeToValue(reported, CertificateExpiries.OfSwitch.class);
     return switches
         .get()
         .filter(node -> node.key() == first.key())
         .findAny()
-        .flatMap(node -> Expiries.warning("switch " + node.name(), Instant.parse(first.ends())));
+        .flatMap(
+            node ->
+                CertificateExpiries.warning("switch " + node.name(), Instant.parse(first.ends())));
   }
 
   public URI address(Member member) {

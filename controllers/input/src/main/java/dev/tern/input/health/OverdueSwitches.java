@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.state.Leavers;
+import dev.tern.config.state.StaleSwitches;
 import dev.tern.config.store.Catalog;
-import dev.tern.confirm.report.Arrears;
+import dev.tern.confirm.report.OverdueWork;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.input.replica.Configuration;
 import dev.tern.model.Kind;
@@ -22,7 +22,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Finds the switches that may lack a change saved over a second ago, from the {@link Arrears}. */
+/**
+ * Finds the switches that may lack a change saved over a second ago, from the {@link OverdueWork}.
+ */
 public final class OverdueSwitches {
   /** The status must answer while the apply thread is busy. It then rules out fewer switches. */
   private static final long LEAVERS_MILLIS = 200;
@@ -51,10 +53,11 @@ public final class OverdueSwitches {
         .thenApplyAsync(leavers -> find(heard, catalog, leavers), worker);
   }
 
-  private static Int2LongMap find(InstallStatus heard, Catalog catalog, Optional<Leavers> leavers) {
+  private static Int2LongMap find(
+      InstallStatus heard, Catalog catalog, Optional<StaleSwitches> leavers) {
     IntSet tenants = new IntOpenHashSet();
-    long oldest = Arrears.NONE;
-    for (Arrears each : heard.arrears()) {
+    long oldest = OverdueWork.NONE;
+    for (OverdueWork each : heard.arrears()) {
       tenants.addAll(each.tenants().keySet());
       oldest = each.tenants().values().longStream().reduce(oldest, Math::min);
     }
@@ -75,7 +78,7 @@ public final class OverdueSwitches {
       long first =
           heard.firstOverdue(
               key, leavers.isPresent() ? carried.getOrDefault(key, IntSet.of()) : tenants);
-      if (first != Arrears.NONE) {
+      if (first != OverdueWork.NONE) {
         found.put(key, first);
       }
     }

@@ -3,7 +3,7 @@ package dev.tern.input.health;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.confirm.Installs;
-import dev.tern.confirm.seats.Hearing;
+import dev.tern.confirm.seats.HeardSwitches;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.replica.Configuration;
 import dev.tern.node.FeatureLevel;
@@ -25,7 +25,7 @@ public final class UnheardSwitches {
   private final AtomicBoolean reviewing = new AtomicBoolean();
 
   /** What this member hears, or null if it or another hears of every port that is up. */
-  private volatile @Nullable Hearing partial = Hearing.NOTHING;
+  private volatile @Nullable HeardSwitches partial = HeardSwitches.NOTHING;
 
   private volatile boolean any;
   private volatile boolean hearsAll;
@@ -36,7 +36,7 @@ public final class UnheardSwitches {
   }
 
   public boolean includes(int switchKey) {
-    Hearing heard = partial;
+    HeardSwitches heard = partial;
     return heard != null && mayTell() && !heard.includes(switchKey);
   }
 
@@ -61,14 +61,14 @@ public final class UnheardSwitches {
 
   private void review(Installs installs, Executor worker) {
     if (!reviewing.getAndSet(true)) {
-      var heard = new CompletableFuture<Hearing>();
+      var heard = new CompletableFuture<HeardSwitches>();
       installs.hearing(heard::complete);
       var _ =
           heard.thenComposeAsync(this::weigh, worker).whenComplete((_, _) -> reviewing.set(false));
     }
   }
 
-  private CompletableFuture<Void> weigh(Hearing heard) {
+  private CompletableFuture<Void> weigh(HeardSwitches heard) {
     boolean ready = configuration.ready();
     boolean lacksSome =
         !heard.whole() && !configuration.upPorts().switches().stream().allMatch(heard::includes);

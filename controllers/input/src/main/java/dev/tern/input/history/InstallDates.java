@@ -84,7 +84,7 @@ public final class InstallDates {
   }
 
   /** Gives {@link #NONE} if it is not recorded. */
-  public long of(Reach change) {
+  public long of(ChangeScope change) {
     return InstalledSpan.of(change.awaited()).stream().mapToLong(this::of).max().orElse(0);
   }
 

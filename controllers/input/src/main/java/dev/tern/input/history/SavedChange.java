@@ -24,7 +24,7 @@ import tools.jackson.core.JsonGenerator;
  * @param encoded the {@code AuditTrail} stores these bytes, so their form cannot change
  */
 public record SavedChange(
-    int index, Reach reach, boolean idle, @Nullable PlacedSteps placed, ByteBuf encoded) {
+    int index, ChangeScope reach, boolean idle, @Nullable PlacedSteps placed, ByteBuf encoded) {
   private static final int IDLE = 1;
   private static final int PLACED = 2;
   private static final int TAKES_AWAY = 4;
@@ -102,7 +102,7 @@ public record SavedChange(
     List<Integer> tenants = Wire.readList(in, Wire::readVarInt);
     List<Integer> switches = Wire.readList(in, Wire::readVarInt);
     int flags = in.readByte();
-    var reach = new Reach(group, tenants, switches, group, (flags & IDLE) == 0);
+    var reach = new ChangeScope(group, tenants, switches, group, (flags & IDLE) == 0);
     reach = (flags & TAKES_AWAY) == 0 ? reach : reach.takingAway();
     PlacedSteps placed = (flags & PLACED) == 0 ? null : PlacedSteps.read(in);
     return new SavedChange(index, reach, (flags & IDLE) != 0, placed, in.readSlice(in.readInt()));

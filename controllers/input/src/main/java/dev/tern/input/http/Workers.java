@@ -4,7 +4,7 @@ import dev.tern.config.schema.View;
 import dev.tern.model.Resource;
 import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
-import dev.tern.node.http.Room;
+import dev.tern.node.http.RequestMemory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -97,7 +97,7 @@ public final class Workers implements AutoCloseable {
     return CompletableFuture.supplyAsync(
         () -> {
           if (call.request().over().isDone() || call.request().lease().crowded()) {
-            throw new ApiException(Room.FULL);
+            throw new ApiException(RequestMemory.FULL);
           }
           refuseIfOverdue(call);
           return job.get();

@@ -2,7 +2,7 @@ package dev.tern.input.replica;
 
 import dev.tern.config.change.GuestSight;
 import dev.tern.confirm.report.LaggingSwitch;
-import dev.tern.confirm.seats.Hearing;
+import dev.tern.confirm.seats.HeardSwitches;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.model.Switch;
 import java.util.HashMap;
@@ -25,7 +25,7 @@ public record ForeignSwitches(
       new ForeignSwitches(Map.of(), _ -> false, _ -> false, 0);
 
   /** What is known once this has been heard too, with the log at that group. */
-  public ForeignSwitches after(InstallStatus status, Hearing hearing, long group) {
+  public ForeignSwitches after(InstallStatus status, HeardSwitches hearing, long group) {
     IntPredicate heard = key -> status.knows(key) && hearing.includes(key);
     var now = new HashMap<>(owners);
     now.keySet().removeIf(key -> heard.test(key) && clears(status.laggingByKey().get((int) key)));

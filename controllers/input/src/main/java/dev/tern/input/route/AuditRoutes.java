@@ -6,7 +6,7 @@ import dev.tern.config.field.Literals;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.View;
-import dev.tern.input.history.Place;
+import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.SavedChange;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
@@ -34,7 +34,7 @@ import tools.jackson.core.JsonGenerator;
 
 /** Lets operators search the answering controller's {@link AuditTrail}. */
 public record AuditRoutes(Configuration configuration, AuditTrail trail, Workers workers) {
-  private static final Place FIRST = new Place(0, 0);
+  private static final ChangePlace FIRST = new ChangePlace(0, 0);
   private static final int LONGEST_PAGE = 1000;
 
   public void addTo(Routes routes) {
@@ -145,7 +145,7 @@ public record AuditRoutes(Configuration configuration, AuditTrail trail, Workers
     }
   }
 
-  private static Place place(String text) {
+  private static ChangePlace place(String text) {
     if (text.isEmpty()) {
       return FIRST;
     }
@@ -153,6 +153,6 @@ public record AuditRoutes(Configuration configuration, AuditTrail trail, Workers
       throw Call.invalid("after", "the \"next\" of an earlier answer", text);
     }
     String[] parts = text.split("-", 2);
-    return new Place(Long.parseLong(parts[0]), Integer.parseInt(parts[1]));
+    return new ChangePlace(Long.parseLong(parts[0]), Integer.parseInt(parts[1]));
   }
 }

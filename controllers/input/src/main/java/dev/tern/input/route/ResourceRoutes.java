@@ -19,7 +19,7 @@ import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.waits.PortStates;
-import dev.tern.input.waits.Until;
+import dev.tern.input.waits.WaitCondition;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
@@ -68,7 +68,7 @@ public record ResourceRoutes(
 
   private CompletableFuture<Response> get(Call call, Kind kind) {
     var name = new ResourceName(kind, call.variable("tenant"), call.variable("name"));
-    return Until.of(call, Until.UP) == Until.SAVED
+    return WaitCondition.of(call, WaitCondition.UP) == WaitCondition.SAVED
         ? read(call, name, this::tagged)
         : onceUp(call, name);
   }

@@ -6,7 +6,7 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.store.Catalog;
 import dev.tern.input.health.SwitchHealth;
-import dev.tern.input.history.Reach;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.http.Call;
 import dev.tern.input.http.Responses;
 import dev.tern.input.http.Routes;
@@ -55,7 +55,7 @@ public record TraceRoutes(
   private static final Pattern ADDRESS_LIKE = Pattern.compile("[0-9]+(\\.[0-9]+){3}|.*[:/].*");
 
   /** A trace through one group's rules, printed but for how those stand. */
-  private record Traced(Reach reach, Response printed) {}
+  private record Traced(ChangeScope reach, Response printed) {}
 
   public void addTo(Routes routes) {
     routes.forTenants(
@@ -118,7 +118,7 @@ public record TraceRoutes(
           trace.withReason(reason -> reason + but + "the physical network is blocked on the way");
     }
     return new Traced(
-        new Reach(catalog.position().group(), List.of(tenant), List.of()),
+        new ChangeScope(catalog.position().group(), List.of(tenant), List.of()),
         Response.json(
             Map.of(
                 "not_up",

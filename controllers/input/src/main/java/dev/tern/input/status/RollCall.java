@@ -40,7 +40,7 @@ public record RollCall(
     return Json.MAPPER
         .<ObjectNode>valueToTree(own)
         .put("name", controllers.self())
-        .put(Spread.ZONE, controllers.file().member(controllers.self()).zoneOrHost());
+        .put(ControllerLayout.ZONE, controllers.file().member(controllers.self()).zoneOrHost());
   }
 
   /** The reports of the other controllers that answer, by name. It ends on the worker. */
@@ -74,8 +74,8 @@ public record RollCall(
         .toList();
   }
 
-  Spread spread(List<Member> inputs, Map<String, JsonNode> reports) {
-    return Spread.of(
+  ControllerLayout spread(List<Member> inputs, Map<String, JsonNode> reports) {
+    return ControllerLayout.of(
         controllers.file(),
         controllers.map(),
         present(inputs, reports),
@@ -102,14 +102,14 @@ public record RollCall(
                 asked,
                 (reports, heard) -> {
                   reports.put(controllers.self(), answer(monitor.own()));
-                  Spread spread = spread(inputs, reports);
-                  Survival survival = Survival.of(spread);
-                  InputMetrics.ZONES.set(Survival.Kind.ZONE.divide(spread).size());
+                  ControllerLayout spread = spread(inputs, reports);
+                  SurvivalForecast survival = SurvivalForecast.of(spread);
+                  InputMetrics.ZONES.set(SurvivalForecast.Kind.ZONE.divide(spread).size());
                   if (superseded(controllers.map(), heard)) {
                     InputMetrics.FATAL_LOSSES.clear();
                     return;
                   }
-                  for (Survival.Kind kind : Survival.Kind.values()) {
+                  for (SurvivalForecast.Kind kind : SurvivalForecast.Kind.values()) {
                     InputMetrics.FATAL_LOSSES
                         .labelValues(kind.toString())
                         .set((double) survival.fatal(kind));

@@ -65,9 +65,9 @@ public record StatusRoutes(
       List<String> goneSwitches,
       List<FormerDatapath> formerDatapaths,
       List<String> advice,
-      Survival survives,
+      SurvivalForecast survives,
       List<ZoneStatus> zones,
-      List<Spread.Runners> shards) {}
+      List<ControllerLayout.Runners> shards) {}
 
   /** One controller. Its group and its lag, in groups, are null unless they are known. */
   record Node(
@@ -144,7 +144,10 @@ public record StatusRoutes(
   }
 
   private List<Node> inputNodes(
-      List<Member> inputs, Spread spread, Map<String, JsonNode> reports, @Nullable Long from) {
+      List<Member> inputs,
+      ControllerLayout spread,
+      Map<String, JsonNode> reports,
+      @Nullable Long from) {
     List<Node> nodes = new ArrayList<>();
     roll.present(inputs, reports)
         .forEach(it -> nodes.add(node(it, "input", spread, reports, from)));
@@ -215,7 +218,7 @@ public record StatusRoutes(
     }
     Long committed = known ? newest : null;
     Long from = outage ? null : Long.valueOf(own.ready() ? askedAt : newest);
-    Spread spread = roll.spread(members, reports);
+    ControllerLayout spread = roll.spread(members, reports);
     List<Node> nodes = inputNodes(members, spread, reports, from);
     for (Layer layer : Layer.values()) {
       for (Member each : roll.controllers().map().members(layer)) {
@@ -228,13 +231,14 @@ public record StatusRoutes(
     boolean replaced = lacksShard && anotherTierWorks && !stranded;
     List<Lagging> lagging =
         switches.lagging(overdue, committed, Math.max(installed, heard.installed()));
-    Survival survival =
+    SurvivalForecast survival =
         replaced || RollCall.superseded(roll.controllers().map(), heard)
-            ? Survival.UNKNOWN
-            : Survival.of(spread);
+            ? SurvivalForecast.UNKNOWN
+            : SurvivalForecast.of(spread);
     List<String> advice =
-        new ArrayList<>(Advice.on(nodes, outage, lacksShard, replaced, monitor.unwitnessed()));
-    Advice.onZones(spread, survival).ifPresent(advice::add);
+        new ArrayList<>(
+            OperatorAdvice.on(nodes, outage, lacksShard, replaced, monitor.unwitnessed()));
+    OperatorAdvice.onZones(spread, survival).ifPresent(advice::add);
     return new Status(
         name,
         HexFormat.of().toHexDigits(state.cluster()),
@@ -265,7 +269,7 @@ public record StatusRoutes(
   private Node node(
       Member member,
       String role,
-      Spread spread,
+      ControllerLayout spread,
       Map<String, JsonNode> reports,
       @Nullable Long newest) {
     JsonNode report = reports.get(member.name());
@@ -284,7 +288,7 @@ public record StatusRoutes(
         member.name(),
         role,
         zone,
-        stateIn(report, Spread.servesAShard(report)),
+        stateIn(report, ControllerLayout.servesAShard(report)),
         ready,
         drained,
         loaded ? group : null,

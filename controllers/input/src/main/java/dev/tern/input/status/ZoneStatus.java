@@ -21,7 +21,9 @@ record ZoneStatus(
     String name, int controllers, int serving, int switches, int lagging, int unknown) {
   /** Every zone that a controller or a switch names, however each capitalises it. */
   static List<ZoneStatus> of(
-      Stream<Spread.Place> controllers, Stream<Resource> switches, List<Lagging> lagging) {
+      Stream<ControllerLayout.Place> controllers,
+      Stream<Resource> switches,
+      List<Lagging> lagging) {
     Map<String, Lagging> listed = new HashMap<>();
     lagging.forEach(it -> listed.put(it.name(), it));
     var zones = new TreeMap<String, ZoneStatus>(String.CASE_INSENSITIVE_ORDER);

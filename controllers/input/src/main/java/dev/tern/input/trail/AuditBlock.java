@@ -2,7 +2,7 @@ package dev.tern.input.trail;
 
 import dev.tern.config.command.Altered;
 import dev.tern.config.command.TokenAct;
-import dev.tern.input.history.Reach;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.SavedChange;
 import dev.tern.node.Digests;
 import dev.tern.node.Wire;
@@ -145,7 +145,7 @@ record AuditBlock(
     List<SavedChange> changes = new ArrayList<>();
     try (var zip = new InflaterInputStream(new ByteArrayInputStream(body))) {
       for (ByteBuf in = Unpooled.wrappedBuffer(zip.readAllBytes()); in.isReadable(); ) {
-        var reach = new Reach(first + Wire.readVarLong(in), List.of(), List.of());
+        var reach = new ChangeScope(first + Wire.readVarLong(in), List.of(), List.of());
         changes.add(
             new SavedChange(
                 Wire.readVarInt(in),

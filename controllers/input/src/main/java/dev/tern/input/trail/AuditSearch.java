@@ -3,7 +3,7 @@ package dev.tern.input.trail;
 import dev.tern.config.command.TokenAct;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.state.GroupTimes;
-import dev.tern.input.history.Place;
+import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.SavedChange;
 import dev.tern.model.Kind;
 import java.io.IOException;
@@ -34,7 +34,7 @@ public final class AuditSearch {
       String caller,
       long since,
       long until,
-      Place after,
+      ChangePlace after,
       int limit) {
     public boolean takes(ResourceName target) {
       return (tenant.isEmpty() || tenant.equals(target.owner()))
@@ -47,7 +47,7 @@ public final class AuditSearch {
       String who = origin.who();
       return origin.timeMillis() >= since
           && origin.timeMillis() <= until
-          && Place.of(change).compareTo(after) > 0
+          && ChangePlace.of(change).compareTo(after) > 0
           && (caller.isEmpty()
               || who.equals(caller)
               || who.startsWith(caller + ":")
@@ -86,7 +86,7 @@ public final class AuditSearch {
   public final List<Gap> gaps = new ArrayList<>();
 
   /** Where to go on, or null at the end. */
-  public @Nullable Place next;
+  public @Nullable ChangePlace next;
 
   private final Query query;
   private final GroupTimes times;
@@ -158,7 +158,7 @@ public final class AuditSearch {
       }
     }
     if (next == null && read >= READ_BYTES && block.last() > query.after.group()) {
-      next = new Place(block.last(), Place.LAST_INDEX);
+      next = new ChangePlace(block.last(), ChangePlace.LAST_INDEX);
     }
   }
 
@@ -171,7 +171,8 @@ public final class AuditSearch {
       if (next == null && query.takes(change)) {
         found.add(change);
         foundBytes += change.encoded().readableBytes();
-        next = found.size() == query.limit || foundBytes >= PAGE_BYTES ? Place.of(change) : null;
+        next =
+            found.size() == query.limit || foundBytes >= PAGE_BYTES ? ChangePlace.of(change) : null;
       }
     }
   }

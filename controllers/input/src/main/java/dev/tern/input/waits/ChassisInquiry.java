@@ -1,6 +1,6 @@
 package dev.tern.input.waits;
 
-import dev.tern.confirm.tier.Absences;
+import dev.tern.confirm.tier.AbsenceJudge;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.node.Loop;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
  * Reads from the other members' {@code /status} which chassis controllers they hear. A zone that is
  * cut off takes a member with it, so one that has just been silent is not waited for again.
  */
-public final class ChassisInquiry implements Absences.Inquiry {
+public final class ChassisInquiry implements AbsenceJudge.Inquiry {
   public static final String FIELD = ClusterHealth.HEARS_CHASSIS;
 
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

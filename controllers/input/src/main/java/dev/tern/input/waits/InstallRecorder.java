@@ -10,7 +10,7 @@ import dev.tern.confirm.Installs;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.InstalledSpan;
 import dev.tern.input.clock.Duties;
-import dev.tern.input.history.Reach;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.replica.Configuration;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Loop;
@@ -46,7 +46,7 @@ public final class InstallRecorder {
   private final Installs installs;
   private final Configuration configuration;
   private final Loop loop;
-  private final Function<Reach, CompletableFuture<Boolean>> confirmed;
+  private final Function<ChangeScope, CompletableFuture<Boolean>> confirmed;
   private List<Claim> claims = new ArrayList<>();
   private int underWay;
   private Loop.@Nullable Handle gathering;
@@ -56,7 +56,7 @@ public final class InstallRecorder {
       Installs installs,
       Configuration configuration,
       Loop loop,
-      Function<Reach, CompletableFuture<Boolean>> confirmed) {
+      Function<ChangeScope, CompletableFuture<Boolean>> confirmed) {
     this.installs = installs;
     this.configuration = configuration;
     this.loop = loop;
@@ -103,7 +103,7 @@ public final class InstallRecorder {
   }
 
   /** Whether anybody can have been told that it is installed, as far as this member has applied. */
-  public boolean mayBeCalledInstalled(Reach reach) {
+  public boolean mayBeCalledInstalled(ChangeScope reach) {
     AwaitedChange change = installs.marked(reach.awaited());
     return !logTakesIt()
         || InstalledSpan.of(change).isEmpty()
@@ -115,7 +115,7 @@ public final class InstallRecorder {
    *
    * @param givesUp is asked after each try that fails
    */
-  CompletableFuture<Boolean> record(Reach reach, BooleanSupplier givesUp) {
+  CompletableFuture<Boolean> record(ChangeScope reach, BooleanSupplier givesUp) {
     if (mayBeCalledInstalled(reach)) {
       return completedFuture(true);
     } else if (reach.group() > configuration.group()) {
@@ -215,7 +215,7 @@ public final class InstallRecorder {
       return completedFuture(List.of()); // Below level 9, the log may have a span to come.
     }
     return confirmed
-        .apply(new Reach(gap.through(), gap.tenants(), gap.switches(), gap.from(), true))
+        .apply(new ChangeScope(gap.through(), gap.tenants(), gap.switches(), gap.from(), true))
         .thenApply(yes -> yes ? List.of(gap) : List.<InstalledSpan>of())
         .exceptionally(_ -> List.of());
   }

@@ -3,7 +3,7 @@ package dev.tern.input.waits;
 import dev.tern.config.command.Group;
 import dev.tern.confirm.Installs;
 import dev.tern.input.health.Timeline;
-import dev.tern.input.history.Reach;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.http.InputMetrics;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -45,7 +45,7 @@ public final class InstallSampler implements Consumer<Group> {
     }
     sampledNanos = saved;
     installs.await(
-        Reach.of(group.answers().getFirst()).awaited(),
+        ChangeScope.of(group.answers().getFirst()).awaited(),
         LONGEST_NANOS,
         pending -> {
           long nanos = System.nanoTime() - saved;

@@ -3,13 +3,13 @@ package dev.tern.input.waits;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.schema.Access;
-import dev.tern.config.state.Leavers;
+import dev.tern.config.state.StaleSwitches;
 import dev.tern.config.store.Catalog;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.confirm.tier.Pending;
 import dev.tern.input.health.ClusterHealth;
-import dev.tern.input.history.Reach;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
 import dev.tern.input.replica.Configuration;
@@ -77,7 +77,7 @@ public final class InstallWaits {
       return new Standing(false, names, Boolean.TRUE.equals(reached) ? other.reached : reached, up);
     }
 
-    private Standing askedFor(Until until) {
+    private Standing askedFor(WaitCondition until) {
       boolean all = installed || Boolean.TRUE.equals(reached);
       return new Standing(installed, pending, until.onlyReachable ? all : null, up);
     }
@@ -140,14 +140,14 @@ public final class InstallWaits {
    * @param doubt what to fail with if a switch may have lost it unheard, or null to say no
    */
   public CompletableFuture<Boolean> installed(
-      Reach reach, Executor worker, @Nullable Supplier<ApiException> doubt) {
+      ChangeScope reach, Executor worker, @Nullable Supplier<ApiException> doubt) {
     return confirmed(reach, worker)
         .thenCompose(yes -> yes ? mayTell(reach, () -> false, doubt) : completedFuture(false));
   }
 
   /** Records a confirmed change, unless a switch may have lost it unheard. */
   private CompletableFuture<Boolean> mayTell(
-      Reach reach, BooleanSupplier givesUp, @Nullable Supplier<ApiException> doubt) {
+      ChangeScope reach, BooleanSupplier givesUp, @Nullable Supplier<ApiException> doubt) {
     if (!health.missesWrongTables()) {
       return recorder.record(reach, givesUp);
     }
@@ -155,7 +155,7 @@ public final class InstallWaits {
   }
 
   /** Says whether the switches have confirmed the change, also while a shard is away. */
-  public CompletableFuture<Boolean> confirmed(Reach reach, Executor worker) {
+  public CompletableFuture<Boolean> confirmed(ChangeScope reach, Executor worker) {
     if (reach.group() <= installs.installedThrough()) {
       return completedFuture(true);
     }
@@ -166,7 +166,8 @@ public final class InstallWaits {
   }
 
   /** Whether the change concerns no switch of the shards that have not finished with it. */
-  private CompletableFuture<Boolean> concernsNone(Reach reach, Pending held, Executor worker) {
+  private CompletableFuture<Boolean> concernsNone(
+      ChangeScope reach, Pending held, Executor worker) {
     if (held.undecided().isEmpty()) {
       return completedFuture(true);
     }
@@ -181,7 +182,7 @@ public final class InstallWaits {
   }
 
   /** The switches of undecided shards, but for those that had the change before. */
-  private IntPredicate mayLack(Reach reach, Pending held) {
+  private IntPredicate mayLack(ChangeScope reach, Pending held) {
     return installs.recalledToHave(reach.awaited()).negate().and(held::undecided);
   }
 
@@ -192,17 +193,17 @@ public final class InstallWaits {
    * @param worker where the pending switches are named
    */
   public CompletableFuture<Standing> until(
-      Reach reach,
+      ChangeScope reach,
       long deadline,
       BooleanSupplier left,
       Executor worker,
       Supplier<ApiException> doubt) {
-    return await(reach, Until.INSTALLED, deadline, left, worker)
+    return await(reach, WaitCondition.INSTALLED, deadline, left, worker)
         .thenCompose(held -> named(reach, held, worker))
         .thenCompose(
             stands ->
                 recorded(stands, reach, worker, null, () -> mayTell(reach, () -> false, doubt)))
-        .thenApply(stands -> stands.askedFor(Until.INSTALLED));
+        .thenApply(stands -> stands.askedFor(WaitCondition.INSTALLED));
   }
 
   /**
@@ -214,8 +215,8 @@ public final class InstallWaits {
    */
   public CompletableFuture<Standing> until(
       Call call,
-      Until until,
-      Reach reach,
+      WaitCondition until,
+      ChangeScope reach,
       long deadline,
       Executor worker,
       @Nullable Supplier<ApiException> unheard) {
@@ -251,7 +252,7 @@ public final class InstallWaits {
   /** What the log does not hold may be forgotten, so it is told as if no shard had been heard. */
   private CompletableFuture<Standing> recorded(
       Standing stands,
-      Reach reach,
+      ChangeScope reach,
       Executor worker,
       @Nullable Supplier<ApiException> unheard,
       Supplier<CompletableFuture<Boolean>> record) {
@@ -270,7 +271,7 @@ public final class InstallWaits {
   }
 
   private CompletableFuture<Standing> namedIfKnown(
-      Reach reach, Pending held, Executor worker, @Nullable Supplier<ApiException> unheard) {
+      ChangeScope reach, Pending held, Executor worker, @Nullable Supplier<ApiException> unheard) {
     var knowsAll = new CompletableFuture<Boolean>();
     installs.knowsAll(knowsAll::complete);
     return named(reach, held, worker)
@@ -285,7 +286,11 @@ public final class InstallWaits {
   }
 
   private CompletableFuture<Pending> await(
-      Reach reach, Until until, long deadline, BooleanSupplier left, Executor worker) {
+      ChangeScope reach,
+      WaitCondition until,
+      long deadline,
+      BooleanSupplier left,
+      Executor worker) {
     var pending = new CompletableFuture<Pending>();
     installs.await(
         until.onlyReachable ? reach.awaited().onReachable() : reach.awaited(),
@@ -303,7 +308,7 @@ public final class InstallWaits {
     return pending;
   }
 
-  private CompletableFuture<Standing> named(Reach reach, Pending held, Executor worker) {
+  private CompletableFuture<Standing> named(ChangeScope reach, Pending held, Executor worker) {
     return held.installed()
         ? completedFuture(Standing.INSTALLED)
         : completedFuture(held).thenComposeAsync(_ -> standing(reach, held, worker), worker);
@@ -312,10 +317,11 @@ public final class InstallWaits {
   /**
    * Waits until the deadline, and the tenants' switches must be known to hold their rules just now.
    */
-  public CompletableFuture<Standing> untilAndStill(Reach reach, long deadline, Executor worker) {
-    return await(reach, Until.INSTALLED, deadline, () -> false, worker)
+  public CompletableFuture<Standing> untilAndStill(
+      ChangeScope reach, long deadline, Executor worker) {
+    return await(reach, WaitCondition.INSTALLED, deadline, () -> false, worker)
         .thenCompose(held -> named(reach, held, worker))
-        .thenApply(stands -> stands.askedFor(Until.INSTALLED))
+        .thenApply(stands -> stands.askedFor(WaitCondition.INSTALLED))
         .thenCompose(
             confirmed -> {
               var status = new CompletableFuture<InstallStatus>();
@@ -324,7 +330,7 @@ public final class InstallWaits {
             });
   }
 
-  private Standing doubted(Standing confirmed, Reach reach, IntPredicate sound) {
+  private Standing doubted(Standing confirmed, ChangeScope reach, IntPredicate sound) {
     var names = new TreeSet<>(Objects.requireNonNullElse(confirmed.pending, List.of()));
     names.addAll(carriers(configuration.current(), reach, sound.negate()));
     return names.isEmpty() ? confirmed : new Standing(false, names);
@@ -334,7 +340,8 @@ public final class InstallWaits {
    * Where a shard has not spoken, each of its switches that the change may concern is pending. If
    * there is none, nothing is left to install.
    */
-  private CompletableFuture<Standing> standing(Reach reach, Pending pending, Executor worker) {
+  private CompletableFuture<Standing> standing(
+      ChangeScope reach, Pending pending, Executor worker) {
     var names = new TreeSet<String>();
     pending.switches().forEach(lagging -> names.add(lagging.name()));
     if (pending.undecided().isEmpty()) {
@@ -355,10 +362,10 @@ public final class InstallWaits {
   }
 
   /** Read in one step, since a switch may pass from any of them to another at any time. */
-  private record Moment(Catalog catalog, Leavers leavers, List<Integer> heirs) {}
+  private record Moment(Catalog catalog, StaleSwitches leavers, List<Integer> heirs) {}
 
   /** The switches of undecided shards that the change may concern. */
-  private List<String> unheard(Reach reach, Pending pending, Moment moment) {
+  private List<String> unheard(ChangeScope reach, Pending pending, Moment moment) {
     Catalog catalog = moment.catalog;
     IntPredicate mayLack = mayLack(reach, pending);
     List<String> names = new ArrayList<>(carriers(catalog, reach, mayLack));
@@ -369,7 +376,8 @@ public final class InstallWaits {
           .forEach(node -> names.add(node.name()));
     }
     // An heir may be newer than the reports, and its key in a shard that they call decided.
-    names.addAll(carriers(catalog, new Reach(reach.group(), List.of(), moment.heirs), _ -> true));
+    names.addAll(
+        carriers(catalog, new ChangeScope(reach.group(), List.of(), moment.heirs), _ -> true));
     moment
         .leavers
         .of(catalog, 0, List.of(), moment.heirs)
@@ -385,7 +393,7 @@ public final class InstallWaits {
   }
 
   /** The switches that the change wrote, or that carry one of its tenants now. */
-  private static List<String> carriers(Catalog catalog, Reach reach, IntPredicate which) {
+  private static List<String> carriers(Catalog catalog, ChangeScope reach, IntPredicate which) {
     IntSet keys = new IntOpenHashSet(reach.switches());
     for (int tenant : reach.tenants()) {
       catalog.forEachSwitchOf(tenant, keys::add);

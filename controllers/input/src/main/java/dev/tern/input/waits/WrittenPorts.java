@@ -5,8 +5,8 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.Operation.Verb;
 import dev.tern.config.schema.View;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.GroupHistory;
-import dev.tern.input.history.Reach;
 import dev.tern.input.history.SavedChange;
 import dev.tern.input.replica.Configuration;
 import dev.tern.model.Kind;
@@ -20,14 +20,14 @@ public final class WrittenPorts {
   private static final Set<Kind> PARENTS = Set.of(Kind.TENANT, Kind.NETWORK, Kind.SUBNET);
 
   final List<ResourceName> names;
-  private final Reach change;
+  private final ChangeScope change;
   private final GroupHistory history;
 
   /** None of them had a later one. It is 0 if the answer was kept without its resources. */
   private final long revision;
 
   public WrittenPorts(
-      List<ResourceName> names, List<View> answer, Reach change, GroupHistory history) {
+      List<ResourceName> names, List<View> answer, ChangeScope change, GroupHistory history) {
     this.names = names;
     this.change = change;
     this.history = history;

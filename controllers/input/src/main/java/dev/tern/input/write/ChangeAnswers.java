@@ -11,8 +11,8 @@ import dev.tern.input.http.Responses;
 import dev.tern.input.http.Workers;
 import dev.tern.input.waits.InstallWaits.Standing;
 import dev.tern.input.waits.PortStates;
+import dev.tern.node.http.RequestMemory;
 import dev.tern.node.http.Response;
-import dev.tern.node.http.Room;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -119,7 +119,7 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
   /** Holds and counts a part of the answer for as long as the client is there to read it. */
   private static <T> AtomicReference<T> keep(Call call, T part, long bytes, T nothing) {
     var kept = new AtomicReference<>(part);
-    Room.Lease lease = call.request().lease();
+    RequestMemory.Lease lease = call.request().lease();
     lease.hold(bytes);
     lease.idle(true);
     call.request()

@@ -2,7 +2,7 @@ package dev.tern.input.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tern.config.change.Cutoff;
+import dev.tern.config.change.GuestCutoff;
 import dev.tern.config.command.Change;
 import dev.tern.config.command.Cost;
 import dev.tern.config.command.Result;
@@ -17,7 +17,7 @@ import dev.tern.input.admission.Admission;
 import dev.tern.input.health.Monitor;
 import dev.tern.input.health.Settler;
 import dev.tern.input.health.Timeline;
-import dev.tern.input.history.Reach;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
 import dev.tern.input.http.Deadlines;
@@ -29,7 +29,7 @@ import dev.tern.input.replica.Configuration;
 import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.InstallWaits.Standing;
 import dev.tern.input.waits.PortStates;
-import dev.tern.input.waits.Until;
+import dev.tern.input.waits.WaitCondition;
 import dev.tern.input.waits.WrittenPorts;
 import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
@@ -192,8 +192,8 @@ public record ChangeRoutes(
             cut -> {
               if (cut.isEmpty()) {
                 return submit(call, change);
-              } else if (patience == 0 || !cut.stream().allMatch(Cutoff::unheard)) {
-                return refuse(call, change, Cutoff.problem(cut));
+              } else if (patience == 0 || !cut.stream().allMatch(GuestCutoff::unheard)) {
+                return refuse(call, change, GuestCutoff.problem(cut));
               }
               return completedFuture(change)
                   .thenComposeAsync(
@@ -217,7 +217,7 @@ public record ChangeRoutes(
   /** Every parameter is read before the change is submitted: a 400 must mean "not applied". */
   private CompletableFuture<Response> save(
       Call call, List<Operation> ops, Optional<Problem> refusal) {
-    Until until = Until.ofChange(call);
+    WaitCondition until = WaitCondition.ofChange(call);
     if (until.up) {
       configuration.levels().require(FeatureLevel.IDENTITY);
     }
@@ -238,9 +238,10 @@ public record ChangeRoutes(
         outcome -> {
           long saved = System.nanoTime();
           var accepted = (Result.Accepted) Responses.unlessRefused(outcome);
-          Reach reach = Reach.awaitedFor(accepted, configuration.levels(), monitor.history());
+          ChangeScope reach =
+              ChangeScope.awaitedFor(accepted, configuration.levels(), monitor.history());
           CompletableFuture<Standing> standing =
-              until != Until.SAVED
+              until != WaitCondition.SAVED
                   ? waits.until(call, until, reach, deadline, workers.bulk(call), ifUnheard(call))
                   : standingNow(call, reach, appliedBefore);
           if (until.up) {
@@ -276,7 +277,8 @@ public record ChangeRoutes(
    * member that lags may apply a repeat just after its first try, and so after the record that it
    * is installed.
    */
-  private CompletableFuture<Standing> standingNow(Call call, Reach reach, long appliedBefore) {
+  private CompletableFuture<Standing> standingNow(
+      Call call, ChangeScope reach, long appliedBefore) {
     return reach.group() > appliedBefore
             && (call.idempotencyKey() == null || !waits.recorder().mayBeCalledInstalled(reach))
         ? completedFuture(new Standing(false, null))

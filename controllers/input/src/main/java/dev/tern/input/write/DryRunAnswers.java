@@ -2,8 +2,8 @@ package dev.tern.input.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tern.config.change.Cutoff;
 import dev.tern.config.change.DryRun;
+import dev.tern.config.change.GuestCutoff;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
@@ -53,7 +53,7 @@ record DryRunAnswers(
   }
 
   /** The running guests that a change would cut off: none if the log is to refuse it anyway. */
-  CompletableFuture<List<Cutoff>> cutoffs(Call call, List<Operation> ops) {
+  CompletableFuture<List<GuestCutoff>> cutoffs(Call call, List<Operation> ops) {
     return configuration
         .caughtUp()
         .thenCompose(
@@ -157,7 +157,7 @@ record DryRunAnswers(
     return Responses.object(
         json -> {
           counts.accept(json.writeObjectPropertyStart("dry_run"));
-          List<Cutoff> cut = run.cutsOff();
+          List<GuestCutoff> cut = run.cutsOff();
           if (!cut.isEmpty()) {
             json.writePOJOProperty("cuts_off", cut);
           }

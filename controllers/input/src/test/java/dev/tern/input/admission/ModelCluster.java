@@ -10,7 +10,7 @@ import dev.tern.config.command.Result;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.LaggingSwitch.Condition;
 import dev.tern.confirm.tier.Pending;
-import dev.tern.input.history.Reach;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.http.ApiException;
 import dev.tern.node.Shards;
 import dev.tern.node.Tuning;
@@ -353,7 +353,7 @@ public final class ModelCluster {
     return answer == null ? new Result.Done() : answer;
   }
 
-  private void await(Reach change, long timeoutNanos, Consumer<Pending> answer) {
+  private void await(ChangeScope change, long timeoutNanos, Consumer<Pending> answer) {
     Map<Integer, Double> done = doneMs.get(change.group());
     double last = done.values().stream().max(Double::compare).orElseThrow();
     at(

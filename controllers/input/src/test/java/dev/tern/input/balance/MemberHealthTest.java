@@ -3,7 +3,7 @@ package dev.tern.input.balance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.input.balance.MemberHealth.Finding;
-import dev.tern.input.health.Fitness;
+import dev.tern.input.health.SwitchFitness;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.LoadBalancer;
 import dev.tern.model.LoadBalancer.End;
@@ -31,7 +31,7 @@ class MemberHealthTest {
   private static final LoadBalancer.HealthCheck CHECK = new LoadBalancer.HealthCheck(80, "");
 
   private final MemberHealth health = new MemberHealth();
-  private final Map<Integer, Fitness> contacts = new HashMap<>();
+  private final Map<Integer, SwitchFitness> contacts = new HashMap<>();
   private final Int2ObjectMap<IntSet> results = new Int2ObjectOpenHashMap<>();
   private final Set<Integer> down = new HashSet<>();
 
@@ -56,7 +56,7 @@ class MemberHealthTest {
   }
 
   private List<Finding> findings() {
-    return health.review(key -> contacts.getOrDefault(key, Fitness.FIT), results)
+    return health.review(key -> contacts.getOrDefault(key, SwitchFitness.FIT), results)
         ? health.take()
         : List.of();
   }
@@ -90,21 +90,21 @@ class MemberHealthTest {
 
     results.clear();
     assertThat(review(20)).isZero();
-    contacts.put(HOST, Fitness.UNKNOWN);
+    contacts.put(HOST, SwitchFitness.UNKNOWN);
     assertThat(review(20)).isZero();
   }
 
   @Test
   void aLostSwitchTakesItsMembersDownUnlessItIsSoonBack() {
     put(1, 1, false, SIMULATED);
-    contacts.put(SIMULATED, Fitness.LOST);
-    review(Fitness.REVIEWS - 1);
+    contacts.put(SIMULATED, SwitchFitness.LOST);
+    review(SwitchFitness.REVIEWS - 1);
     assertThat(down).isEmpty();
     review(1);
     assertThat(down).containsExactly(1);
 
     contacts.clear();
-    review(Fitness.REVIEWS);
+    review(SwitchFitness.REVIEWS);
     assertThat(down).isEmpty();
   }
 
@@ -112,7 +112,7 @@ class MemberHealthTest {
   void aHypervisorWithoutChecksHoldsNobodyDown() {
     put(1, 1, true, HOST);
     results.put(HOST, IntSet.of(CheckResults.OFF));
-    review(Fitness.REVIEWS);
+    review(SwitchFitness.REVIEWS);
     assertThat(down).isEmpty();
   }
 
@@ -136,7 +136,7 @@ class MemberHealthTest {
     IntStream.rangeClosed(1, 10_000).forEach(key -> put(key % 10, key, true, HOST));
     results.put(HOST, IntSet.of());
     put(99, quiet, false, OTHER);
-    review(Fitness.REVIEWS);
+    review(SwitchFitness.REVIEWS);
 
     int changes = 0;
     for (int i = 0; i < 100; i++) {
@@ -148,13 +148,14 @@ class MemberHealthTest {
       changes += review(1);
       assertThat(down.contains(quiet)).isNotEqualTo(passes);
     }
-    assertThat(changes).isBetween(1000, 2 * MemberHealth.RETURNS * (100 + Fitness.REVIEWS) + 1);
+    assertThat(changes)
+        .isBetween(1000, 2 * MemberHealth.RETURNS * (100 + SwitchFitness.REVIEWS) + 1);
   }
 
   @Test
   void aWideTenantWaitsForItsOwnReturnsOnly() {
     put(1, 1, true, SIMULATED);
-    review(Fitness.REVIEWS - 1);
+    review(SwitchFitness.REVIEWS - 1);
     health.charge(findings().getFirst(), 50_000);
     put(2, 2, true, SIMULATED);
 

@@ -6,7 +6,7 @@ import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.LaggingSwitch.Condition;
 import dev.tern.confirm.tier.InstallStatus;
 import dev.tern.confirm.tier.Presence;
-import dev.tern.input.health.Fitness;
+import dev.tern.input.health.SwitchFitness;
 import dev.tern.node.Shards;
 import dev.tern.universal.AgentReport;
 import dev.tern.universal.Seat;
@@ -58,7 +58,8 @@ class GatewayHealthTest {
   private List<Integer> downAfter(int millis) {
     for (int review = 0; review < millis / 200; review++) {
       InstallStatus now = status();
-      health.review(Set.of(1, 2), key -> Fitness.of(key, now), key -> Fitness.seenOn(key, now));
+      health.review(
+          Set.of(1, 2), key -> SwitchFitness.of(key, now), key -> SwitchFitness.seenOn(key, now));
       down = health.down(List.of(1, 2), down);
     }
     return down;

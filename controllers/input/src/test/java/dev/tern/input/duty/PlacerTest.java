@@ -17,14 +17,14 @@ import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Tuning;
-import dev.tern.node.map.Copies;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapDesk;
 import dev.tern.node.map.MapLinks;
 import dev.tern.node.map.MapPost;
 import dev.tern.node.map.Readiness;
 import dev.tern.node.map.ShardMap;
-import dev.tern.node.map.Work;
+import dev.tern.node.map.ShardNodes;
+import dev.tern.node.map.WorkState;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import dev.tern.stream.StreamPort;
@@ -125,7 +125,7 @@ class PlacerTest {
                           map.wanted(layer, name),
                           map.yielding(layer, name),
                           6,
-                          Work.DELIVERING)));
+                          WorkState.DELIVERING)));
         });
   }
 
@@ -344,7 +344,7 @@ class PlacerTest {
     startTier(later);
     world.run(ofSeconds(70));
     assertThat(logged.chassis())
-        .flatMap(Copies::holders)
+        .flatMap(ShardNodes::holders)
         .containsOnly("new-chassis-0", "new-chassis-1");
   }
 

@@ -10,14 +10,14 @@ import dev.tern.config.command.Result;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.ResourceName;
 import dev.tern.confirm.report.Adoption;
-import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.Progress;
 import dev.tern.confirm.report.SwitchRules;
+import dev.tern.confirm.report.UnconfirmedRange;
 import dev.tern.confirm.uplink.InputLinks;
 import dev.tern.input.Inputs;
 import dev.tern.input.api.CheckedApi;
-import dev.tern.input.history.Place;
+import dev.tern.input.history.ChangePlace;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.OwnChanges;
 import dev.tern.launcher.Waiting;
@@ -102,7 +102,8 @@ class DutiesTest {
   void migrationsThatWaitForADeadSwitchKeepNoOtherFromEnding() {
     api.addTenant("bolt");
     chassis.reportTo(followers());
-    chassis.lost("hv-2", new Lack(key(ResourceName.ofTenant("acme")), 1, Lack.OPEN));
+    chassis.lost(
+        "hv-2", new UnconfirmedRange(key(ResourceName.ofTenant("acme")), 1, UnconfirmedRange.OPEN));
     migrate("acme", 150);
     migrate("bolt", 1);
     eventually(() -> !api.get("/v1/tenants/bolt/ports/p0").ok().hasNonNull("migrated_from"));
@@ -117,7 +118,7 @@ class DutiesTest {
     long held = api.change("", port.formatted(2, 0)).ok().get("group").asLong();
     long left = api.change("", port.formatted(0, 0)).ok().get("group").asLong();
     int acme = key(ResourceName.ofTenant("acme"));
-    chassis.lost("hv-2", new Lack(acme, held, left));
+    chassis.lost("hv-2", new UnconfirmedRange(acme, held, left));
     chassis.reportTo(inputs.cluster().inputs().subList(0, 1));
     List<JsonNode> answers =
         IntStream.range(1, 20)
@@ -190,7 +191,9 @@ class DutiesTest {
     api.send("DELETE", "/v1/tenants/acme/ports/a", "").ok();
     api.addTenant("bolt");
     chassis.lost(
-        "hv-0", new Lack(Lack.ANY_TENANT, 0, inputs.controller(0).configuration().group()));
+        "hv-0",
+        new UnconfirmedRange(
+            UnconfirmedRange.ANY_TENANT, 0, inputs.controller(0).configuration().group()));
     eventually(() -> api.get("/v1/status/switches/hv-0").ok().get("count").asInt() == 1);
     JsonNode waiting = api.get("/v1/status/switches/hv-0").ok();
     assertThat(waiting.get("tenants").toString()).isEqualTo("[\"acme\"]");
@@ -205,7 +208,9 @@ class DutiesTest {
             put("port", "acme/b", "'subnet': 'web', 'switch': 'hv-1'"))
         .ok();
     long next = inputs.controller(0).configuration().group() + 1;
-    chassis.lost("hv-1", new Lack(key(ResourceName.ofTenant("acme")), next, Lack.OPEN));
+    chassis.lost(
+        "hv-1",
+        new UnconfirmedRange(key(ResourceName.ofTenant("acme")), next, UnconfirmedRange.OPEN));
     chassis.reportTo(inputs.cluster().inputs());
     String move = "{'op': 'patch', 'kind': 'switch', 'name': 'hv-0', 'tunnel_ip': '172.16.9.9'}";
     Supplier<Boolean> installed =
@@ -218,7 +223,12 @@ class DutiesTest {
   void theStatusPassesNoGroupThatWaitsForADeletedSwitchUntilThatIsGone() {
     long next = inputs.controller(0).configuration().group() + 1;
     int key = key(ResourceName.ofSwitch("hv-1"));
-    chassis.lost(key, "hv-1", true, LaggingSwitch.Condition.DOUBTFUL, new Lack(0, next, Lack.OPEN));
+    chassis.lost(
+        key,
+        "hv-1",
+        true,
+        LaggingSwitch.Condition.DOUBTFUL,
+        new UnconfirmedRange(0, next, UnconfirmedRange.OPEN));
     chassis.reportTo(inputs.cluster().inputs());
     api.change("", "{'op': 'delete', 'kind': 'switch', 'name': 'hv-1'}").ok();
     JsonNode later = api.change("?wait=installed&timeout=60s", put("network", "acme/b", "")).ok();
@@ -227,7 +237,12 @@ class DutiesTest {
     LongSupplier installed = () -> api.get("/v1/status").ok().get("installed").asLong();
     assertThat(installed.getAsLong()).isLessThan(next);
 
-    chassis.lost(key, "hv-1", true, LaggingSwitch.Condition.GONE, new Lack(0, next, Lack.OPEN));
+    chassis.lost(
+        key,
+        "hv-1",
+        true,
+        LaggingSwitch.Condition.GONE,
+        new UnconfirmedRange(0, next, UnconfirmedRange.OPEN));
     eventually(() -> installed.getAsLong() > next);
   }
 
@@ -327,7 +342,8 @@ class DutiesTest {
   void aRepeatedWriteOfADatapathIdWaitsForAFormerMachineWithNoPort() {
     long next = inputs.controller(0).configuration().group() + 1;
     int key = key(ResourceName.ofSwitch("hv-1"));
-    chassis.lost(key, "hv-1", true, LaggingSwitch.Condition.DOUBTFUL, new Lack(0, next, next));
+    chassis.lost(
+        key, "hv-1", true, LaggingSwitch.Condition.DOUBTFUL, new UnconfirmedRange(0, next, next));
     chassis.reportTo(inputs.cluster().inputs());
     api.change(
             "",
@@ -360,12 +376,13 @@ class DutiesTest {
             .asLong();
     int bolt = key(ResourceName.ofTenant("bolt"));
     CheckedApi tenant = api.as(api.issueToken("bolt"));
-    chassis.lost("hv-0", new Lack(key(ResourceName.ofTenant("acme")), 1, Lack.OPEN));
-    chassis.lost("hv-1", new Lack(bolt, group, group));
+    chassis.lost(
+        "hv-0", new UnconfirmedRange(key(ResourceName.ofTenant("acme")), 1, UnconfirmedRange.OPEN));
+    chassis.lost("hv-1", new UnconfirmedRange(bolt, group, group));
     chassis.reportTo(inputs.cluster().inputs());
     api.change("?wait=installed&timeout=60s", put("network", "bolt/later", "")).ok();
     var now = inputs.controller(0).configuration().current().position();
-    var summed = new EventCursor.Awaited(new Place(now.group(), 0), EventCursor.Debt.SUMMED);
+    var summed = new EventCursor.Awaited(new ChangePlace(now.group(), 0), EventCursor.Debt.SUMMED);
     String feed =
         "/v1/events?cursor="
             + new EventCursor(now.cluster(), EventCursor.after(now).next(), List.of(summed));
@@ -468,11 +485,11 @@ class DutiesTest {
     }
 
     void lacking(String switchName, LaggingSwitch.Contact contact) {
-      lacking(switchName, contact, Lack.OPEN);
+      lacking(switchName, contact, UnconfirmedRange.OPEN);
     }
 
     void lacking(String switchName, LaggingSwitch.Contact contact, long through) {
-      var lack = new Lack(key(ResourceName.ofTenant("acme")), 1, through);
+      var lack = new UnconfirmedRange(key(ResourceName.ofTenant("acme")), 1, through);
       tell(
           new LaggingSwitch(
               key(ResourceName.ofSwitch(switchName)),
@@ -532,7 +549,7 @@ class DutiesTest {
           });
     }
 
-    void lost(String switchName, Lack... lacks) {
+    void lost(String switchName, UnconfirmedRange... lacks) {
       int key = key(ResourceName.ofSwitch(switchName));
       lost(key, switchName, false, LaggingSwitch.Condition.DOUBTFUL, lacks);
     }
@@ -542,7 +559,7 @@ class DutiesTest {
         String switchName,
         boolean deleted,
         LaggingSwitch.Condition condition,
-        Lack... lacks) {
+        UnconfirmedRange... lacks) {
       tell(
           new LaggingSwitch(
               key,

@@ -10,9 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tern.confirm.log.InstalledChanges;
 import dev.tern.confirm.log.InstalledSpan;
 import dev.tern.input.Groups;
+import dev.tern.input.history.ChangePlace;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.InstallDates;
-import dev.tern.input.history.Place;
-import dev.tern.input.history.Reach;
 import dev.tern.input.http.ApiException;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.KnownBug;
@@ -43,11 +43,11 @@ class EventFeedTest {
   private EventFeed.Source source = sourceAt(members.getFirst());
   private long logIndex = 1;
 
-  private boolean confirmed(Reach reach) {
+  private boolean confirmed(ChangeScope reach) {
     return !held.contains(reach.tenants().getFirst()) || reach.group() > heldThrough;
   }
 
-  private boolean record(Reach reach) {
+  private boolean record(ChangeScope reach) {
     if (!recorded.covers(reach.awaited())) {
       List<InstalledSpan> spans = InstalledSpan.of(reach.awaited());
       recorded.add(0, spans, InstalledChanges.SHARED_SPANS);
@@ -76,7 +76,7 @@ class EventFeedTest {
   }
 
   private final long start = System.nanoTime();
-  private String cursor = new EventCursor(7, new Place(1, 0), List.of()).toString();
+  private String cursor = new EventCursor(7, new ChangePlace(1, 0), List.of()).toString();
   private int created;
   private long heldThrough = Long.MAX_VALUE;
   private int level = FeatureLevel.TOP;
@@ -486,11 +486,11 @@ class EventFeedTest {
   @Test
   void aFullListIsReadBackAndOneThatIsDamagedIsRefused() {
     var random = new Random(1);
-    var places = new TreeSet<Place>();
+    var places = new TreeSet<ChangePlace>();
     long next = 1L << 51;
     while (places.size() < 20_000) {
       places.add(
-          new Place(
+          new ChangePlace(
               (random.nextInt(99) == 0 ? 9999 : next) - random.nextInt(5000), random.nextInt(8)));
     }
     for (long lead : List.of(0L, 1L << 52)) {
@@ -498,7 +498,7 @@ class EventFeedTest {
           places.stream()
               .skip(places.size() - PackedPlaces.fitting(places, PackedPlaces.MOST_BITS))
               .map(place -> new EventCursor.Awaited(place, EventCursor.Debt.TOLD));
-      var full = new EventCursor(7, new Place(next + lead, 8), told.toList());
+      var full = new EventCursor(7, new ChangePlace(next + lead, 8), told.toList());
       assertThat(full.awaited()).hasSizeBetween(5000, 19_000);
       assertThat(EventCursor.parse(full.toString())).isEqualTo(full);
     }

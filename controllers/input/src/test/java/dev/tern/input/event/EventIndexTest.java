@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tern.config.Driver;
 import dev.tern.config.command.Command;
 import dev.tern.config.schema.Access;
+import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.InstallDates;
-import dev.tern.input.history.Place;
 import dev.tern.input.history.SavedChange;
 import dev.tern.input.http.ApiException;
 import dev.tern.model.Port;
@@ -32,9 +32,10 @@ class EventIndexTest {
   private final GroupHistory history = new GroupHistory(40_000, () -> nanos);
   private final EventIndex index = new EventIndex(history, driver.machine::upPorts);
   private final DecodedChanges decoded = new DecodedChanges();
-  private final Interest second = new Interest(Access.OPERATOR, driver.key("switch hv-2"));
-  private final Interest bolt =
-      new Interest(
+  private final FollowerFilter second =
+      new FollowerFilter(Access.OPERATOR, driver.key("switch hv-2"));
+  private final FollowerFilter bolt =
+      new FollowerFilter(
           new Access(driver.key("tenant bolt"), "bolt", Access.Role.TENANT, ""), Resource.NO_KEY);
   private int read;
 
@@ -78,7 +79,7 @@ class EventIndexTest {
             ApiException.class, it -> assertThat(it.response().status()).isEqualTo(410));
   }
 
-  private void compare(Interest interest, Random random) {
+  private void compare(FollowerFilter interest, Random random) {
     long from = random.nextLong(history.oldest(), history.newest() + 3);
     assertThat(look(interest, from, group -> index.nextGroup(interest, group)))
         .isEqualTo(look(interest, from, group -> group));
@@ -110,7 +111,7 @@ class EventIndexTest {
   }
 
   /** The groups of the events, and then that of the cursor. */
-  private List<Long> look(Interest interest, long from, LongUnaryOperator nextGroup) {
+  private List<Long> look(FollowerFilter interest, long from, LongUnaryOperator nextGroup) {
     var source =
         new EventFeed.Source(
             history,
@@ -124,7 +125,7 @@ class EventIndexTest {
             Runnable::run);
     EventFeed.Page page =
         new EventFeed(source, driver.machine.levels().current())
-            .look(new EventCursor(1, new Place(from, 0), List.of()), 1000, nanos)
+            .look(new EventCursor(1, new ChangePlace(from, 0), List.of()), 1000, nanos)
             .join();
     return Stream.concat(
             page.events().stream().map(EventFeed.Event::group),

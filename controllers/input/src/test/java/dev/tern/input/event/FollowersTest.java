@@ -22,7 +22,7 @@ class FollowersTest {
 
   private Watch watch(int tenant) {
     return followers.watch(
-        new Interest(new Access(tenant, "", Access.Role.TENANT, ""), Resource.NO_KEY));
+        new FollowerFilter(new Access(tenant, "", Access.Role.TENANT, ""), Resource.NO_KEY));
   }
 
   @Test
@@ -42,8 +42,8 @@ class FollowersTest {
 
   @Test
   void theFollowerOfASwitchSleepsThroughChangesThatMoveNoPort() {
-    Watch ofAll = followers.watch(new Interest(Access.OPERATOR, Resource.NO_KEY));
-    Watch ofOne = followers.watch(new Interest(Access.OPERATOR, 7));
+    Watch ofAll = followers.watch(new FollowerFilter(Access.OPERATOR, Resource.NO_KEY));
+    Watch ofOne = followers.watch(new FollowerFilter(Access.OPERATOR, 7));
     groups.add("1");
     assertThat(ofAll.woken().join().group()).isEqualTo(1);
     followers.wake(ofOne);

@@ -7,7 +7,7 @@ import dev.tern.input.Inputs;
 import dev.tern.input.api.CheckedApi;
 import dev.tern.input.event.EventCursor.Awaited;
 import dev.tern.input.event.EventCursor.Debt;
-import dev.tern.input.history.Place;
+import dev.tern.input.history.ChangePlace;
 import dev.tern.input.replica.Configuration;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,8 +34,9 @@ class MadeUpCursorTest {
       var keys = new TenantSet("");
       IntStream.rangeClosed(1, 100).forEach(keys::add);
       for (long group : List.of(log.group(), log.group() + 5)) {
-        var owed = Collections.nCopies(3, new Awaited(new Place(group, 0), Debt.OF_TENANTS));
-        var cursor = new EventCursor(log.cluster(), new Place(group + 1, 0), owed, keys.toString());
+        var owed = Collections.nCopies(3, new Awaited(new ChangePlace(group, 0), Debt.OF_TENANTS));
+        var cursor =
+            new EventCursor(log.cluster(), new ChangePlace(group + 1, 0), owed, keys.toString());
         reader.get("/v1/events?cursor=" + cursor).ok();
         operator.get("/v1/events?cursor=" + cursor).ok();
       }

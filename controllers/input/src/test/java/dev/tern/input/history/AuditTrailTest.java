@@ -55,14 +55,14 @@ class AuditTrailTest {
   }
 
   private static AuditSearch search(
-      AuditTrail trail, String name, long since, Place after, int limit) throws IOException {
+      AuditTrail trail, String name, long since, ChangePlace after, int limit) throws IOException {
     return trail.search(
         new AuditSearch.Query(
             "", Kind.TENANT, name, "operator", since, Long.MAX_VALUE, after, limit));
   }
 
   private static AuditSearch all(AuditTrail trail) throws IOException {
-    return search(trail, "", 0, new Place(0, 0), 100_000);
+    return search(trail, "", 0, new ChangePlace(0, 0), 100_000);
   }
 
   private static List<String> names(AuditSearch page) {
@@ -103,7 +103,7 @@ class AuditTrailTest {
       byte[] damaged = whole.clone();
       damaged[place] ^= 0x10;
       Files.write(file, damaged);
-      AuditSearch found = search(trail, "t10", 0, new Place(0, 0), 10);
+      AuditSearch found = search(trail, "t10", 0, new ChangePlace(0, 0), 10);
       assertThat(
               !found.found.isEmpty()
                   || found.gaps.stream().anyMatch(gap -> gap.from() <= 10 && gap.until() >= 10))
@@ -128,13 +128,14 @@ class AuditTrailTest {
     assertThat(trail.files().stream().mapToLong(file -> file.path().toFile().length()).sum())
         .isBetween(1L << 15, 1L << 17);
     List<String> paged = new ArrayList<>();
-    for (Place after = new Place(0, 0); after != null; ) {
+    for (ChangePlace after = new ChangePlace(0, 0); after != null; ) {
       AuditSearch page = search(trail, "", 0, after, 37);
       paged.addAll(names(page));
       after = page.next;
     }
     assertThat(paged).isEqualTo(names(all(trail))).endsWith("t" + groups.timeMillis);
-    assertThat(names(search(trail, "", groups.timeMillis - 2, new Place(0, 0), 10))).hasSize(3);
+    assertThat(names(search(trail, "", groups.timeMillis - 2, new ChangePlace(0, 0), 10)))
+        .hasSize(3);
   }
 
   @ParameterizedTest
@@ -155,7 +156,8 @@ class AuditTrailTest {
       change(now - behind + i);
     }
     assertThat(trail.files()).hasSizeGreaterThan(2);
-    assertThat(names(search(trail, "", now - 5, new Place(0, 0), 10))).containsExactly("t" + now);
+    assertThat(names(search(trail, "", now - 5, new ChangePlace(0, 0), 10)))
+        .containsExactly("t" + now);
   }
 
   private void changeDaily(AuditTrail trail, int firstDay, int lastDay) throws IOException {
@@ -205,7 +207,8 @@ class AuditTrailTest {
     change(20);
     groups.history.restart(2);
     change(10);
-    assertThat(search(trail, "", 15, new Place(0, 0), 10).gaps).containsExactly(new Gap(10, 30));
+    assertThat(search(trail, "", 15, new ChangePlace(0, 0), 10).gaps)
+        .containsExactly(new Gap(10, 30));
   }
 
   @Test
@@ -217,7 +220,7 @@ class AuditTrailTest {
                 "010000000000000001000000000000000100000000000000050000000000000005ffffffffffffff"
                     + "ff0000000d0000001fc550e88246c3e0c6922ea80042a47f3e40309b12577801636090626060e066"
                     + "646064602a310532810c0656100d6400000f5f00da"));
-    assertThat(names(search(start(), "t5", 0, new Place(0, 0), 10))).containsExactly("t5");
+    assertThat(names(search(start(), "t5", 0, new ChangePlace(0, 0), 10))).containsExactly("t5");
   }
 
   @Test
@@ -333,10 +336,10 @@ class AuditTrailTest {
     }
     change(300 * DAY);
     for (long time : times) {
-      var query = new AuditSearch.Query("", null, "", "", time, time, new Place(0, 0), 10);
+      var query = new AuditSearch.Query("", null, "", "", time, time, new ChangePlace(0, 0), 10);
       assertAccountsFor(trail.search(query), time);
     }
     change(301 * DAY);
-    assertThat(search(trail, "", 301 * DAY, new Place(0, 0), 10).gaps).isEmpty();
+    assertThat(search(trail, "", 301 * DAY, new ChangePlace(0, 0), 10).gaps).isEmpty();
   }
 }

@@ -30,9 +30,9 @@ class InstallDatesTest {
         }
       }
       for (int group = 1; group <= 50; group++) {
-        var plain = new Reach(group, List.of(7), List.of());
+        var plain = new ChangeScope(group, List.of(7), List.of());
         assertThat(early.of(plain) < 40).isEqualTo(recorded.covers(plain.awaited()));
-        for (Reach change : List.of(plain, plain.takingAway())) {
+        for (ChangeScope change : List.of(plain, plain.takingAway())) {
           assertThat(late.of(change)).isEqualTo(Math.max(20, early.of(change)));
         }
       }

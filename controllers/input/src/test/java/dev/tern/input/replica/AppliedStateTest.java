@@ -7,9 +7,9 @@ import dev.tern.config.command.Command;
 import dev.tern.confirm.log.InstalledSpan;
 import dev.tern.input.Groups;
 import dev.tern.input.admission.Meter;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.InstallDates;
-import dev.tern.input.history.Reach;
 import dev.tern.input.history.RecentGroups;
 import dev.tern.input.publish.GroupPublisher;
 import dev.tern.node.Endpoint;
@@ -69,6 +69,7 @@ class AppliedStateTest {
     var installed = new Command.Installed(0, List.of(new InstalledSpan(7, group, group)));
     state.apply(2000, List.of(installed.encode()));
     assertThat(state.installDates().since()).isEqualTo(10);
-    assertThat(state.installDates().of(new Reach(group, List.of(7), List.of()))).isEqualTo(12);
+    assertThat(state.installDates().of(new ChangeScope(group, List.of(7), List.of())))
+        .isEqualTo(12);
   }
 }

@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 
 class StatusRoutesTest {
   private static boolean lacksShard(ClusterFile cluster, Map<String, JsonNode> reports) {
-    return !Spread.of(cluster, ShardMap.of(cluster), cluster.inputs(), List.of(), reports)
+    return !ControllerLayout.of(cluster, ShardMap.of(cluster), cluster.inputs(), List.of(), reports)
         .installs(_ -> true);
   }
 
@@ -44,7 +44,7 @@ class StatusRoutesTest {
     var node =
         new StatusRoutes.Node(
             "chassis", "chassis", null, "stalled", false, false, 7L, null, null, null);
-    assertThat(String.join(" ", Advice.on(List.of(node), false, true, false, false)))
+    assertThat(String.join(" ", OperatorAdvice.on(List.of(node), false, true, false, false)))
         .contains("not being installed", "Check that chassis can reach");
   }
 
@@ -53,7 +53,7 @@ class StatusRoutesTest {
     var node =
         new StatusRoutes.Node(
             "old", "chassis", null, "unreachable", false, true, null, null, null, null);
-    assertThat(Advice.on(List.of(node), false, false, false, false))
+    assertThat(OperatorAdvice.on(List.of(node), false, false, false, false))
         .singleElement()
         .asString()
         .contains("old", "tern node remove")

@@ -9,7 +9,7 @@ import dev.tern.config.command.Result;
 import dev.tern.confirm.Installs;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.ReplicatedLog;
-import dev.tern.input.history.Reach;
+import dev.tern.input.history.ChangeScope;
 import dev.tern.input.replica.Configuration;
 import dev.tern.node.Endpoint;
 import dev.tern.node.FeatureLevel;
@@ -51,7 +51,8 @@ class InstallRecorderTest {
             _ -> new CompletableFuture<>());
     var saved =
         recorder.record(
-            new Reach(change.group() + groupsAhead, List.of(driver.key("tenant acme")), List.of()),
+            new ChangeScope(
+                change.group() + groupsAhead, List.of(driver.key("tenant acme")), List.of()),
             () -> tries >= 3);
     world.run(ofMillis(200));
     return saved;

@@ -91,19 +91,19 @@ final class Advertiser {
 
   private int asking;
 
-  Advertiser(Desk desk, GuestNotes offered, GuestNotes habits) {
-    this.habits = habits.keptBy(desk);
-    this.offered = offered.keptBy(desk);
-    out = desk.out;
-    desk.reads(Question.MTUS, this::mtusAre);
-    watch = desk.reads(Lease6.TABLE, this::linksAre);
-    desk.overhears(
+  Advertiser(HandlerRegistry handlers, GuestNotes offered, GuestNotes habits) {
+    this.habits = habits.keptBy(handlers);
+    this.offered = offered.keptBy(handlers);
+    out = handlers.out;
+    handlers.reads(Question.MTUS, this::mtusAre);
+    watch = handlers.reads(Lease6.TABLE, this::linksAre);
+    handlers.overhears(
         (reply, now) -> {
           if (reply instanceof Reply.Flows part && part.xid() == XID) {
             admitted(part, now);
           }
         });
-    desk.ticks(
+    handlers.ticks(
         () -> !told.isEmpty(),
         now -> {
           // Otherwise it might tell of an address that has just gone. The reading does the work.

@@ -42,7 +42,7 @@ final class AssociationTracker {
   private record Memory(KnownPart part, long peer, long holder, long usedAt) {}
 
   private final Outbox out;
-  private final Allowances allowances;
+  private final QuestionLimits allowances;
   private final Fragments fragments = new Fragments();
 
   /** In each zone, the idlest come first. */
@@ -50,16 +50,16 @@ final class AssociationTracker {
 
   private int count;
 
-  AssociationTracker(Outbox out, Allowances allowances) {
+  AssociationTracker(Outbox out, QuestionLimits allowances) {
     this.allowances = allowances;
     this.out = out;
   }
 
-  static void register(Desk desk, BooleanSupplier onKernel) {
-    var tracker = new AssociationTracker(desk.out, desk.allowances);
-    var readPorts = new ReadPorts(desk.out, onKernel);
-    desk.reads(Question.FLAGS, (rules, _) -> readPorts.tableHas(rules));
-    desk.answers(
+  static void register(HandlerRegistry handlers, BooleanSupplier onKernel) {
+    var tracker = new AssociationTracker(handlers.out, handlers.allowances);
+    var readPorts = new ReadPorts(handlers.out, onKernel);
+    handlers.reads(Question.FLAGS, (rules, _) -> readPorts.tableHas(rules));
+    handlers.answers(
         Question.ASSOCIATION,
         (packet, now) -> {
           readPorts.asked(packet);
@@ -94,8 +94,8 @@ final class AssociationTracker {
   /** Null if the packet is refused. */
   KnownPart.@Nullable Pass judge(PacketIn packet, long now) {
     var zone = zones.computeIfAbsent(packet.get(Question.ASKER), _ -> new LinkedHashMap<>());
-    Piece piece = Piece.in(packet.frame());
-    Piece.Datagram datagram = piece.of();
+    DatagramPiece piece = DatagramPiece.in(packet.frame());
+    DatagramPiece.Datagram datagram = piece.of();
     boolean inbound = packet.get(Association.INBOUND) == 1;
     int ports = piece.protocol() == Association.PORTLESS ? 0 : piece.payload().getInt(0);
     Bits remote = inbound ? datagram.source() : datagram.destination();

@@ -18,8 +18,8 @@ final class BalancedPackets {
     this.out = out;
   }
 
-  static void register(Desk desk) {
-    desk.answers(Question.BALANCED, new BalancedPackets(desk.out)::answer);
+  static void register(HandlerRegistry handlers) {
+    handlers.answers(Question.BALANCED, new BalancedPackets(handlers.out)::answer);
   }
 
   void answer(PacketIn packet, long now) {
@@ -33,7 +33,7 @@ final class BalancedPackets {
   /** An error quotes a packet that went the other way, and must be for that packet's sender. */
   private Consumer<PacketIn> read(PacketIn first) {
     var outer = EditedPacket.in(first.frame());
-    boolean error = outer.isIcmp() && Piece.in(first.frame()).isWhole();
+    boolean error = outer.isIcmp() && DatagramPiece.in(first.frame()).isWhole();
     EditedPacket flow = error ? outer.quote() : outer;
     if (!flow.hasPorts()
         || (error && !flow.address(Side.SOURCE).equals(outer.address(Side.DESTINATION)))) {

@@ -85,16 +85,16 @@ final class DhcpServer {
 
   private DhcpServer() {}
 
-  static void register(Desk desk, GuestNotes notes) {
-    GuestNotes gateways = notes.keptBy(desk);
-    desk.answers(
+  static void register(HandlerRegistry handlers, GuestNotes notes) {
+    GuestNotes gateways = notes.keptBy(handlers);
+    handlers.answers(
         Question.DHCP,
         (packet, _) -> {
           Lease lease = Lease.decode(packet.note());
           GuestId guest = GuestId.of(packet);
           Set<String> gateway = Set.of(NetUtil.intToIpAddress(lease.gateway()));
           boolean moved = !gateway.containsAll(gateways.of(guest));
-          desk.out.reply(
+          handlers.out.reply(
               packet,
               answer(
                   packet.frame(),
@@ -103,7 +103,7 @@ final class DhcpServer {
                   moved,
                   () -> gateways.put(guest, gateway)));
           if (!moved && rebindsLate(packet.frame(), lease)) {
-            desk.out.reply(packet, gatewaysMac(packet.frame(), lease));
+            handlers.out.reply(packet, gatewaysMac(packet.frame(), lease));
           }
         });
   }

@@ -34,7 +34,7 @@ record EditedPacket(
 
   static EditedPacket in(byte[] bytes) {
     ByteBuf frame = Unpooled.wrappedBuffer(bytes);
-    Piece piece = Piece.in(bytes);
+    DatagramPiece piece = DatagramPiece.in(bytes);
     return new EditedPacket(
         frame,
         from(frame, Headers.IP),
@@ -53,7 +53,7 @@ record EditedPacket(
     return quote(
         quoted,
         quoted.getUnsignedByte(Headers.IP_PROTOCOL - Headers.IP),
-        quoted.getShort(Headers.IP_FRAGMENT - Headers.IP) & Piece.OFFSET,
+        quoted.getShort(Headers.IP_FRAGMENT - Headers.IP) & DatagramPiece.OFFSET,
         from(quoted, Integer.BYTES * (quoted.getByte(0) & 15)));
   }
 

@@ -112,7 +112,7 @@ public final class FailoverNudges implements Runnable {
             .map(Rule::match)
             .toList();
     var nudger =
-        new Nudger(
+        new ConnectionNudger(
             subnets,
             decoded(read(link, InterfaceMap.ADMIT, Match.ANY)),
             read(link, Seat.TABLE, Match.ANY),

@@ -31,7 +31,7 @@ final class Fragments {
   private static final int MOST_BYTES = 0xffff;
   private static final long LIFE_MILLIS = 1000;
 
-  private record Key(long zone, long inbound, Piece.Datagram datagram) {}
+  private record Key(long zone, long inbound, DatagramPiece.Datagram datagram) {}
 
   private static final class Open {
     final long since;
@@ -50,7 +50,7 @@ final class Fragments {
 
   /** {@code judge} gets a whole packet or a first fragment, and says what to do with each part. */
   void take(PacketIn packet, long now, Function<PacketIn, Consumer<PacketIn>> judge) {
-    Piece piece = Piece.in(packet.frame());
+    DatagramPiece piece = DatagramPiece.in(packet.frame());
     if (piece.isWhole()) {
       judge.apply(packet).accept(packet);
       return;

@@ -1,7 +1,7 @@
 package dev.tern.agent.answer;
 
-import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.openflow.Reply;
 import dev.tern.universal.ClaimSignatures;
 import dev.tern.universal.InterfaceMap;
@@ -15,59 +15,60 @@ final class GatewayAnswers {
   private GatewayAnswers() {}
 
   static void register(
-      Desk desk,
+      HandlerRegistry handlers,
       BooleanSupplier onKernel,
       ClaimSignatures signatures,
       Consumer<Set<Long>> uplinks,
       LocalSwitch ovs) {
-    var addresses = new OutsideAddresses(desk.out, uplinks);
-    var neighbours = new NextHops(desk.out, addresses, () -> NextHops.inUse(ovs));
-    var rivals =
-        new Rivals(
-            desk.out,
+    var addresses = new OutsideAddresses(handlers.out, uplinks);
+    var neighbours = new NextHops(handlers.out, addresses, () -> NextHops.inUse(ovs));
+    var fencing =
+        new GatewayFencing(
+            handlers.out,
             signatures,
             (rules, now) -> {
               addresses.tableHas(rules, now);
               neighbours.askForRouters();
             });
     // Both are read before the addresses, which are announced at once.
-    desk.reads(InterfaceMap.TO, addresses::mapHas);
-    desk.reads(Question.FLAGS, (rules, _) -> rivals.tableHas(rules));
+    handlers.reads(InterfaceMap.TO, addresses::mapHas);
+    handlers.reads(Question.FLAGS, (rules, _) -> fencing.tableHas(rules));
     var outside =
-        desk.reads(
+        handlers.reads(
             Question.OUTSIDE,
             (rules, now) -> {
               addresses.rulesGive(rules, now);
-              rivals.addressesAre(rules, now);
+              fencing.addressesAre(rules, now);
             });
-    desk.reads(InterfaceMap.TO, (rules, _) -> rivals.mapHas(rules));
-    desk.reads(Question.NEIGHBOURS, neighbours::tableHas);
+    handlers.reads(InterfaceMap.TO, (rules, _) -> fencing.mapHas(rules));
+    handlers.reads(Question.NEIGHBOURS, neighbours::tableHas);
     var prefixes =
-        desk.reads(
+        handlers.reads(
             Question.PREFIXES,
             (rules, _) -> {
               addresses.prefixesAre(rules);
-              rivals.prefixesAre(rules);
+              fencing.prefixesAre(rules);
               if (!rules.isEmpty()) {
                 neighbours.askForRouters();
               }
             });
-    desk.overhears(
+    handlers.overhears(
         (reply, now) -> {
           if (reply instanceof Reply.Flows version && version.xid() == InterfaceMap.VERSION) {
-            rivals.versionIs(version, outside.current(), prefixes.current(), now);
+            fencing.versionIs(version, outside.current(), prefixes.current(), now);
           }
         });
     var _ =
-        new PrefixAnnouncer(desk, new Bequest(ovs.ownFile("public-prefixes")), addresses::holdsMac);
-    desk.answers(Question.NEIGHBOUR_WANTED, neighbours::wanted);
-    desk.answers(Question.NEIGHBOUR_FOUND, neighbours::found);
-    desk.answers(Question.RIVAL, rivals::heard);
-    desk.answers(Question.PING_ID, (packet, _) -> PingIds.answer(packet, desk.out));
+        new PrefixAnnouncer(
+            handlers, new RestartNotes(ovs.ownFile("public-prefixes")), addresses::holdsMac);
+    handlers.answers(Question.NEIGHBOUR_WANTED, neighbours::wanted);
+    handlers.answers(Question.NEIGHBOUR_FOUND, neighbours::found);
+    handlers.answers(Question.RIVAL, fencing::heard);
+    handlers.answers(Question.PING_ID, (packet, _) -> PingIds.answer(packet, handlers.out));
 
-    desk.answers(Question.ORPHAN, new Orphans(desk.out, onKernel)::end);
-    desk.ticks(addresses::busy, addresses::tick);
-    desk.ticks(rivals::busy, rivals::tick);
-    desk.ticks(neighbours::busy, neighbours::tick);
+    handlers.answers(Question.ORPHAN, new OrphanedFlows(handlers.out, onKernel)::end);
+    handlers.ticks(addresses::busy, addresses::tick);
+    handlers.ticks(fencing::busy, fencing::tick);
+    handlers.ticks(neighbours::busy, neighbours::tick);
   }
 }

@@ -1,6 +1,6 @@
 package dev.tern.agent.answer;
 
-import dev.tern.agent.ovs.Bequest;
+import dev.tern.agent.ovs.RestartNotes;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,13 +13,13 @@ import java.util.Set;
 final class GuestNotes {
   private static final int MOST_GUESTS = 16_384;
 
-  private final Bequest bequest;
+  private final RestartNotes restartNotes;
   private final LinkedHashMap<String, Set<String>> byGuest = new LinkedHashMap<>();
   private boolean changed;
 
-  GuestNotes(Bequest bequest) {
-    this.bequest = bequest;
-    for (String line : bequest.lines()) {
+  GuestNotes(RestartNotes restartNotes) {
+    this.restartNotes = restartNotes;
+    for (String line : restartNotes.lines()) {
       List<String> words = List.of(line.strip().split(" ", -1));
       byGuest.put(words.getFirst(), Set.copyOf(words.subList(1, words.size())));
     }
@@ -37,8 +37,8 @@ final class GuestNotes {
   }
 
   /** Has the desk leave them for the next agent. */
-  GuestNotes keptBy(Desk desk) {
-    desk.ticks(() -> changed, _ -> keep());
+  GuestNotes keptBy(HandlerRegistry handlers) {
+    handlers.ticks(() -> changed, _ -> keep());
     return this;
   }
 
@@ -47,7 +47,7 @@ final class GuestNotes {
       changed = false;
       Set<String> lines = new HashSet<>();
       byGuest.forEach((guest, words) -> lines.add(guest + " " + String.join(" ", words)));
-      bequest.keep(lines);
+      restartNotes.keep(lines);
     }
   }
 }

@@ -19,8 +19,8 @@ final class PathMtu {
 
   private PathMtu() {}
 
-  static void register(Desk desk) {
-    desk.answers(Question.TOO_LARGE, (packet, _) -> answer(packet, desk.out));
+  static void register(HandlerRegistry handlers) {
+    handlers.answers(Question.TOO_LARGE, (packet, _) -> answer(packet, handlers.out));
   }
 
   static void answer(PacketIn packet, Outbox out) {
@@ -35,7 +35,7 @@ final class PathMtu {
       out.resume(packet, Question.TOO_LARGE, packet.frame()); // It goes with its datagram's others.
     } else if ((flags & DONT_FRAGMENT) == 0) {
       fragments(frame, mtu).forEach(each -> out.resume(packet, Question.TOO_LARGE, each));
-    } else if ((flags & Piece.OFFSET) == 0) {
+    } else if ((flags & DatagramPiece.OFFSET) == 0) {
       out.resume(packet, Question.ERROR, error(frame, mtu));
     }
   }
@@ -95,7 +95,7 @@ final class PathMtu {
     int flags = frame.getUnsignedShort(Headers.IP_FRAGMENT);
     int most = (mtu - header) / UNIT * UNIT;
     int count = Math.max(1, Math.ceilDiv(bytes, most));
-    int each = (flags & Piece.MORE) == 0 ? most : UNIT * Math.ceilDiv(bytes, count * UNIT);
+    int each = (flags & DatagramPiece.MORE) == 0 ? most : UNIT * Math.ceilDiv(bytes, count * UNIT);
     List<byte[]> fragments = new ArrayList<>(count);
     for (int from = 0; from < bytes; from += each) {
       int length = Math.min(each, bytes - from);
@@ -103,7 +103,8 @@ final class PathMtu {
           Unpooled.buffer().writeBytes(frame, 0, start).writeBytes(frame, start + from, length);
       fragment.setShort(Headers.IP_LENGTH, header + length);
       fragment.setShort(
-          Headers.IP_FRAGMENT, (flags + from / UNIT) | (from + length < bytes ? Piece.MORE : 0));
+          Headers.IP_FRAGMENT,
+          (flags + from / UNIT) | (from + length < bytes ? DatagramPiece.MORE : 0));
       fragments.add(Headers.sealed(fragment));
     }
     return fragments;

@@ -1,6 +1,6 @@
 package dev.tern.agent.answer;
 
-import dev.tern.agent.ovs.Bequest;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.openflow.Bits;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
@@ -61,25 +61,25 @@ final class PrefixAnnouncer {
   }
 
   private final Outbox out;
-  private final Bequest known;
+  private final RestartNotes known;
   private final LongPredicate holdsMac;
   private final Map<Prefix, Arrival> arrivals = new HashMap<>();
   private final SequencedSet<Call> due = new LinkedHashSet<>();
   private Set<Prefix> held = Set.of();
 
-  PrefixAnnouncer(Desk desk, Bequest known, LongPredicate holdsMac) {
-    this.out = desk.out;
+  PrefixAnnouncer(HandlerRegistry handlers, RestartNotes known, LongPredicate holdsMac) {
+    this.out = handlers.out;
     this.known = known;
     this.holdsMac = holdsMac;
-    desk.reads(Question.PREFIXES, this::prefixesAre);
-    desk.overhears(
+    handlers.reads(Question.PREFIXES, this::prefixesAre);
+    handlers.overhears(
         (reply, _) -> {
           if (reply instanceof Reply.Flows part && part.xid() == XID) {
             part.rules().forEach(rule -> rule.decode().ifPresent(this::found));
           }
         });
-    desk.ticks(() -> !arrivals.isEmpty(), this::readSome);
-    desk.ticks(() -> !due.isEmpty(), _ -> announceSome());
+    handlers.ticks(() -> !arrivals.isEmpty(), this::readSome);
+    handlers.ticks(() -> !due.isEmpty(), _ -> announceSome());
   }
 
   private void prefixesAre(List<EncodedRule> rules, long now) {

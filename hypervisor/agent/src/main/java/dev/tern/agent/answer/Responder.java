@@ -1,7 +1,7 @@
 package dev.tern.agent.answer;
 
-import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.node.Pause;
 import dev.tern.node.Tls;
@@ -29,7 +29,7 @@ public final class Responder implements Runnable {
 
   private final LocalSwitch ovs;
   private final Consumer<Set<Long>> uplinks;
-  private final Bequest claims;
+  private final RestartNotes claims;
   private final Sharers sharers;
   private final BooleanSupplier onKernel;
   private final ClaimSignatures signatures;
@@ -51,7 +51,7 @@ public final class Responder implements Runnable {
     this.sharers = new Sharers(System::currentTimeMillis, guestsMapped);
     this.uplinks = uplinks;
     this.ovs = ovs;
-    this.claims = new Bequest(ovs.ownFile("claims"));
+    this.claims = new RestartNotes(ovs.ownFile("claims"));
     sharers.inherit(claims.lines(), now());
   }
 
@@ -67,39 +67,39 @@ public final class Responder implements Runnable {
   }
 
   /** A desk at which every feature has registered. */
-  Desk desk(ByteBuf unsent) {
-    var desk = new Desk(unsent);
-    DhcpServer.register(desk, notes("gateways"));
-    Solicitations.register(desk, this::notes);
-    PathMtu.register(desk);
-    BalancedPackets.register(desk);
-    Quotes.register(desk);
-    GatewayAnswers.register(desk, onKernel, signatures, uplinks, ovs);
-    AssociationTracker.register(desk, onKernel);
-    SharingAnswers.register(desk, sharers, ovs, claims);
-    return desk;
+  HandlerRegistry handlers(ByteBuf unsent) {
+    var handlers = new HandlerRegistry(unsent);
+    DhcpServer.register(handlers, notes("gateways"));
+    Solicitations.register(handlers, this::notes);
+    PathMtu.register(handlers);
+    BalancedPackets.register(handlers);
+    QuotedPackets.register(handlers);
+    GatewayAnswers.register(handlers, onKernel, signatures, uplinks, ovs);
+    AssociationTracker.register(handlers, onKernel);
+    SharingAnswers.register(handlers, sharers, ovs, claims);
+    return handlers;
   }
 
   private GuestNotes notes(String file) {
-    return new GuestNotes(new Bequest(ovs.ownFile(file)));
+    return new GuestNotes(new RestartNotes(ovs.ownFile(file)));
   }
 
   private void serve(SwitchLink link) throws IOException {
-    Desk desk = desk(link.out());
+    HandlerRegistry handlers = handlers(link.out());
     PacketIn.subscribe(link.out(), Outbox.XID, Question.AGENT);
     link.flush(); // From here on, what the tallies would count is heard.
-    Tallies tallies = Tallies.read(ovs);
+    AnnouncementCounters tallies = AnnouncementCounters.read(ovs);
     sharers.connected(now(), tallies);
     long tickedAt = 0;
     while (true) {
-      Reply reply = link.receive(desk.busy() ? BUSY_MILLIS : IDLE_MILLIS);
+      Reply reply = link.receive(handlers.busy() ? BUSY_MILLIS : IDLE_MILLIS);
       long now = now();
       if (reply != null) {
-        desk.handle(reply, now);
+        handlers.handle(reply, now);
       }
       if (Math.abs(now - tickedAt) >= BUSY_MILLIS) {
         tickedAt = now;
-        desk.tick(now);
+        handlers.tick(now);
       }
     }
   }

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 
 /**
  * Makes a gateway of a lost history yield while its agent is down. Rules cannot read the claims of
- * {@link Rivals}, so a restored cluster's gateways also send a notice for each address and prefix.
- * An agent leaves rules behind by which the switch then shuts its router by itself.
+ * {@link GatewayFencing}, so a restored cluster's gateways also send a notice for each address and
+ * prefix. An agent leaves rules behind by which the switch then shuts its router by itself.
  */
 final class RestoreNotices {
   /** The priorities of its rules. Their table's others are lower. */

@@ -1,8 +1,8 @@
 package dev.tern.agent.answer;
 
-import dev.tern.agent.answer.Inquiries.Finding;
-import dev.tern.agent.answer.Standing.Claim;
-import dev.tern.agent.answer.Standing.Role;
+import dev.tern.agent.answer.SharedAddressProbes.Finding;
+import dev.tern.agent.answer.SharerState.Claim;
+import dev.tern.agent.answer.SharerState.Role;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
@@ -38,16 +38,16 @@ import org.jspecify.annotations.Nullable;
  * to all slots, since the port may have left an agent that no longer can.
  *
  * <p>A repeated claim may be stale, and an announcement may have been missed, as in a partition, a
- * restart or a move. Then {@link Inquiries} ask the guests, and each claim says what its own has
- * answered. An owner yields only if its guest is silent. A port whose guest may hold the address
- * sends a <em>doubt</em>, which has the owner's asked, and takes over if only its own answers.
- * Until then it gets the packets if its agent and the owner's may have been away together, unless
- * the {@link Tallies} show that it has announced nothing. An owner also yields if those show that
- * it was not the last to announce, unless only its guest answers.
+ * restart or a move. Then {@link SharedAddressProbes} ask the guests, and each claim says what its
+ * own has answered. An owner yields only if its guest is silent. A port whose guest may hold the
+ * address sends a <em>doubt</em>, which has the owner's asked, and takes over if only its own
+ * answers. Until then it gets the packets if its agent and the owner's may have been away together,
+ * unless the {@link AnnouncementCounters} show that it has announced nothing. An owner also yields
+ * if those show that it was not the last to announce, unless only its guest answers.
  *
  * <p>All messages are ARP frames with no target address, which no guest can send to a slot. Each
  * port's standing is also a rule, from which the next agent learns it. For a port that has none
- * yet, the {@link Witness} speaks.
+ * yet, the {@link LastAnnouncers} speaks.
  */
 final class Sharers {
   /** One binding of a port, and its slot's MAC for one address. A new binding has a new zone. */
@@ -71,8 +71,8 @@ final class Sharers {
       return Question.SHARED_MACS | (slot & 0xffff_ffffL);
     }
 
-    Inquiries.Subject subject() {
-      return new Inquiries.Subject(network, port, zone, (int) slot);
+    SharedAddressProbes.Subject subject() {
+      return new SharedAddressProbes.Subject(network, port, zone, (int) slot);
     }
 
     Match match() {
@@ -84,7 +84,7 @@ final class Sharers {
           .with(MatchField.ETH_DST, slot);
     }
 
-    EncodedRule rule(Standing standing) {
+    EncodedRule rule(SharerState standing) {
       List<Action> actions =
           standing.role() == Role.STANDBY ? List.of(Action.set(Question.HUSHED, 1)) : List.of();
       long cookie =
@@ -121,9 +121,9 @@ final class Sharers {
 
   private final LongSupplier wallClock;
   private final BooleanSupplier guestsMapped;
-  private final Map<Sharer, Standing> standings = new HashMap<>();
+  private final Map<Sharer, SharerState> standings = new HashMap<>();
   private final Map<Sharer, Owner> owners = new HashMap<>();
-  private final Inquiries inquiries = new Inquiries();
+  private final SharedAddressProbes inquiries = new SharedAddressProbes();
 
   /** Since when a port's tallies may have counted an announcement that has been dealt with. */
   private final Map<Sharer, Long> staleSince = new HashMap<>();
@@ -131,8 +131,8 @@ final class Sharers {
   /** Ports that stand by on the word of the first reading, which may have come too early. */
   private final Set<Sharer> silentSoFar = new HashSet<>();
 
-  private Tallies tallies = Tallies.NONE;
-  private Tallies complete = Tallies.NONE;
+  private AnnouncementCounters tallies = AnnouncementCounters.NONE;
+  private AnnouncementCounters complete = AnnouncementCounters.NONE;
   private boolean adopting;
   private boolean uncounted;
   private long connectedAt;
@@ -173,9 +173,9 @@ final class Sharers {
   }
 
   /** Nothing could be heard without the switch, and what guests answered before may be stale. */
-  void connected(long now, Tallies found) {
+  void connected(long now, AnnouncementCounters found) {
     tallies = found;
-    complete = Tallies.NONE;
+    complete = AnnouncementCounters.NONE;
     staleSince.clear();
     silentSoFar.clear();
     inquiries.closeAll();
@@ -188,22 +188,24 @@ final class Sharers {
 
   /** The one complete reading must wait for the datapath, and for the standings in the table. */
   boolean wantsCount(long now) {
-    return uncounted && !adopting && busy() && now - connectedAt >= Tallies.LAG_MILLIS;
+    return uncounted && !adopting && busy() && now - connectedAt >= AnnouncementCounters.LAG_MILLIS;
   }
 
-  void counted(Tallies found, long now, Outbox out) {
+  void counted(AnnouncementCounters found, long now, Outbox out) {
     uncounted = false;
     complete = found;
     for (Sharer sharer : silentSoFar) {
-      Standing before = standings.get(sharer);
+      SharerState before = standings.get(sharer);
       if (before != null && !before.owns() && found.sawAnnouncement(tally(sharer))) {
-        var owner = new Standing(nextClaim(sharer, before.claim()), Role.OWNER, now);
+        var owner = new SharerState(nextClaim(sharer, before.claim()), Role.OWNER, now);
         put(sharer, owner.afterAbsence(now), out);
         doubt(sharer, owner, now);
       }
     }
     silentSoFar.clear();
-    standings.keySet().forEach(sharer -> staleSince.putIfAbsent(sharer, now - Tallies.LAG_MILLIS));
+    standings
+        .keySet()
+        .forEach(sharer -> staleSince.putIfAbsent(sharer, now - AnnouncementCounters.LAG_MILLIS));
   }
 
   /** Makes the table agree with what is known, after a restart or a restoring of saved rules. */
@@ -216,7 +218,9 @@ final class Sharers {
     rules.forEach(rule -> rule.decode().ifPresent(note -> witnessed(note, now)));
     Set<EncodedRule> wanted = new HashSet<>();
     standings.forEach((sharer, standing) -> wanted.addAll(rules(sharer, standing)));
-    rules.stream().filter(rule -> !Witness.has(rule) && !wanted.remove(rule)).forEach(out::remove);
+    rules.stream()
+        .filter(rule -> !LastAnnouncers.has(rule) && !wanted.remove(rule))
+        .forEach(out::remove);
     wanted.forEach(out::add);
   }
 
@@ -224,14 +228,14 @@ final class Sharers {
     return tallies.of(sharer.match(), sharer.mac);
   }
 
-  private List<EncodedRule> tallies(Sharer sharer, Standing standing) {
+  private List<EncodedRule> tallies(Sharer sharer, SharerState standing) {
     if (standing.owns()) {
       return List.of(tally(sharer), tallies.ofOthers(sharer.match()));
     }
     return standing.silent() ? List.of(tally(sharer)) : List.of();
   }
 
-  private List<EncodedRule> rules(Sharer sharer, Standing standing) {
+  private List<EncodedRule> rules(Sharer sharer, SharerState standing) {
     return Stream.concat(tallies(sharer, standing).stream(), Stream.of(sharer.rule(standing)))
         .toList();
   }
@@ -243,7 +247,7 @@ final class Sharers {
   }
 
   /** Starts a port's tallies from 0. That of the others never stands without its own. */
-  private void recount(Sharer sharer, Standing before, Standing after, Outbox out) {
+  private void recount(Sharer sharer, SharerState before, SharerState after, Outbox out) {
     List<EncodedRule> old = tallies(sharer, before);
     old.reversed().forEach(out::remove);
     complete = complete.without(old);
@@ -257,8 +261,8 @@ final class Sharers {
         (cookie & 1) != 0 ? Role.OWNER : rule.actions().isEmpty() ? Role.UNSURE : Role.STANDBY;
     if (sharer.mac != 0 && rule.priority() == 0) {
       var claim = new Claim(cookie >>> 16, (cookie & 0xffff) >>> 1, sharer.mac);
-      var found = new Standing(claim, role, now);
-      Standing known = standings.get(sharer);
+      var found = new SharerState(claim, role, now);
+      SharerState known = standings.get(sharer);
       if (known != null
           && known.owns()
           && !found.owns()
@@ -268,7 +272,7 @@ final class Sharers {
       }
       boolean silent = !found.owns() && tallies.sawNothing(tally(sharer));
       if (!found.owns() && tallies.sawAnnouncement(tally(sharer))) {
-        found = new Standing(nextClaim(sharer, claim), Role.OWNER, now);
+        found = new SharerState(nextClaim(sharer, claim), Role.OWNER, now);
       }
       if (standings.putIfAbsent(sharer, silent ? found : found.afterAbsence(now)) == null) {
         if (silent) {
@@ -283,8 +287,8 @@ final class Sharers {
   /** A port of which no agent knew has the address, if the switch saw it announce last. */
   private void witnessed(Rule rule, long now) {
     Sharer sharer = Sharer.of(rule.match());
-    if (Witness.names(rule, sharer.mac) && !standings.containsKey(sharer)) {
-      var found = new Standing(new Claim(Claim.UNDATED, 0, sharer.mac), Role.OWNER, now);
+    if (LastAnnouncers.names(rule, sharer.mac) && !standings.containsKey(sharer)) {
+      var found = new SharerState(new Claim(Claim.UNDATED, 0, sharer.mac), Role.OWNER, now);
       standings.put(sharer, found.afterAbsence(now));
       doubt(sharer, found, now);
     }
@@ -294,7 +298,7 @@ final class Sharers {
   void heard(PacketIn packet, long now, Outbox out) {
     ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
     Sharer sharer = Sharer.of(packet::get, Headers.mac(frame, 0));
-    Standing before = standings.get(sharer);
+    SharerState before = standings.get(sharer);
     long sender = Headers.mac(frame, Headers.SOURCE_MAC);
     boolean own = sender == sharer.mac;
     if (frame.getInt(Headers.ARP_TARGET_IP) != 0) {
@@ -346,12 +350,12 @@ final class Sharers {
   }
 
   /** The claim that had this guest asked came before its answer, and the next is a second away. */
-  private void reconsider(Inquiries.Subject holder, long now, Outbox out) {
+  private void reconsider(SharedAddressProbes.Subject holder, long now, Outbox out) {
     owners.forEach(
         (sharer, owner) -> {
-          Standing before = sharer.subject().equals(holder) ? standings.get(sharer) : null;
+          SharerState before = sharer.subject().equals(holder) ? standings.get(sharer) : null;
           if (before != null && before.role() == Role.STANDBY) {
-            Standing after = before.told(Finding.HOLDS, owner.claim, owner.finding, now);
+            SharerState after = before.told(Finding.HOLDS, owner.claim, owner.finding, now);
             if (after.role() == Role.UNSURE) {
               put(sharer, after, out);
               send(DOUBT, sharer, after.claim(), now, out);
@@ -360,20 +364,25 @@ final class Sharers {
         });
   }
 
-  private void doubt(Sharer sharer, Standing standing, long now) {
+  private void doubt(Sharer sharer, SharerState standing, long now) {
     inquiries.open(sharer.subject(), standing.owns() ? OWNERS_QUESTIONS : OTHERS_QUESTIONS, now);
   }
 
   /** A port that has moved, or was gone for a while, may have missed a later announcement. */
   private void ownClaim(
-      Sharer sharer, @Nullable Standing before, Claim claim, boolean check, long now, Outbox out) {
+      Sharer sharer,
+      @Nullable SharerState before,
+      Claim claim,
+      boolean check,
+      long now,
+      Outbox out) {
     boolean arrived = before == null || claim.stamp() > before.claim().stamp();
     if (before != null && !arrived && !before.owns()) {
       return;
     }
-    Standing after =
+    SharerState after =
         before == null || arrived
-            ? new Standing(claim, Role.OWNER, now)
+            ? new SharerState(claim, Role.OWNER, now)
             : before.as(Role.OWNER, now);
     if (before == null || arrived || now - before.heardAt() > 2 * CHECK_MILLIS) {
       doubt(sharer, after, now);
@@ -385,18 +394,23 @@ final class Sharers {
   }
 
   private void othersClaim(
-      Sharer sharer, @Nullable Standing before, Claim claim, Finding theirs, long now, Outbox out) {
+      Sharer sharer,
+      @Nullable SharerState before,
+      Claim claim,
+      Finding theirs,
+      long now,
+      Outbox out) {
     if (before == null && theirs != Finding.NOT_IN_DOUBT) {
       return; // This port may be the true owner, whose own claim has yet to follow it here.
     }
     Finding ours = inquiries.finding(sharer.subject(), now);
-    Standing after;
+    SharerState after;
     if (before == null) {
-      after = new Standing(claim, Role.STANDBY, now);
+      after = new SharerState(claim, Role.STANDBY, now);
     } else if (before.owns()
         && (theirs == Finding.HOLDS || ours != Finding.HOLDS)
         && overtaken(sharer)) {
-      after = new Standing(claim, Role.STANDBY, now);
+      after = new SharerState(claim, Role.STANDBY, now);
     } else if (before.owns()) {
       if (theirs == Finding.SILENT && overtaken(sharer)) {
         recount(sharer, before, before, out); // The other has stepped back since.
@@ -404,7 +418,7 @@ final class Sharers {
       after = before.contested(ours, claim, theirs, now);
     } else if (ours == Finding.HOLDS && theirs == Finding.SILENT) {
       Claim latest = claim.beats(before.claim()) ? claim : before.claim();
-      after = new Standing(nextClaim(sharer, latest), Role.OWNER, now);
+      after = new SharerState(nextClaim(sharer, latest), Role.OWNER, now);
       send(CLAIM, sharer, after.claim(), now, out);
     } else {
       after = before.told(ours, claim, theirs, now);
@@ -421,7 +435,7 @@ final class Sharers {
   }
 
   private void announced(
-      Sharer sharer, @Nullable Standing before, boolean own, long now, Outbox out) {
+      Sharer sharer, @Nullable SharerState before, boolean own, long now, Outbox out) {
     Claim latest = before == null ? Claim.NONE : before.claim();
     inquiries.close(sharer.subject());
     staleSince.put(sharer, now);
@@ -431,10 +445,10 @@ final class Sharers {
     }
     if (own) {
       Claim claim = nextClaim(sharer, latest);
-      put(sharer, new Standing(claim, Role.OWNER, false, now, now + CROSSING_MILLIS), out);
+      put(sharer, new SharerState(claim, Role.OWNER, false, now, now + CROSSING_MILLIS), out);
       send(CLAIM, sharer, claim, now, out);
     } else if (before == null || now - before.crossingUntil() >= 0) {
-      put(sharer, new Standing(latest, Role.STANDBY, now), out);
+      put(sharer, new SharerState(latest, Role.STANDBY, now), out);
     }
   }
 
@@ -442,8 +456,8 @@ final class Sharers {
     return new Claim(Math.max(wallClock.getAsLong(), latest.stamp() + 1), 0, sharer.mac);
   }
 
-  private void put(Sharer sharer, Standing standing, Outbox out) {
-    Standing before = standings.put(sharer, standing);
+  private void put(Sharer sharer, SharerState standing, Outbox out) {
+    SharerState before = standings.put(sharer, standing);
     if (before == null) {
       rules(sharer, standing).forEach(out::add);
       return;
@@ -460,9 +474,9 @@ final class Sharers {
   private void recountStale(long now, Outbox out) {
     for (var each : Map.copyOf(staleSince).entrySet()) {
       Sharer sharer = each.getKey();
-      if (now - each.getValue() >= Tallies.LAG_MILLIS) {
+      if (now - each.getValue() >= AnnouncementCounters.LAG_MILLIS) {
         staleSince.remove(sharer);
-        Standing standing = standings.get(sharer);
+        SharerState standing = standings.get(sharer);
         if (standing != null && !overtaken(sharer)) {
           recount(sharer, standing, standing, out);
         }
@@ -497,7 +511,7 @@ final class Sharers {
     for (var each : Map.copyOf(owners).entrySet()) {
       Sharer sharer = each.getKey();
       Owner owner = each.getValue();
-      Standing standing = standings.get(sharer);
+      SharerState standing = standings.get(sharer);
       if (standing == null || standing.owns() || standing.claim().beats(owner.claim)) {
         owners.remove(sharer);
       } else if (now - owner.heardAt > 2 * CHECK_MILLIS) {

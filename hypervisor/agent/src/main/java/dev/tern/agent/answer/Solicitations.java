@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 final class Solicitations {
   private Solicitations() {}
 
-  static void register(Desk desk, Function<String, GuestNotes> notes) {
-    var advertiser = new Advertiser(desk, notes.apply("prefixes"), notes.apply("habits"));
-    desk.answers(
+  static void register(HandlerRegistry handlers, Function<String, GuestNotes> notes) {
+    var advertiser = new Advertiser(handlers, notes.apply("prefixes"), notes.apply("habits"));
+    handlers.answers(
         Question.SOLICITED,
         (packet, now) -> {
           byte[] answer = answer(packet, said -> advertiser.answered(packet, said, now));
-          desk.out.reply(packet, answer);
+          handlers.out.reply(packet, answer);
           if (answer != null) {
             noteHabits(packet, advertiser);
           }

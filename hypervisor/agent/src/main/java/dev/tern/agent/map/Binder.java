@@ -1,10 +1,10 @@
 package dev.tern.agent.map;
 
-import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
 import dev.tern.agent.ovs.Interface;
 import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.node.Pause;
 import dev.tern.openflow.EncodedRule;
@@ -41,10 +41,10 @@ public final class Binder implements Runnable {
   private final Database database;
   private final Complaints complaints;
   private final Set<EncodedRule> standing;
-  private final Rollback rollback;
+  private final SavedRulesCheck rollback;
   private final Consumer<Set<Integer>> muted;
   private final Runnable alive;
-  private final Bequest notes;
+  private final RestartNotes notes;
   private final NoFlooding noFlooding;
   private final Mapper mapper;
   private final Holds holds;
@@ -77,16 +77,16 @@ public final class Binder implements Runnable {
       Consumer<Set<Integer>> muted,
       Runnable alive) {
     this.muted = muted;
-    this.rollback = new Rollback(new Bequest(ovs.ownFile("version")), complaints);
+    this.rollback = new SavedRulesCheck(new RestartNotes(ovs.ownFile("version")), complaints);
     this.standing = standing;
     this.ovs = ovs;
     this.database = database;
     this.complaints = complaints;
     this.alive = alive;
     this.noFlooding = new NoFlooding(ovs);
-    this.notes = new Bequest(ovs.ownFile("guests"));
+    this.notes = new RestartNotes(ovs.ownFile("guests"));
     this.mapper = new Mapper(notes.lines());
-    this.holds = new Holds(new Bequest(ovs.ownFile("devices")), DeviceIndexes::of);
+    this.holds = new Holds(new RestartNotes(ovs.ownFile("devices")), DeviceIndexes::of);
     this.entryRules = new EntryRules(holds);
     database.onNews(this::wake);
     database.onTicket(this::wake);
@@ -134,7 +134,7 @@ public final class Binder implements Runnable {
   private void serve(SwitchView view) throws IOException {
     LOG.info("serving {}", ovs.bridge());
     var reopener = new Reopener(ovs);
-    var latch = new Latch(ovs);
+    var latch = new SavedRulesLatch(ovs);
     try {
       while (true) {
         boolean news = view.awaitNews();
@@ -175,7 +175,7 @@ public final class Binder implements Runnable {
     long now = System.nanoTime();
     mapped.forEach(entry -> departed.put(entry, now));
     departed.keySet().removeAll(entries);
-    departed.values().removeIf(leftAt -> now - leftAt > Rollback.SAVED_NANOS);
+    departed.values().removeIf(leftAt -> now - leftAt > SavedRulesCheck.SAVED_NANOS);
     mapped = entries;
   }
 
@@ -190,7 +190,7 @@ public final class Binder implements Runnable {
   }
 
   private void look(
-      SwitchView view, Database.@Nullable Reading reading, Reopener reopener, Latch latch)
+      SwitchView view, Database.@Nullable Reading reading, Reopener reopener, SavedRulesLatch latch)
       throws IOException {
     called = view.called();
     if (reading != null) {
@@ -221,14 +221,14 @@ public final class Binder implements Runnable {
     Set<EncodedRule> rules = new HashSet<>(standing);
     if (rollback.behind()) {
       entries = Set.of();
-      rules.add(Latch.BOLT);
+      rules.add(SavedRulesLatch.BOLT);
     }
     rules.addAll(reading == null ? view.uplinks() : uplinksOf(reading));
     rules.addAll(entryRules.of(entries, held, view, reading));
     int type =
         reading == null ? DatapathType.UNKNOWN : DatapathType.of(reading.bridge().datapathType());
     rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, type, complaints.text()));
-    if (!latch.tried() && view.hasAny(Latch.RULES)) {
+    if (!latch.tried() && view.hasAny(SavedRulesLatch.RULES)) {
       if (!rollback.witnessed() && !latch.foundOpen()) {
         LOG.warn("no agent saw {} stop, so its saved rules wait for a controller", ovs.bridge());
         view.seal();

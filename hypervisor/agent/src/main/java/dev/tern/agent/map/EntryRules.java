@@ -2,7 +2,7 @@ package dev.tern.agent.map;
 
 import dev.tern.agent.ovs.Database;
 import dev.tern.agent.ovs.Interface;
-import dev.tern.agent.ovs.Memo;
+import dev.tern.agent.ovs.RoundCache;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.InterfaceMap.Entry;
@@ -23,7 +23,7 @@ final class EntryRules {
   }
 
   private final Holds holds;
-  private final Memo<Entry, Encoded> encoded = new Memo<>(Encoded::new);
+  private final RoundCache<Entry, Encoded> encoded = new RoundCache<>(Encoded::new);
 
   /** Kept for when the database is away. */
   private final Map<Entry, String> feeders = new HashMap<>();

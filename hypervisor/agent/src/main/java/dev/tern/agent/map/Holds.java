@@ -1,7 +1,7 @@
 package dev.tern.agent.map;
 
-import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Interface;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.Seat;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ final class Holds {
     }
   }
 
-  private final Bequest bequest;
+  private final RestartNotes restartNotes;
   private final Map<String, Device> devices = new HashMap<>();
 
   /** The index that each labelled row's device had at the last reading, or 0. */
@@ -58,11 +58,11 @@ final class Holds {
   private boolean watched;
 
   /** {@code indexes} asks the kernel, since a row can still show its former device's index. */
-  Holds(Bequest bequest, ToIntFunction<String> indexes) {
-    this.bequest = bequest;
+  Holds(RestartNotes restartNotes, ToIntFunction<String> indexes) {
+    this.restartNotes = restartNotes;
     this.indexes = indexes;
-    this.watched = !bequest.lines().isEmpty();
-    bequest.lines().stream()
+    this.watched = !restartNotes.lines().isEmpty();
+    restartNotes.lines().stream()
         .map(line -> line.split(SEPARATOR, -1))
         .filter(parts -> parts.length == 2 && parts[1].matches("-?\\d{1,9}(" + HEARD + ")?"))
         .forEach(parts -> devices.put(parts[0], Device.parse(parts[1])));
@@ -144,7 +144,7 @@ final class Holds {
 
   /** Leaves what it knows for the next agent. */
   void keep() {
-    bequest.keep(
+    restartNotes.keep(
         devices.entrySet().stream()
             .map(each -> each.getKey() + SEPARATOR + each.getValue().text())
             .collect(Collectors.toSet()));

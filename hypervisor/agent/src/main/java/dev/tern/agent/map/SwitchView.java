@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.agent.ovs.Complaints;
-import dev.tern.agent.ovs.Memo;
+import dev.tern.agent.ovs.RoundCache;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.agent.ovs.TableWatch;
 import dev.tern.openflow.Action;
@@ -56,8 +56,8 @@ final class SwitchView {
           InterfaceMap.TO,
           InterfaceMap.HEAR,
           InterfaceMap.PULSE,
-          Latch.EMPTY,
-          Latch.BEYOND,
+          SavedRulesLatch.EMPTY,
+          SavedRulesLatch.BEYOND,
           0);
 
   private final SwitchLink link;
@@ -68,9 +68,9 @@ final class SwitchView {
   private final List<SwitchPort> newcomers = new ArrayList<>();
   private final Set<EncodedRule> rules = new HashSet<>();
   private final Set<Integer> spoke = new HashSet<>();
-  private final Memo<EncodedRule, Optional<Entry>> entryIn =
-      new Memo<>(rule -> Optional.ofNullable(Entry.of(rule)));
-  private final Rollback rollback;
+  private final RoundCache<EncodedRule, Optional<Entry>> entryIn =
+      new RoundCache<>(rule -> Optional.ofNullable(Entry.of(rule)));
+  private final SavedRulesCheck rollback;
   private final TableWatch version;
 
   private boolean greeted;
@@ -87,7 +87,8 @@ final class SwitchView {
   private long versionAt = beatAt;
 
   /** {@code tickets} gives one of the database's each time that a port changes. */
-  SwitchView(SwitchLink link, LongSupplier tickets, Rollback rollback, Complaints complaints) {
+  SwitchView(
+      SwitchLink link, LongSupplier tickets, SavedRulesCheck rollback, Complaints complaints) {
     this.rollback = rollback;
     this.link = link;
     this.tickets = tickets;

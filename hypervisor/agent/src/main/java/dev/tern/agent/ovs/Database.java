@@ -117,11 +117,11 @@ public final class Database implements Runnable {
   }
 
   private void follow(JsonRpc opened) throws IOException {
-    var mirror = new Mirror();
+    var mirror = new DatabaseMirror();
     synchronized (this) {
       link = opened;
       taken++;
-      call(opened, "monitor", List.of(NAME, 0, Mirror.COLUMNS));
+      call(opened, "monitor", List.of(NAME, 0, DatabaseMirror.COLUMNS));
     }
     Bridge now = null;
     while (true) {

@@ -14,7 +14,8 @@ public final class TableWatch {
   private final ByteBuf link;
   private final int table;
   private final ObjLongConsumer<List<EncodedRule>> listener;
-  private final Memo<EncodedRule, EncodedRule> respelled = new Memo<>(EncodedRule::respelled);
+  private final RoundCache<EncodedRule, EncodedRule> respelled =
+      new RoundCache<>(EncodedRule::respelled);
 
   private List<EncodedRule> reading = new ArrayList<>();
   private int asked;

@@ -72,20 +72,20 @@ record NameServer(@Nullable Upstream upstream) {
    * The same server, for a query that steps aside while the resolvers have it. With no place there
    * it throws and gives no answer: a guest asks again after silence, but may not after a failure.
    */
-  NameServer waitingAside(Rations rations, int alias) {
+  NameServer waitingAside(GuestLimits guestLimits, int alias) {
     Upstream resolvers = upstream;
     if (resolvers == null) {
       return this;
     }
     return new NameServer(
         (query, whole) -> {
-          if (!rations.stepAside(alias)) {
+          if (!guestLimits.stepAside(alias)) {
             throw new RejectedExecutionException("too many of its queries await the resolvers");
           }
           try {
             return resolvers.send(query, whole);
           } finally {
-            rations.stepBack(alias);
+            guestLimits.stepBack(alias);
           }
         });
   }

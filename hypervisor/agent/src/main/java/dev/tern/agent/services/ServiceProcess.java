@@ -43,7 +43,8 @@ public final class ServiceProcess {
       throws IOException, InterruptedException {
     var relay = new MetadataRelay(settings.metadata(), Path.of(settings.secret()));
     var reception =
-        new Reception(new SwitchBook(ovs), relay, NameServer.using(settings.resolverAddresses()));
+        new ServiceListener(
+            new SwitchBook(ovs), relay, NameServer.using(settings.resolverAddresses()));
     ServiceDevice device = ServiceDevice.plugInto(ovs, settings);
     repeat("metadata", () -> reception.takeMetadata(device.metadata().accept()));
     repeat("name-streams", () -> reception.takeNames(device.nameStreams().accept()));
@@ -69,11 +70,11 @@ public final class ServiceProcess {
     System.out.println(complaint.replaceAll("[\\n;]", ","));
   }
 
-  static void repeat(String name, Reception.Work step) {
+  static void repeat(String name, ServiceListener.Work step) {
     Thread.ofPlatform().name(name).start(forever(name, step));
   }
 
-  private static Runnable forever(String name, Reception.Work step) {
+  private static Runnable forever(String name, ServiceListener.Work step) {
     return () -> {
       try {
         while (true) {

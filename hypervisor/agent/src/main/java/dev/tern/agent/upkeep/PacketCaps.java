@@ -1,8 +1,8 @@
 package dev.tern.agent.upkeep;
 
-import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.Program;
+import dev.tern.agent.ovs.RestartNotes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,11 +23,11 @@ final class PacketCaps {
   private final Path script;
 
   /** The names of the devices that may have one. */
-  private final Bequest capped;
+  private final RestartNotes capped;
 
   PacketCaps(LocalSwitch ovs) {
     script = ovs.ownFile("tc");
-    capped = new Bequest(ovs.ownFile("caps"));
+    capped = new RestartNotes(ovs.ownFile("caps"));
   }
 
   /** Takes packets a second by the device's name, and lifts all other caps. */

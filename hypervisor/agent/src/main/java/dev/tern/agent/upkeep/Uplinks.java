@@ -1,8 +1,8 @@
 package dev.tern.agent.upkeep;
 
-import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.Interface;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.universal.AgentReport;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,7 +24,7 @@ public final class Uplinks implements Upkeep.Chore {
   /** As many as there may be external networks. */
   private static final int MOST_LISTED = 1000;
 
-  private final Bequest missing;
+  private final RestartNotes missing;
   private volatile Set<Long> needed = Set.of();
 
   /** Null until the switch has listed its ports. */
@@ -32,7 +32,7 @@ public final class Uplinks implements Upkeep.Chore {
 
   private volatile Runnable listener = () -> {};
 
-  public Uplinks(Bequest missing) {
+  public Uplinks(RestartNotes missing) {
     this.missing = missing;
   }
 

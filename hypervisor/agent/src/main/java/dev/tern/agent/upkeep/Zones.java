@@ -1,7 +1,7 @@
 package dev.tern.agent.upkeep;
 
 import dev.tern.agent.ovs.LocalSwitch;
-import dev.tern.agent.ovs.Memo;
+import dev.tern.agent.ovs.RoundCache;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.node.Pause;
 import dev.tern.openflow.EncodedRule;
@@ -49,7 +49,8 @@ public final class Zones implements Runnable {
   private final LocalSwitch ovs;
   private final Path file;
   private final BitSet all = new BitSet();
-  private final Memo<EncodedRule, Map<Seat, LimitsNote>> given = new Memo<>(Zones::givenBy);
+  private final RoundCache<EncodedRule, Map<Seat, LimitsNote>> given =
+      new RoundCache<>(Zones::givenBy);
   private volatile Runnable listener = () -> {};
   private @Nullable Known known;
   private int run;

@@ -3,7 +3,7 @@ package dev.tern.agent.answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.agent.answer.Advertisement.Prefix;
-import dev.tern.agent.ovs.Bequest;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.openflow.Action;
@@ -37,14 +37,15 @@ class AdvertiserTest {
   private static final int PACKET_OUT = 13;
 
   private final ByteBuf out = Unpooled.buffer();
-  private Desk desk;
+  private HandlerRegistry handlers;
   @TempDir Path folder;
   private long now = -1_000_000;
 
   @BeforeEach
   void register() {
-    desk = new Desk(out);
-    Solicitations.register(desk, file -> new GuestNotes(new Bequest(folder.resolve(file))));
+    handlers = new HandlerRegistry(out);
+    Solicitations.register(
+        handlers, file -> new GuestNotes(new RestartNotes(folder.resolve(file))));
     mtuIs(1450);
     tableHas(Lease6.TABLE);
   }
@@ -138,7 +139,7 @@ class AdvertiserTest {
             .with(Question.NETWORK, 7)
             .with(Question.CODE, Question.SOLICITED.code())
             .with(Question.MTU, 1450);
-    desk.handle(new PacketIn(0, frame, fields, lease(OLD, true).encode()), now);
+    handlers.handle(new PacketIn(0, frame, fields, lease(OLD, true).encode()), now);
   }
 
   @Test
@@ -150,7 +151,7 @@ class AdvertiserTest {
     assertThat(sentWithin(600))
         .hasSize(3)
         .allMatch(it -> it.endsWith(frame(OLD, false, 1450, OLD)));
-    assertThat(desk.busy()).isFalse();
+    assertThat(handlers.busy()).isFalse();
   }
 
   @Test
@@ -220,24 +221,24 @@ class AdvertiserTest {
   /** A tick comes between the notice of an edit and the reading. */
   private void linksAre(Rule... rules) throws Exception {
     linksAreEdited();
-    desk.tick(now);
+    handlers.tick(now);
     tableHas(Lease6.TABLE, rules);
   }
 
   private void linksAreEdited() {
     var edit = new FlowEvent(FlowEvent.Kind.MODIFIED, Lease6.TABLE);
-    desk.handle(new Reply.Edits(0, List.of(edit), false), now);
+    handlers.handle(new Reply.Edits(0, List.of(edit), false), now);
   }
 
   private void tableHas(int xid, Rule... rules) {
-    desk.handle(new Reply.Flows(xid, Stream.of(rules).map(Rule::encode).toList(), false), now);
+    handlers.handle(new Reply.Flows(xid, Stream.of(rules).map(Rule::encode).toList(), false), now);
   }
 
   /** The messages that send a frame, in hex. */
   private List<String> sentWithin(int seconds) throws Exception {
     for (int i = 0; i < 4 * seconds; i++) {
       now += 250;
-      desk.tick(now);
+      handlers.tick(now);
     }
     List<String> sent = new ArrayList<>();
     while (out.isReadable()) {

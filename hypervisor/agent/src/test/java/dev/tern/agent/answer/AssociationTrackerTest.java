@@ -27,7 +27,7 @@ class AssociationTrackerTest {
   private static final Rights ALL = new Rights(true, true);
 
   private final Outbox out = new Outbox(Unpooled.buffer());
-  private final Allowances allowances = new Allowances(out);
+  private final QuestionLimits allowances = new QuestionLimits(out);
   private final AssociationTracker associations = new AssociationTracker(out, allowances);
 
   @Test
@@ -139,7 +139,7 @@ class AssociationTrackerTest {
           each,
           0,
           judged -> {
-            ports.add(Piece.in(judged.frame()).payload().getInt(0));
+            ports.add(DatagramPiece.in(judged.frame()).payload().getInt(0));
             return passed::add;
           });
     }

@@ -3,7 +3,7 @@ package dev.tern.agent.answer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.agent.ovs.Bequest;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.agent.services.Mutations;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
@@ -148,11 +148,12 @@ class DhcpServerTest {
 
   private static String typeOfAnswer(Path notes, Lease lease, int has) throws IOException {
     ByteBuf out = Unpooled.buffer();
-    var desk = new Desk(out);
-    DhcpServer.register(desk, new GuestNotes(new Bequest(notes)));
+    var handlers = new HandlerRegistry(out);
+    DhcpServer.register(handlers, new GuestNotes(new RestartNotes(notes)));
     Match fields = Match.ANY.with(Question.CODE, Question.DHCP.code()).with(Question.MTU, 1450);
-    desk.handle(new PacketIn(0, request(has, "350103320400000002ff"), fields, lease.encode()), 0);
-    desk.tick(0);
+    handlers.handle(
+        new PacketIn(0, request(has, "350103320400000002ff"), fields, lease.encode()), 0);
+    handlers.tick(0);
     return ByteBufUtil.hexDump(out).replaceFirst(".*638253633501(..).*", "$1");
   }
 

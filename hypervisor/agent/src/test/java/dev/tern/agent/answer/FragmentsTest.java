@@ -36,7 +36,8 @@ class FragmentsTest {
 
   private void send(int zone, int id, int place) {
     byte[] frame = Arrays.copyOf(Headers.ip(1, 2, 3, 4, 17, Unpooled.copyLong(0)), 1400);
-    Unpooled.wrappedBuffer(frame).setInt(Headers.IP_FRAGMENT - 2, id << 16 | Piece.MORE | place);
+    Unpooled.wrappedBuffer(frame)
+        .setInt(Headers.IP_FRAGMENT - 2, id << 16 | DatagramPiece.MORE | place);
     var packet = new PacketIn(0, frame, Match.ANY.with(Question.ASKER, zone), new byte[1]);
     fragments.take(packet, 0, _ -> passed::add);
   }

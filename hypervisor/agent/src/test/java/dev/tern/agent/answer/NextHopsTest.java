@@ -160,7 +160,7 @@ class NextHopsTest {
 
   @Test
   void gatewaysDoNotSpendThePhysicalRoutersAllowance() {
-    var allowances = new Allowances(out);
+    var allowances = new QuestionLimits(out);
     LongPredicate admits =
         mac ->
             allowances.admits(

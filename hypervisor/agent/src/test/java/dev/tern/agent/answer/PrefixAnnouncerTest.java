@@ -2,7 +2,7 @@ package dev.tern.agent.answer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.agent.ovs.Bequest;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Bits;
 import dev.tern.openflow.Match;
@@ -26,13 +26,13 @@ class PrefixAnnouncerTest {
 
   @TempDir Path folder;
   private final ByteBuf out = Unpooled.buffer();
-  private Desk desk;
+  private HandlerRegistry handlers;
   private long now;
 
   @BeforeEach
   void startAgent() {
-    desk = new Desk(out);
-    var _ = new PrefixAnnouncer(desk, new Bequest(folder.resolve("prefixes")), _ -> true);
+    handlers = new HandlerRegistry(out);
+    var _ = new PrefixAnnouncer(handlers, new RestartNotes(folder.resolve("prefixes")), _ -> true);
   }
 
   @Test
@@ -61,16 +61,16 @@ class PrefixAnnouncerTest {
   void itStopsReadingWithinAMinute() throws IOException {
     prefixHas(MAC);
     for (; now < 60_000; now += 250) {
-      desk.tick(now);
+      handlers.tick(now);
     }
-    assertThat(desk.busy()).isFalse();
+    assertThat(handlers.busy()).isFalse();
   }
 
   private void prefixHas(long mac) {
     Match prefix = Match.ANY.with(InterfaceMap.MARK, 1).with(Question.HOP6_HIGH, 7);
     Action note = Action.Note.of(new byte[16]);
     Rule rule = Rule.of(Question.PREFIXES, 0, prefix, Action.set(Question.MAC, mac), note);
-    desk.handle(new Reply.Flows(Question.PREFIXES, List.of(rule.encode()), false), now);
+    handlers.handle(new Reply.Flows(Question.PREFIXES, List.of(rule.encode()), false), now);
   }
 
   /** For two seconds, the switch lists this address whenever it is asked anything. */
@@ -79,9 +79,9 @@ class PrefixAnnouncerTest {
     var listed = List.of(Rule.of(NameNotes.ALIASES, 0, address).encode());
     out.clear();
     for (long end = now + 2000; now < end; now += 250) {
-      desk.tick(now);
+      handlers.tick(now);
       if (out.isReadable()) {
-        desk.handle(new Reply.Flows(PrefixAnnouncer.XID, listed, false), now);
+        handlers.handle(new Reply.Flows(PrefixAnnouncer.XID, listed, false), now);
       }
     }
     return ByteBufUtil.hexDump(out)

@@ -23,20 +23,20 @@ class ResponderTest {
       new Lease(2, 24, 1, true, List.of(), List.of(), "web", "shop.internal").encode();
 
   private final ByteBuf out = Unpooled.buffer();
-  private Desk desk;
+  private HandlerRegistry handlers;
   private long now;
 
   @BeforeEach
   void register(@TempDir Path empty) {
-    desk =
+    handlers =
         new Responder(
                 new LocalSwitch(empty, "br-int"), _ -> {}, () -> true, () -> false, () -> null)
-            .desk(out);
+            .handlers(out);
   }
 
   @Test
   void everyQuestionThatRulesAskHasAnAnswer() {
-    assertThat(desk.questions())
+    assertThat(handlers.questions())
         .isEqualTo(
             EnumSet.complementOf(EnumSet.of(Question.ERROR, Question.SENT, Question.RECEIVED)));
   }
@@ -73,6 +73,6 @@ class ResponderTest {
     out.clear();
     now += 100;
     Match fields = Match.ANY.with(Question.CODE, question.code()).with(Question.MTU, 1400);
-    desk.handle(new PacketIn(0, frame, fields, LEASE), now);
+    handlers.handle(new PacketIn(0, frame, fields, LEASE), now);
   }
 }

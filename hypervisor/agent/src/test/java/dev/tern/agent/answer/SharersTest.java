@@ -151,8 +151,8 @@ class SharersTest {
           .forEach(rule -> counted.put(rule.cookie(), true));
     }
 
-    Tallies tallies() {
-      return new Tallies(0, Map.copyOf(counted));
+    AnnouncementCounters tallies() {
+      return new AnnouncementCounters(0, Map.copyOf(counted));
     }
 
     void restartAgent() {
@@ -306,7 +306,7 @@ class SharersTest {
     master.bySender.forEach(Queue::clear);
     pass(7, hosts);
     assertThat(receivers()).contains(master);
-    master.sharers.connected(now, Tallies.NONE);
+    master.sharers.connected(now, AnnouncementCounters.NONE);
     pass(7, hosts);
     assertThat(receivers()).contains(master);
   }
@@ -338,7 +338,7 @@ class SharersTest {
     next.announce();
     next.hear(next.bySender.get(1).remove());
     former.bySender.forEach(Queue::clear);
-    former.sharers.connected(now, Tallies.NONE);
+    former.sharers.connected(now, AnnouncementCounters.NONE);
   }
 
   @Test
@@ -429,7 +429,7 @@ class SharersTest {
     pass(2, hosts);
     Host next = hosts.get(1);
     next.holds = true;
-    next.sharers.connected(now, Tallies.NONE);
+    next.sharers.connected(now, AnnouncementCounters.NONE);
     for (int second = 0; second < 10; second++) {
       pass(1, hosts);
       assertThat(receivers()).contains(next).doesNotContain(hosts.getLast());
@@ -446,7 +446,7 @@ class SharersTest {
     pass(5, hosts);
     assertThat(receivers()).containsExactly(hosts.getFirst());
     next.holds = true;
-    next.sharers.connected(now, Tallies.NONE);
+    next.sharers.connected(now, AnnouncementCounters.NONE);
     for (int second = 0; second < 10; second++) {
       pass(1, hosts);
       assertThat(receivers()).contains(next);
@@ -459,7 +459,7 @@ class SharersTest {
     hosts.forEach(host -> host.holds = true);
     hosts.getFirst().announce();
     pass(2, hosts);
-    hosts.get(1).sharers.connected(now, Tallies.NONE);
+    hosts.get(1).sharers.connected(now, AnnouncementCounters.NONE);
     pass(1, hosts);
     for (int second = 0; second < 60; second++) {
       pass(1, hosts);
@@ -490,11 +490,11 @@ class SharersTest {
     hosts.getFirst().announce();
     pass(2, hosts);
     for (Host host : hosts) {
-      host.sharers.connected(now, Tallies.NONE);
+      host.sharers.connected(now, AnnouncementCounters.NONE);
       pass(7, hosts);
       assertThat(receivers()).containsExactly(hosts.getFirst());
     }
-    hosts.subList(0, 2).forEach(host -> host.sharers.connected(now, Tallies.NONE));
+    hosts.subList(0, 2).forEach(host -> host.sharers.connected(now, AnnouncementCounters.NONE));
     pass(7, hosts);
     assertThat(receivers()).isEqualTo(hosts.subList(0, 2));
     hosts.getFirst().holds = true;

@@ -3,7 +3,7 @@ package dev.tern.agent.answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.agent.answer.Packet6.End;
-import dev.tern.agent.ovs.Bequest;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.openflow.Bits;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
@@ -99,8 +99,9 @@ class SolicitationsTest {
   @Test
   void noDamagedFrameEndsItAndAFloodShutsOutOnlyItsSender() {
     ByteBuf out = Unpooled.buffer();
-    var desk = new Desk(out);
-    Solicitations.register(desk, file -> new GuestNotes(new Bequest(folder.resolve(file))));
+    var handlers = new HandlerRegistry(out);
+    Solicitations.register(
+        handlers, file -> new GuestNotes(new RestartNotes(folder.resolve(file))));
     byte[] solicitation = frame(LOCAL, Packet6.ICMP, "8700000000000000" + CHOSEN);
     byte[] request =
         frame(LOCAL, Packet6.UDP, "022202230000000005123456" + CLIENT + SERVER + holding(CHOSEN));
@@ -110,17 +111,17 @@ class SolicitationsTest {
       byte[] frame = (i % 2 == 0 ? solicitation : request).clone();
       frame[random.nextInt(frame.length)] = (byte) random.nextInt(i % 3 == 0 ? 64 : 256);
       now += 10;
-      desk.handle(asking(1, frame, 0x52), now);
+      handlers.handle(asking(1, frame, 0x52), now);
       out.clear();
     }
     int answered = 0;
     for (int i = 0; i < 5000; i++) {
-      desk.handle(asking(1, solicitation, 0x52), now);
+      handlers.handle(asking(1, solicitation, 0x52), now);
       answered += out.isReadable() ? 1 : 0;
       out.clear();
     }
     assertThat(answered).isBetween(990, 1010);
-    desk.handle(asking(2, solicitation, 0x52), now);
+    handlers.handle(asking(2, solicitation, 0x52), now);
     assertThat(ByteBufUtil.hexDump(out)).endsWith("0201000000000052");
   }
 

@@ -4,8 +4,8 @@ import static dev.tern.agent.map.Hold.NONE;
 import static dev.tern.agent.map.Hold.SILENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Interface;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.Seat;
 import java.nio.file.Path;
@@ -26,7 +26,7 @@ class HoldsTest {
 
   @BeforeEach
   void startAgent() {
-    holds = new Holds(new Bequest(folder.resolve("devices")), _ -> index);
+    holds = new Holds(new RestartNotes(folder.resolve("devices")), _ -> index);
   }
 
   private static SwitchPort port(long mac, boolean linked) {

@@ -125,7 +125,7 @@ class NameServerTest implements NameServer.Names {
 
   @Test
   void aQueryThatAwaitsTheResolversTakesNoPlaceFromTheTenantsOwnNames() throws IOException {
-    var onePlace = new Rations(() -> 0, 1, 1, 100);
+    var onePlace = new GuestLimits(() -> 0, 1, 1, 100);
     NameServer.Upstream slow =
         (query, whole) -> {
           assertThat(onePlace.enter(7)).isTrue();

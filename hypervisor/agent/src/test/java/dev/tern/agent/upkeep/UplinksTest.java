@@ -3,9 +3,9 @@ package dev.tern.agent.upkeep;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.Interface;
+import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.openflow.ExpiringNote;
 import dev.tern.universal.AgentReport;
 import dev.tern.universal.InterfaceMap;
@@ -24,7 +24,7 @@ class UplinksTest {
   @TempDir Path folder;
 
   private Uplinks agent() {
-    return new Uplinks(new Bequest(folder.resolve("uplinks")));
+    return new Uplinks(new RestartNotes(folder.resolve("uplinks")));
   }
 
   private static Interface row(String label, boolean dead) {

@@ -3,7 +3,7 @@ package dev.tern.pipeline.trace;
 import dev.tern.model.FloatingIp;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Kind;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
@@ -34,11 +34,11 @@ record Names(Collection<? extends Resource> resources) {
     return (Subnet) find(Kind.SUBNET, port.subnet());
   }
 
-  @Nullable Outlet floatingIpOf(Port port) {
+  @Nullable OutsideAddress floatingIpOf(Port port) {
     return resources.stream()
         .filter(each -> each instanceof FloatingIp floating && floating.port() == port.key())
         .findFirst()
-        .map(Outlet::of)
+        .map(OutsideAddress::of)
         .orElse(null);
   }
 

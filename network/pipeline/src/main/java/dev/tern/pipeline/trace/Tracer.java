@@ -3,7 +3,7 @@ package dev.tern.pipeline.trace;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.IpAddress;
-import dev.tern.model.Outlet;
+import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
@@ -76,22 +76,25 @@ public final class Tracer {
       story.fail("the cidr6 of " + Names.of(subnet) + " is not routed outside");
       return story.dropped();
     }
-    Outlet outlet = ipv6 && outside != null ? outside.outlet() : names.floatingIpOf(port);
-    if (outlet == null) {
+    OutsideAddress outsideAddress =
+        ipv6 && outside != null ? outside.outsideAddress() : names.floatingIpOf(port);
+    if (outsideAddress == null) {
       story.fail(Names.of(port) + " has no floating IP, so only replies reach it from outside");
       return story.dropped();
     }
-    IpAddress called = ipv6 ? probe.destinationIp() : IpAddress.v4(outlet.ip());
-    if (outlet.at() == null) {
+    IpAddress called = ipv6 ? probe.destinationIp() : IpAddress.v4(outsideAddress.ip());
+    if (outsideAddress.at() == null) {
       story.fail("no gateway serves " + called);
       return story.dropped();
     }
     Packet packet =
         Packet.ip(probe, Packets.BROADCAST)
             .between(probe.sourceIp(), called)
-            .set(InterfaceMap.MARK, Seat.mark(outlet.label()));
+            .set(InterfaceMap.MARK, Seat.mark(outsideAddress.label()));
     return story.end(
-        port, packet, story.follow(port, outlet.at().switchKey(), Interpreter.UPLINK, packet));
+        port,
+        packet,
+        story.follow(port, outsideAddress.at().switchKey(), Interpreter.UPLINK, packet));
   }
 
   private Trace trace(Probe probe) {

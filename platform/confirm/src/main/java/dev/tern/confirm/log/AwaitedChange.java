@@ -41,7 +41,7 @@ public record AwaitedChange(
     return new AwaitedChange(group, tenants, switches, since, effective, true);
   }
 
-  /** Whether it must wait for a {@code Lack} that ends with this group. */
+  /** Whether it must wait for a {@code UnconfirmedRange} that ends with this group. */
   public boolean reachesBackTo(long through) {
     return since <= through;
   }

@@ -53,15 +53,15 @@ public final class Frames {
   public static final int SHARD = 15;
 
   /**
-   * Input: a {@link Demand}. A chassis node that has had one reports anything else only now and
-   * then.
+   * Input: a {@link ReportDemand}. A chassis node that has had one reports anything else only now
+   * and then.
    */
   public static final int AWAITED = 16;
 
   /** Input: its first frame, if it reads the next. */
   public static final int JUDGES_STAMPS = 17;
 
-  /** Chassis: a {@link Stamp}, again and again. Input: its verdict, and the same stamp. */
+  /** Chassis: a {@link HistoryStamp}, again and again. Input: its verdict, and the same stamp. */
   public static final int STAMP = 18;
 
   /** Input: a cluster id, and a group that another node of the tier has and this one lacks. */

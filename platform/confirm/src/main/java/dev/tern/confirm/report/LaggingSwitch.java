@@ -31,7 +31,7 @@ public record LaggingSwitch(
     int key,
     String name,
     String reason,
-    List<Lack> lacks,
+    List<UnconfirmedRange> lacks,
     long foreignCluster,
     boolean deleted,
     boolean driven,
@@ -106,7 +106,7 @@ public record LaggingSwitch(
   }
 
   public LaggingSwitch {
-    lacks = lacks.stream().sorted(Comparator.comparingLong(Lack::through)).toList();
+    lacks = lacks.stream().sorted(Comparator.comparingLong(UnconfirmedRange::through)).toList();
   }
 
   /** With no arrivals. */
@@ -114,7 +114,7 @@ public record LaggingSwitch(
       int key,
       String name,
       String reason,
-      List<Lack> lacks,
+      List<UnconfirmedRange> lacks,
       long foreignCluster,
       boolean deleted,
       boolean driven,
@@ -144,7 +144,7 @@ public record LaggingSwitch(
       int key,
       String name,
       String reason,
-      List<Lack> lacks,
+      List<UnconfirmedRange> lacks,
       long foreignCluster,
       boolean deleted,
       boolean driven,
@@ -178,7 +178,7 @@ public record LaggingSwitch(
   /** The first group that the switch may lack, or {@link Long#MAX_VALUE} if it lacks none. */
   public long firstLacking() {
     long first = Long.MAX_VALUE;
-    for (Lack lack : lacks) {
+    for (UnconfirmedRange lack : lacks) {
       first = Math.min(first, lack.from());
     }
     return first;
@@ -187,25 +187,26 @@ public record LaggingSwitch(
   /** The last group of which the reporter cannot tell whose changes the switch lacks, or 0. */
   long blindThrough() {
     return lacks.stream()
-        .filter(lack -> lack.tenant() == Lack.ANY_TENANT)
-        .mapToLong(Lack::through)
+        .filter(lack -> lack.tenant() == UnconfirmedRange.ANY_TENANT)
+        .mapToLong(UnconfirmedRange::through)
         .max()
         .orElse(0);
   }
 
   /** The group that the reporter loaded, if it has seen nothing confirmed since. */
   public long confirmedNothingAfter() {
-    return lacks.stream().anyMatch(lack -> lack.tenant() == Lack.ANY_TENANT && lack.from() == 0)
+    return lacks.stream()
+            .anyMatch(lack -> lack.tenant() == UnconfirmedRange.ANY_TENANT && lack.from() == 0)
         ? blindThrough()
-        : Lack.OPEN;
+        : UnconfirmedRange.OPEN;
   }
 
   /** Whether a wrong table bears on the change: not if the tenant had left, or had yet to come. */
   public boolean spoils(int tenant, AwaitedChange change) {
-    List<Lack> stays = lacks.stream().filter(lack -> lack.tenant() == tenant).toList();
+    List<UnconfirmedRange> stays = lacks.stream().filter(lack -> lack.tenant() == tenant).toList();
     if (cameAfter(tenant, change.group())
         && lacks.stream()
-            .filter(lack -> lack.tenant() == tenant || lack.tenant() == Lack.ANY_TENANT)
+            .filter(lack -> lack.tenant() == tenant || lack.tenant() == UnconfirmedRange.ANY_TENANT)
             .noneMatch(lack -> cameAfter(tenant, lack.from()))) {
       return false;
     }
@@ -232,14 +233,14 @@ public record LaggingSwitch(
     spoiled.forEach(tenant -> unnamed.remove((int) tenant));
     lacks.forEach(lack -> unnamed.remove(lack.tenant()));
     IntSortedSet withoutStay = new IntRBTreeSet(unnamed);
-    List<Lack> all = new ArrayList<>(lacks);
-    for (Lack stay : earlier.lacks) {
+    List<UnconfirmedRange> all = new ArrayList<>(lacks);
+    for (UnconfirmedRange stay : earlier.lacks) {
       if (unnamed.contains(stay.tenant())) {
         withoutStay.remove(stay.tenant());
-        all.add(new Lack(stay.tenant(), stay.from(), Math.min(stay.through(), loaded)));
+        all.add(new UnconfirmedRange(stay.tenant(), stay.from(), Math.min(stay.through(), loaded)));
       }
     }
-    withoutStay.forEach((int tenant) -> all.add(new Lack(tenant, loaded, loaded)));
+    withoutStay.forEach((int tenant) -> all.add(new UnconfirmedRange(tenant, loaded, loaded)));
     return new LaggingSwitch(
         key,
         name,
@@ -272,7 +273,7 @@ public record LaggingSwitch(
     }
     // A switch that is long away has hundreds of lacks that have ended, which a new change skips.
     for (int i = lacks.size() - 1; i >= 0 && change.reachesBackTo(lacks.get(i).through()); i--) {
-      Lack lack = lacks.get(i);
+      UnconfirmedRange lack = lacks.get(i);
       for (int tenant : change.tenants()) {
         if (lack.covers(tenant, change)
             && (lack.tenant() == tenant || mayHaveCarried(tenant, lack.through(), departures))) {
@@ -317,7 +318,7 @@ public record LaggingSwitch(
     Wire.writeString(out, name);
     Wire.writeString(out, reason);
     Wire.writeVarLong(out, lacks.size());
-    for (Lack lack : lacks) {
+    for (UnconfirmedRange lack : lacks) {
       Wire.writeVarLong(out, lack.tenant());
       Wire.writeVarLong(out, lack.from());
       Wire.writeVarLong(out, lack.through());
@@ -344,7 +345,9 @@ public record LaggingSwitch(
         Wire.readString(in),
         Wire.readString(in),
         Wire.readList(
-            in, i -> new Lack(Wire.readVarInt(i), Wire.readVarLong(i), Wire.readVarLong(i))),
+            in,
+            i ->
+                new UnconfirmedRange(Wire.readVarInt(i), Wire.readVarLong(i), Wire.readVarLong(i))),
         in.readLong(),
         in.readBoolean(),
         in.readBoolean(),

@@ -151,9 +151,9 @@ public final class ReplicaView {
       return new IntOpenHashSet(0);
     }
     var tenants = new IntOpenHashSet(entry.lacks().size());
-    for (Lack lack : entry.lacks()) {
+    for (UnconfirmedRange lack : entry.lacks()) {
       tenants.add(lack.tenant());
-      if (lack.tenant() == Lack.ANY_TENANT) {
+      if (lack.tenant() == UnconfirmedRange.ANY_TENANT) {
         anyThrough = Math.max(anyThrough, lack.through());
       }
     }
@@ -173,13 +173,13 @@ public final class ReplicaView {
     return IntStream.concat(inFlight.keySet().intStream(), laggingByTenant.keySet().intStream());
   }
 
-  /** No {@link Lack#ANY_TENANT} has reached past this group. */
+  /** No {@link UnconfirmedRange#ANY_TENANT} has reached past this group. */
   public long anyThrough() {
     return anyThrough;
   }
 
   public IntSet lackingAnything() {
-    return laggingByTenant.getOrDefault(Lack.ANY_TENANT, IntSet.of());
+    return laggingByTenant.getOrDefault(UnconfirmedRange.ANY_TENANT, IntSet.of());
   }
 
   /** Only its groups and hashes are whole. */
@@ -268,7 +268,7 @@ public final class ReplicaView {
   }
 
   /** What is unconfirmed through the group, leaving out the switches that are listed already. */
-  public Arrears arrears(Shard shard, long due, IntSet listed) {
+  public OverdueWork arrears(Shard shard, long due, IntSet listed) {
     var tenants = new Int2LongOpenHashMap(0);
     if (promptFrontier < due) {
       for (Int2LongMap.Entry entry : Int2LongMaps.fastIterable(inFlight)) {
@@ -283,7 +283,7 @@ public final class ReplicaView {
         switches.put(entry.key(), entry.firstLacking());
       }
     }
-    return new Arrears(shard, tenants, switches);
+    return new OverdueWork(shard, tenants, switches);
   }
 
   /** Whether the replica calls the switch's table wrong. */
@@ -326,8 +326,8 @@ public final class ReplicaView {
   }
 
   /** What it has said so far, for a reader whose log has reached the group. */
-  public Testimony testimony(Shard shard, long group) {
-    return new Testimony(
+  public ReportSnapshot reportSnapshot(Shard shard, long group) {
+    return new ReportSnapshot(
         shard,
         Math.min(head(), group),
         Math.min(promptFrontier, group),
@@ -370,7 +370,7 @@ public final class ReplicaView {
         return key;
       }
     }
-    return first(blind.leftBy(Lack.ANY_TENANT), test);
+    return first(blind.leftBy(UnconfirmedRange.ANY_TENANT), test);
   }
 
   private static int first(IntSet among, IntPredicate test) {

@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The input controllers' answers about one {@link Stamp}. One that has restarted may no longer know
- * the group's chain, so its ignorance clears the stamp only if the others know no better.
+ * The input controllers' answers about one {@link HistoryStamp}. One that has restarted may no
+ * longer know the group's chain, so its ignorance clears the stamp only if the others know no
+ * better.
  */
 public final class StampQuestion {
   /** What one input controller's log has at the stamp's group. */

@@ -160,7 +160,7 @@ public final class SeatReports {
     record();
   }
 
-  public Hearing hearing() {
+  public HeardSwitches hearing() {
     Map<Integer, Shards> started = new TreeMap<>();
     var others = new IntOpenHashSet();
     for (Replica replica : replicas) {
@@ -173,7 +173,7 @@ public final class SeatReports {
         others.addAll(replica.words.keySet());
       }
     }
-    return new Hearing(List.copyOf(started.values()), others);
+    return new HeardSwitches(List.copyOf(started.values()), others);
   }
 
   /** One part of the report that counts, for those of the switches that a replica reports on. */

@@ -1,7 +1,7 @@
 package dev.tern.confirm.tier;
 
 import dev.tern.confirm.log.AwaitedChange;
-import dev.tern.confirm.report.Demand;
+import dev.tern.confirm.report.ReportDemand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +28,7 @@ public final class AwaitedGroups {
 
   void add(ChassisLink link) {
     links.add(link);
-    link.tellAwaited(new Demand(newest, newest, null));
+    link.tellAwaited(new ReportDemand(newest, newest, null));
   }
 
   void remove(ChassisLink link) {
@@ -39,13 +39,13 @@ public final class AwaitedGroups {
     if (change.group() <= awaited) {
       return;
     }
-    boolean named = Demand.canName(change) && mayName(nowNanos);
+    boolean named = ReportDemand.canName(change) && mayName(nowNanos);
     if (!named) {
       awaited = change.group() + (nowNanos - askedNanos < STREAM_NANOS ? GROUPS_AHEAD : 0);
     }
     askedNanos = nowNanos;
     newest = Math.max(newest, Math.max(awaited, change.group()));
-    var demand = new Demand(newest, awaited, named ? change : null);
+    var demand = new ReportDemand(newest, awaited, named ? change : null);
     links.forEach(link -> link.tellAwaited(demand));
   }
 

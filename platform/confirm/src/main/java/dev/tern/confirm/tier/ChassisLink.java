@@ -2,10 +2,10 @@ package dev.tern.confirm.tier;
 
 import dev.tern.confirm.log.CommitPoint;
 import dev.tern.confirm.report.Adoption;
-import dev.tern.confirm.report.Demand;
 import dev.tern.confirm.report.Frames;
+import dev.tern.confirm.report.HistoryStamp;
 import dev.tern.confirm.report.ReplicaView;
-import dev.tern.confirm.report.Stamp;
+import dev.tern.confirm.report.ReportDemand;
 import dev.tern.confirm.report.StampQuestion.Verdict;
 import dev.tern.confirm.report.SwitchRules;
 import dev.tern.confirm.seats.SeatReports;
@@ -36,7 +36,7 @@ public final class ChassisLink implements LinkHandler {
   private static final int MAX_RULES = 4 << 20;
 
   public interface StampJudge {
-    @Nullable Verdict verdictOn(String node, Stamp stamp);
+    @Nullable Verdict verdictOn(String node, HistoryStamp stamp);
   }
 
   private record Heard(Voice voice, SeatReports.Replica seats) {}
@@ -134,7 +134,7 @@ public final class ChassisLink implements LinkHandler {
       case Frames.HELLO -> hello(frame);
       case Frames.ASK_COMMIT_POINT -> askLeader(frame.readLong());
       case Frames.STAMP -> {
-        Stamp stamp = Stamp.read(frame);
+        HistoryStamp stamp = HistoryStamp.read(frame);
         Verdict verdict = judge.verdictOn(node, stamp);
         if (verdict != null) {
           send(
@@ -222,7 +222,7 @@ public final class ChassisLink implements LinkHandler {
     replica.seats.closed();
   }
 
-  void tellAwaited(Demand wanted) {
+  void tellAwaited(ReportDemand wanted) {
     send(Frames.AWAITED, wanted::write);
   }
 

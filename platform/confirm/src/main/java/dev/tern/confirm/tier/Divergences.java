@@ -3,8 +3,8 @@ package dev.tern.confirm.tier;
 import dev.tern.confirm.log.AppliedLog;
 import dev.tern.confirm.log.Chains;
 import dev.tern.confirm.log.CommitPoint;
+import dev.tern.confirm.report.HistoryStamp;
 import dev.tern.confirm.report.Progress;
-import dev.tern.confirm.report.Stamp;
 import dev.tern.confirm.report.StampQuestion.Verdict;
 import dev.tern.confirm.tier.Tier.Voice;
 import java.util.Comparator;
@@ -42,12 +42,12 @@ public final class Divergences {
   private final Set<String> logged = new HashSet<>();
 
   /** Kept, since a group's chain is soon forgotten. */
-  private final Set<Stamp> refuted = new HashSet<>();
+  private final Set<HistoryStamp> refuted = new HashSet<>();
 
   private Map<String, Suspicion> shownSinceReview = new HashMap<>();
   private Consumer<Divergence> listener = _ -> {};
   private volatile BooleanSupplier inDoubt = () -> false;
-  private volatile ToIntFunction<Stamp> olderMarks = _ -> Chains.NO_MARK;
+  private volatile ToIntFunction<HistoryStamp> olderMarks = _ -> Chains.NO_MARK;
   private int ticks;
   private volatile boolean judgedOnce;
   private volatile boolean suspects;
@@ -67,7 +67,7 @@ public final class Divergences {
     inDoubt = condition;
   }
 
-  public void recallMarksFrom(ToIntFunction<Stamp> source) {
+  public void recallMarksFrom(ToIntFunction<HistoryStamp> source) {
     olderMarks = source;
   }
 
@@ -84,7 +84,8 @@ public final class Divergences {
   }
 
   /** Null if it cannot tell yet. If the stamp is evidence, it is noted. */
-  public @Nullable Verdict verdictOn(String node, Stamp stamp, AppliedLog log, Chains chains) {
+  public @Nullable Verdict verdictOn(
+      String node, HistoryStamp stamp, AppliedLog log, Chains chains) {
     if (stamp.cluster() != log.cluster() || stamp.group() > log.group()) {
       return null;
     }
@@ -115,9 +116,9 @@ public final class Divergences {
       highest = Math.max(highest, Math.max(said.head(), said.held()));
       String node = voice.link().node();
       Suspicion found;
-      if (voice.lineage().refuted()) {
+      if (voice.historyCheck().refuted()) {
         found = new Suspicion(said.head(), true, node + " has computed another group ");
-      } else if (!voice.lineage().proved()) {
+      } else if (!voice.historyCheck().proved()) {
         found = new Suspicion(said.head(), false, node + " has computed group ");
       } else if (said.held() > log.group()) {
         found = new Suspicion(said.held(), false, "a switch of " + node + " holds group ");

@@ -1,7 +1,7 @@
 package dev.tern.confirm.tier;
 
-import dev.tern.confirm.report.Arrears;
 import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.OverdueWork;
 import dev.tern.node.Shard;
 import dev.tern.node.Shards;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
  * @param installed every switch has confirmed every group through this one, leaving out deleted
  *     switches that cannot be reached
  * @param spokenThrough for each lagging switch, the last group of the replica that says so
- * @param disputed see {@link Absences#disputed}
+ * @param disputed see {@link AbsenceJudge#disputed}
  * @param covered the shards of which some replica is heard just now, and keeps up with the log
  * @param arrears those of each such replica, or none if they confirm all that is a second old
  */
@@ -28,7 +28,7 @@ public record InstallStatus(
     Int2LongMap spokenThrough,
     Int2ObjectMap<Presence> disputed,
     List<Shards> covered,
-    List<Arrears> arrears,
+    List<OverdueWork> arrears,
     Shortfalls shortfalls) {
   /** In order of key. */
   public List<LaggingSwitch> lagging() {
@@ -59,15 +59,15 @@ public record InstallStatus(
   }
 
   /**
-   * The first group in arrears that a switch with these tenants may lack, or {@link Arrears#NONE}.
-   * What a replica confirms is a fact, so the one that knows most decides.
+   * The first group in arrears that a switch with these tenants may lack, or {@link
+   * OverdueWork#NONE}. What a replica confirms is a fact, so the one that knows most decides.
    */
   public long firstOverdue(int switchKey, IntCollection tenants) {
     return arrears.stream()
         .filter(each -> Shard.of(switchKey, each.shard().count()) == each.shard().index())
         .mapToLong(each -> each.firstGroup(switchKey, tenants))
         .max()
-        .orElse(Arrears.NONE);
+        .orElse(OverdueWork.NONE);
   }
 
   /** Whether the switch's table is known to be right just now, but for groups that it lacks. */

@@ -2,8 +2,8 @@ package dev.tern.confirm.tier;
 
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.MarkedTenants;
-import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.UnconfirmedRange;
 import java.util.stream.Stream;
 
 /** After a restore or recovery, the switches that may still hold rules of the lost history. */
@@ -62,7 +62,9 @@ public final class LostHistory {
     return (unread || entry.foreignCluster() != 0)
         && entry.lacks().stream()
             .filter(
-                it -> it.tenant() == AwaitedChange.SYSTEM_TENANT || it.tenant() == Lack.ANY_TENANT)
+                it ->
+                    it.tenant() == AwaitedChange.SYSTEM_TENANT
+                        || it.tenant() == UnconfirmedRange.ANY_TENANT)
             .anyMatch(lack -> !confirmed(entry.key(), Math.max(1, lack.from())));
   }
 

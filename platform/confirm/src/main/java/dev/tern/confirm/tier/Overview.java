@@ -1,7 +1,7 @@
 package dev.tern.confirm.tier;
 
-import dev.tern.confirm.report.Arrears;
 import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.report.OverdueWork;
 import dev.tern.confirm.report.ReplicaView;
 import dev.tern.confirm.tier.Tier.Replicas;
 import dev.tern.confirm.tier.Tier.Voice;
@@ -92,24 +92,24 @@ public record Overview(Tiers tiers) {
   }
 
   /** Those of every replica that covers a shard, or none if some tier has nothing in arrears. */
-  public List<Arrears> arrears(long due, IntSet listed) {
-    List<Arrears> all = new ArrayList<>();
+  public List<OverdueWork> arrears(long due, IntSet listed) {
+    List<OverdueWork> all = new ArrayList<>();
     for (Tier tier : tiers.each()) {
       boolean clear = true;
       for (Replicas each : tier.shards) {
-        List<Arrears> ofShard =
+        List<OverdueWork> ofShard =
             Tiers.heard(each)
                 .filter(voice -> Tiers.current(voice.view(), due))
                 .map(voice -> voice.view().arrears(each.shard, due, listed))
                 .toList();
-        clear &= ofShard.stream().anyMatch(Arrears::isEmpty);
+        clear &= ofShard.stream().anyMatch(OverdueWork::isEmpty);
         all.addAll(ofShard);
       }
       if (clear) {
         return List.of();
       }
     }
-    return all.stream().allMatch(Arrears::isEmpty) ? List.of() : all;
+    return all.stream().allMatch(OverdueWork::isEmpty) ? List.of() : all;
   }
 
   public List<InstallStatus.Reporter> reporters() {

@@ -4,7 +4,7 @@ import dev.tern.confirm.log.AppliedLog;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.Departures;
 import dev.tern.confirm.report.LaggingSwitch;
-import dev.tern.confirm.report.Testimony;
+import dev.tern.confirm.report.ReportSnapshot;
 import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -28,20 +28,20 @@ public final class Recollection {
   private final long cluster;
 
   /** Oldest first. */
-  private final List<Testimony> all;
+  private final List<ReportSnapshot> all;
 
-  private final Map<Shard, List<Testimony>> byShard = new HashMap<>();
+  private final Map<Shard, List<ReportSnapshot>> byShard = new HashMap<>();
   private final List<Integer> shardCounts;
   private final long earliest;
   private final long latest;
 
-  private Recollection(long cluster, List<Testimony> all) {
+  private Recollection(long cluster, List<ReportSnapshot> all) {
     this.cluster = cluster;
     this.all = all;
     all.forEach(each -> byShard.computeIfAbsent(each.shard(), _ -> new ArrayList<>()).add(each));
     shardCounts = byShard.keySet().stream().map(Shard::count).distinct().toList();
-    earliest = all.stream().mapToLong(Testimony::through).min().orElse(Long.MAX_VALUE);
-    latest = all.stream().mapToLong(Testimony::through).max().orElse(0);
+    earliest = all.stream().mapToLong(ReportSnapshot::through).min().orElse(Long.MAX_VALUE);
+    latest = all.stream().mapToLong(ReportSnapshot::through).max().orElse(0);
   }
 
   public boolean isEmpty() {
@@ -58,18 +58,18 @@ public final class Recollection {
     return log.cluster() == 0 || (cluster == log.cluster() && latest > log.group());
   }
 
-  Recollection with(long ofCluster, List<Testimony> news) {
-    List<Testimony> kept = new ArrayList<>(ofCluster == cluster ? all : List.of());
-    for (Testimony next : news) {
+  Recollection with(long ofCluster, List<ReportSnapshot> news) {
+    List<ReportSnapshot> kept = new ArrayList<>(ofCluster == cluster ? all : List.of());
+    for (ReportSnapshot next : news) {
       if (kept.stream().noneMatch(old -> old.supersedes(next))) {
         kept.removeIf(next::supersedes);
-        List<Testimony> earlier =
+        List<ReportSnapshot> earlier =
             kept.stream().filter(old -> old.shard().equals(next.shard())).toList();
         if (earlier.size() >= MOST_PER_SHARD) {
           kept.remove(
               earlier.stream()
                   .limit(MOST_PER_SHARD / 2)
-                  .filter(Testimony::anyBlind)
+                  .filter(ReportSnapshot::anyBlind)
                   .findFirst()
                   .orElse(earlier.getFirst()));
         }
@@ -95,11 +95,11 @@ public final class Recollection {
     return shardCounts;
   }
 
-  List<Testimony> of(Shard shard) {
+  List<ReportSnapshot> of(Shard shard) {
     return byShard.getOrDefault(shard, List.of());
   }
 
-  private Stream<Testimony> about(int switchKey) {
+  private Stream<ReportSnapshot> about(int switchKey) {
     return shardCounts.stream()
         .flatMap(count -> of(new Shard(Shard.of(switchKey, count), count)).stream());
   }
@@ -132,6 +132,6 @@ public final class Recollection {
   }
 
   public static Recollection read(ByteBuf in) {
-    return new Recollection(in.readLong(), Wire.readList(in, Testimony::read));
+    return new Recollection(in.readLong(), Wire.readList(in, ReportSnapshot::read));
   }
 }

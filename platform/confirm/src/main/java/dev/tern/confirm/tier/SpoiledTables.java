@@ -1,9 +1,9 @@
 package dev.tern.confirm.tier;
 
 import dev.tern.confirm.log.AwaitedChange;
-import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.ReplicaView;
+import dev.tern.confirm.report.UnconfirmedRange;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -99,7 +99,7 @@ final class SpoiledTables {
   }
 
   private void noteFreeze(int switchKey, List<ReplicaView> views) {
-    long before = frozenAt.getOrDefault(switchKey, Lack.OPEN);
+    long before = frozenAt.getOrDefault(switchKey, UnconfirmedRange.OPEN);
     if (!known.containsKey(switchKey)) {
       accusedAt.remove(switchKey);
       frozenAt.remove(switchKey);
@@ -112,9 +112,11 @@ final class SpoiledTables {
           .max(Comparator.comparingLong(ReplicaView::head))
           .map(view -> view.lagging(switchKey))
           .map(entry -> Math.max(accused, entry.confirmedNothingAfter()))
-          .ifPresent(at -> frozenAt.put(switchKey, at == Lack.OPEN ? at : Math.min(at, before)));
+          .ifPresent(
+              at ->
+                  frozenAt.put(switchKey, at == UnconfirmedRange.OPEN ? at : Math.min(at, before)));
     }
-    if (frozenAt.getOrDefault(switchKey, Lack.OPEN) != before) {
+    if (frozenAt.getOrDefault(switchKey, UnconfirmedRange.OPEN) != before) {
       changed.accept(switchKey);
     }
   }
@@ -152,7 +154,7 @@ final class SpoiledTables {
   private IntSet lostBy(LaggingSwitch entry) {
     IntSet tenants = tenantsOf(entry);
     tenants.retainAll(losers.get(entry.key()));
-    tenants.remove(Lack.ANY_TENANT);
+    tenants.remove(UnconfirmedRange.ANY_TENANT);
     return tenants;
   }
 
@@ -162,7 +164,7 @@ final class SpoiledTables {
     if (entry != null) {
       tenants.addAll(entry.spoiled());
       entry.lacks().stream()
-          .mapToInt(Lack::tenant)
+          .mapToInt(UnconfirmedRange::tenant)
           .filter(losers.get(entry.key())::contains)
           .forEach(tenants::add);
     }
@@ -178,7 +180,7 @@ final class SpoiledTables {
     for (int tenant : change.tenants()) {
       if (tenant != AwaitedChange.SYSTEM_TENANT) {
         for (int key : byTenant.getOrDefault(tenant, IntSet.of())) {
-          if (change.reachesBackTo(frozenAt.getOrDefault(key, Lack.OPEN))
+          if (change.reachesBackTo(frozenAt.getOrDefault(key, UnconfirmedRange.OPEN))
               && known.get(key).spoils(tenant, change)) {
             found.add(known.get(key));
           }

@@ -4,8 +4,8 @@ import dev.tern.confirm.log.AppliedLog;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.Chains;
 import dev.tern.confirm.log.Succession;
-import dev.tern.confirm.report.Lack;
 import dev.tern.confirm.report.ReplicaView;
+import dev.tern.confirm.report.UnconfirmedRange;
 import dev.tern.node.Shard;
 import dev.tern.node.Shards;
 import java.util.ArrayList;
@@ -23,7 +23,8 @@ import java.util.stream.IntStream;
  */
 public final class Tier {
   /** One replica, as heard on its node's link. */
-  public record Voice(ChassisLink link, Shard shard, ReplicaView view, Lineage lineage) {}
+  public record Voice(
+      ChassisLink link, Shard shard, ReplicaView view, ReplicaHistoryCheck historyCheck) {}
 
   /** Every replica heard for one shard. */
   static final class Replicas {
@@ -76,19 +77,19 @@ public final class Tier {
   static final int AWAY_TICKS = 300;
 
   final List<Replicas> shards;
-  private final Mentions mentions;
+  private final TenantShardIndex mentions;
   private final long[] heads;
   private long head = -1;
   private int shardsAtHead;
   private Shards away = Shards.NONE;
 
-  /** No {@link Lack#ANY_TENANT} has reached past this group. */
+  /** No {@link UnconfirmedRange#ANY_TENANT} has reached past this group. */
   private long anyThrough;
 
   Tier(int count) {
     shards = IntStream.range(0, count).mapToObj(i -> new Replicas(new Shard(i, count))).toList();
     heads = new long[count];
-    mentions = new Mentions(count);
+    mentions = new TenantShardIndex(count);
     Arrays.fill(heads, -1);
     shardsAtHead = count;
   }
@@ -115,8 +116,8 @@ public final class Tier {
     replicas.plausible.clear();
     replicas.valid.clear();
     for (Voice voice : replicas.voices) {
-      boolean proved = voice.lineage.review(voice.view.progress(), log, chains);
-      if (!voice.lineage.refuted() && voice.view.holdsFor(log.cluster(), log.group())) {
+      boolean proved = voice.historyCheck.review(voice.view.progress(), log, chains);
+      if (!voice.historyCheck.refuted() && voice.view.holdsFor(log.cluster(), log.group())) {
         replicas.plausible.add(voice);
         if (proved) {
           replicas.valid.add(voice);
@@ -184,7 +185,7 @@ public final class Tier {
       addMentions(AwaitedChange.SYSTEM_TENANT, found);
     }
     if (change.reachesBackTo(anyThrough)) {
-      addMentions(Lack.ANY_TENANT, found);
+      addMentions(UnconfirmedRange.ANY_TENANT, found);
     }
     return found;
   }

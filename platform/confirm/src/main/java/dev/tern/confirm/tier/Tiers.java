@@ -10,7 +10,7 @@ import dev.tern.confirm.log.Succession;
 import dev.tern.confirm.report.Frames;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.ReplicaView;
-import dev.tern.confirm.report.Testimony;
+import dev.tern.confirm.report.ReportSnapshot;
 import dev.tern.confirm.tier.Tier.Replicas;
 import dev.tern.confirm.tier.Tier.Voice;
 import dev.tern.node.Shard;
@@ -120,7 +120,7 @@ public final class Tiers {
     Replicas replicas = tier.shards.get(shard.index());
     var view =
         new ReplicaView(tenant -> tier.index(replicas, tenant), this::switchChanged, sightChanged);
-    replicas.voices.add(new Voice(link, shard, view, new Lineage()));
+    replicas.voices.add(new Voice(link, shard, view, new ReplicaHistoryCheck()));
     return replicas.voices.getLast();
   }
 
@@ -154,12 +154,12 @@ public final class Tiers {
 
   private void remember(Replicas replicas, Voice voice) {
     if (replicas.valid.contains(voice)) {
-      recollection = recollection.with(log.cluster(), List.of(testimony(voice)));
+      recollection = recollection.with(log.cluster(), List.of(reportSnapshot(voice)));
     }
   }
 
-  private Testimony testimony(Voice voice) {
-    return voice.view().testimony(voice.shard(), log.group());
+  private ReportSnapshot reportSnapshot(Voice voice) {
+    return voice.view().reportSnapshot(voice.shard(), log.group());
   }
 
   /** Any thread may call this. */
@@ -174,7 +174,7 @@ public final class Tiers {
         all()
             .flatMap(replicas -> replicas.valid.stream())
             .filter(voice -> which.test(voice.view()))
-            .map(this::testimony)
+            .map(this::reportSnapshot)
             .toList());
   }
 
@@ -198,7 +198,7 @@ public final class Tiers {
         voice.view().lagging().forEach(entry -> switchChanged(entry.key()));
       }
       awaitGroup(voice.view().forgotAt());
-      awaitGroup(voice.lineage().claimed());
+      awaitGroup(voice.historyCheck().claimed());
     }
     return more;
   }

@@ -1,7 +1,7 @@
 package dev.tern.confirm.tier;
 
-import static dev.tern.confirm.tier.Obstacle.Kind.GROUP;
-import static dev.tern.confirm.tier.Obstacle.Kind.SHARD;
+import static dev.tern.confirm.tier.FirstBlocker.Kind.GROUP;
+import static dev.tern.confirm.tier.FirstBlocker.Kind.SHARD;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.confirm.log.AwaitedChange;
@@ -22,9 +22,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The open waits. Each is filed under the {@link Obstacle} that it met in each tier, and is looked
- * at again when there is news of that. Rarer causes, such as a new tier or a client that has left,
- * are found by a look now and then, which comes less often as the wait gets older.
+ * The open waits. Each is filed under the {@link FirstBlocker} that it met in each tier, and is
+ * looked at again when there is news of that. Rarer causes, such as a new tier or a client that has
+ * left, are found by a look now and then, which comes less often as the wait gets older.
  */
 public final class Waits implements Tiers.News {
   public static final long TICK_NANOS = MILLISECONDS.toNanos(10);
@@ -43,7 +43,7 @@ public final class Waits implements Tiers.News {
     private final Consumer<Pending> answer;
     private final @Nullable Consumer<Pending> leftToAbsent;
     private Shards toldOf = Shards.NONE;
-    private final List<Obstacle> obstacles = new ArrayList<>(1);
+    private final List<FirstBlocker> obstacles = new ArrayList<>(1);
     private boolean looked;
     private boolean answered;
 
@@ -65,11 +65,12 @@ public final class Waits implements Tiers.News {
 
   public final Tiers tiers = new Tiers(this);
   public final LostHistory lost = new LostHistory(tiers);
-  public final Holdups holdups = new Holdups(tiers, lost, new Absences(tiers));
+  public final InstallBlockers blockers = new InstallBlockers(tiers, lost, new AbsenceJudge(tiers));
   public final Frontiers frontiers = new Frontiers(tiers);
-  private final NavigableMap<Obstacle, Set<Wait>> byGroup =
-      new TreeMap<>(Comparator.comparingInt(Obstacle::tier).thenComparingLong(Obstacle::at));
-  private final Map<Obstacle, Set<Wait>> byOther = new HashMap<>();
+  private final NavigableMap<FirstBlocker, Set<Wait>> byGroup =
+      new TreeMap<>(
+          Comparator.comparingInt(FirstBlocker::tier).thenComparingLong(FirstBlocker::at));
+  private final Map<FirstBlocker, Set<Wait>> byOther = new HashMap<>();
   private final SequencedSet<Wait> woken = new LinkedHashSet<>();
 
   /** The waits to look at in each of the next ticks. */
@@ -108,7 +109,7 @@ public final class Waits implements Tiers.News {
    * @param recall whether to ask the {@link Recollection} too, which costs more and seldom changes
    */
   private @Nullable Pending outcome(
-      AwaitedChange change, int fromShard, List<Obstacle> obstacles, boolean recall) {
+      AwaitedChange change, int fromShard, List<FirstBlocker> obstacles, boolean recall) {
     boolean passed =
         change.group() <= installedThrough
             || ((change.group() <= recalled || tiers.log().installed().covers(change))
@@ -117,18 +118,18 @@ public final class Waits implements Tiers.News {
       return Pending.NONE;
     }
     for (Tier tier : tiers.each()) {
-      Obstacle obstacle = holdups.obstacle(tier, change, fromShard);
+      FirstBlocker obstacle = blockers.obstacle(tier, change, fromShard);
       if (obstacle == null) {
-        return change.onlyReachable() ? holdups.pending(tier, change) : Pending.NONE;
+        return change.onlyReachable() ? blockers.pending(tier, change) : Pending.NONE;
       }
       obstacles.add(obstacle);
     }
-    return recall && holdups.recalledInstalled(change) ? Pending.NONE : null;
+    return recall && blockers.recalledInstalled(change) ? Pending.NONE : null;
   }
 
   @Override
   public void ofShard(Tier tier, Tier.Replicas replicas) {
-    for (Wait wait : behind(new Obstacle(SHARD, tier.count(), replicas.shard.index()))) {
+    for (Wait wait : behind(new FirstBlocker(SHARD, tier.count(), replicas.shard.index()))) {
       if (replicas.decided(wait.change)) {
         woken.add(wait);
       }
@@ -137,10 +138,10 @@ public final class Waits implements Tiers.News {
 
   @Override
   public void ofSwitch(int switchKey) {
-    woken.addAll(behind(Obstacle.ofSwitch(switchKey)));
+    woken.addAll(behind(FirstBlocker.ofSwitch(switchKey)));
   }
 
-  private Set<Wait> behind(Obstacle obstacle) {
+  private Set<Wait> behind(FirstBlocker obstacle) {
     return byOther.getOrDefault(obstacle, Set.of());
   }
 
@@ -151,8 +152,8 @@ public final class Waits implements Tiers.News {
   /** Looks at the waits of which there has been news. */
   public void review() {
     for (Tier tier : tiers.each()) {
-      var computed = new Obstacle(GROUP, tier.count(), tier.head());
-      var first = new Obstacle(GROUP, tier.count(), Long.MIN_VALUE);
+      var computed = new FirstBlocker(GROUP, tier.count(), tier.head());
+      var first = new FirstBlocker(GROUP, tier.count(), Long.MIN_VALUE);
       byGroup.subMap(first, true, computed, true).values().forEach(woken::addAll);
     }
     while (!woken.isEmpty()) {
@@ -174,11 +175,11 @@ public final class Waits implements Tiers.News {
     long age = now - wait.since;
     if (last || age >= wait.timeoutNanos || wait.abandoned.getAsBoolean()) {
       unfile(wait);
-      finish(wait, holdups.pending(wait.change));
+      finish(wait, blockers.pending(wait.change));
       return;
     }
     if (wait.leftToAbsent != null) {
-      Pending left = holdups.leftToAbsent(wait.change);
+      Pending left = blockers.leftToAbsent(wait.change);
       if (left != null && !left.undecided().equals(wait.toldOf)) {
         wait.toldOf = left.undecided();
         wait.leftToAbsent.accept(left);
@@ -195,10 +196,10 @@ public final class Waits implements Tiers.News {
       return;
     }
     int fromShard = 0;
-    for (Obstacle obstacle : wait.obstacles) {
+    for (FirstBlocker obstacle : wait.obstacles) {
       fromShard = obstacle.kind() == SHARD ? (int) obstacle.at() : fromShard;
     }
-    List<Obstacle> found = new ArrayList<>(1);
+    List<FirstBlocker> found = new ArrayList<>(1);
     Pending outcome = outcome(wait.change, fromShard, found, !wait.looked);
     wait.looked = true;
     if (outcome != null) {
@@ -206,7 +207,7 @@ public final class Waits implements Tiers.News {
       finish(wait, outcome);
     } else if (!found.equals(wait.obstacles)) {
       unfile(wait);
-      for (Obstacle obstacle : found) {
+      for (FirstBlocker obstacle : found) {
         wait.obstacles.add(obstacle);
         fileOf(obstacle).computeIfAbsent(obstacle, _ -> new LinkedHashSet<>(2)).add(wait);
       }
@@ -214,14 +215,14 @@ public final class Waits implements Tiers.News {
   }
 
   private void unfile(Wait wait) {
-    for (Obstacle obstacle : wait.obstacles) {
+    for (FirstBlocker obstacle : wait.obstacles) {
       fileOf(obstacle)
           .computeIfPresent(obstacle, (_, all) -> all.remove(wait) && all.isEmpty() ? null : all);
     }
     wait.obstacles.clear();
   }
 
-  private Map<Obstacle, Set<Wait>> fileOf(Obstacle obstacle) {
+  private Map<FirstBlocker, Set<Wait>> fileOf(FirstBlocker obstacle) {
     return obstacle.kind() == GROUP ? byGroup : byOther;
   }
 

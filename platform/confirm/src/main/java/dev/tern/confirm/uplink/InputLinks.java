@@ -6,13 +6,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.CommitPoint;
 import dev.tern.confirm.report.Adoption;
-import dev.tern.confirm.report.Demand;
 import dev.tern.confirm.report.Frames;
+import dev.tern.confirm.report.HistoryStamp;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.Progress;
+import dev.tern.confirm.report.ReportDemand;
 import dev.tern.confirm.report.ReportWriter;
 import dev.tern.confirm.report.SeatReport;
-import dev.tern.confirm.report.Stamp;
 import dev.tern.confirm.report.StampQuestion;
 import dev.tern.confirm.report.StampQuestion.Verdict;
 import dev.tern.confirm.report.SwitchRules;
@@ -95,7 +95,7 @@ public final class InputLinks {
   private final List<ToInput> open = new ArrayList<>();
   private final Map<Endpoint, Loop.Handle> dialed = new LinkedHashMap<>();
   private final Map<Integer, SeatReport> seats = new LinkedHashMap<>();
-  private final Map<Stamp, StampQuestion> uncleared = new LinkedHashMap<>();
+  private final Map<HistoryStamp, StampQuestion> uncleared = new LinkedHashMap<>();
   private List<Endpoint> listed = List.of();
   private int tier;
   private CommitPoint othersHead = new CommitPoint(0, 0);
@@ -285,7 +285,7 @@ public final class InputLinks {
   /**
    * Runs the task once the input controllers' answers {@linkplain StampQuestion clear} the stamp.
    */
-  public void askToClear(Stamp stamp, Runnable then) {
+  public void askToClear(HistoryStamp stamp, Runnable then) {
     List<Runnable> waiting = uncleared.computeIfAbsent(stamp, _ -> new StampQuestion()).waiting;
     waiting.add(then);
     if (waiting.size() == 1) {
@@ -298,7 +298,7 @@ public final class InputLinks {
     uncleared.clear();
   }
 
-  private void judged(ToInput input, Verdict verdict, Stamp stamp) {
+  private void judged(ToInput input, Verdict verdict, HistoryStamp stamp) {
     StampQuestion question = uncleared.get(stamp);
     if (question != null) {
       question.answered(input, verdict, loop.nanoTime());
@@ -433,7 +433,7 @@ public final class InputLinks {
       List.copyOf(uncleared.keySet()).forEach(this::show);
     }
 
-    void show(Stamp stamp) {
+    void show(HistoryStamp stamp) {
       if (judgesStamps && link.writable()) {
         Wire.send(link, Frames.STAMP, stamp::write);
       }
@@ -449,7 +449,7 @@ public final class InputLinks {
           showStamps();
         }
         case Frames.STAMP ->
-            judged(this, Verdict.valueOf(Wire.readString(frame)), Stamp.read(frame));
+            judged(this, Verdict.valueOf(Wire.readString(frame)), HistoryStamp.read(frame));
         case Frames.COMMIT_POINT ->
             answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
         case Frames.OTHERS_HEAD -> othersHead = new CommitPoint(frame.readLong(), frame.readLong());
@@ -461,7 +461,7 @@ public final class InputLinks {
                   reporter -> reporter.lookAgain(switchKey, () -> looked(switchKey, reporter)));
         }
         case Frames.AWAITED -> {
-          Demand demand = Demand.read(frame);
+          ReportDemand demand = ReportDemand.read(frame);
           awaited = demand.through();
           AwaitedChange change = demand.change();
           if (change != null) {

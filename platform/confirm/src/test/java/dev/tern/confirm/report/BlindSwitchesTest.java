@@ -39,7 +39,7 @@ class BlindSwitchesTest {
               }
             });
     for (int key = 1; key <= 1000; key++) {
-      report(key, List.of(new Lack(Lack.ANY_TENANT, 1, 9)));
+      report(key, List.of(new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 1, 9)));
     }
     assertThat(holdingUp(new AwaitedChange(5, 3), departures)).containsExactly(3);
     asked.clear();
@@ -52,8 +52,9 @@ class BlindSwitchesTest {
     var random = new Random(1);
     Departures departures = Departures.UNKNOWN;
     for (int step = 0; step < 5000; step++) {
-      var blind = new Lack(Lack.ANY_TENANT, 1, random.nextInt(1, 10));
-      var own = new Lack(random.nextInt(6), random.nextInt(1, 10), Lack.OPEN);
+      var blind = new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 1, random.nextInt(1, 10));
+      var own =
+          new UnconfirmedRange(random.nextInt(6), random.nextInt(1, 10), UnconfirmedRange.OPEN);
       report(
           random.nextInt(8),
           List.of(List.of(blind), List.of(own), List.of(blind, own)).get(random.nextInt(3)));
@@ -91,7 +92,7 @@ class BlindSwitchesTest {
     return keys;
   }
 
-  private void report(int key, List<Lack> lacks) {
+  private void report(int key, List<UnconfirmedRange> lacks) {
     ByteBuf body = Unpooled.buffer();
     new LaggingSwitch(
             key,

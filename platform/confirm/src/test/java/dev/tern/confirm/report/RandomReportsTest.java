@@ -75,7 +75,8 @@ class RandomReportsTest {
       int key = shard + SHARDS * random.nextInt(SWITCHES / SHARDS);
       lagging.remove(key);
       if (random.nextBoolean()) {
-        List<Lack> lacks = IntStream.range(0, random.nextInt(3)).mapToObj(_ -> lack()).toList();
+        List<UnconfirmedRange> lacks =
+            IntStream.range(0, random.nextInt(3)).mapToObj(_ -> lack()).toList();
         var sound = LaggingSwitch.Condition.SOUND;
         lagging.put(key, new LaggingSwitch(key, "", "", lacks, 0, false, true, List.of(), sound));
       }
@@ -86,10 +87,11 @@ class RandomReportsTest {
       return key;
     }
 
-    private Lack lack() {
+    private UnconfirmedRange lack() {
       return random.nextInt(4) == 0
-          ? new Lack(Lack.ANY_TENANT, 0, group - random.nextInt(4))
-          : new Lack(random.nextInt(TENANTS), group - random.nextInt(4), Lack.OPEN);
+          ? new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, group - random.nextInt(4))
+          : new UnconfirmedRange(
+              random.nextInt(TENANTS), group - random.nextInt(4), UnconfirmedRange.OPEN);
     }
 
     boolean vouchesFor(int key, AwaitedChange change) {

@@ -18,7 +18,7 @@ class StoredTestimonyTest {
 
   @Test
   void itKeepsTheLayoutOfRelease060() {
-    Testimony read = Testimony.read(Unpooled.wrappedBuffer(STORED));
+    ReportSnapshot read = ReportSnapshot.read(Unpooled.wrappedBuffer(STORED));
     assertThat(read.lagging().values()).map(LaggingSwitch::name).containsOnly("hv-1", "hv-2");
     assertThat(Wire.toBytes(read::write)).hasSameSizeAs(STORED);
   }

@@ -1,6 +1,6 @@
 package dev.tern.node.http;
 
-import dev.tern.node.Expiries;
+import dev.tern.node.CertificateExpiries;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -29,7 +29,10 @@ public record AdminRoutes(
   /** The member of {@code /status} that gives the highest {@link FeatureLevel} of this release. */
   public static final String TOP_LEVEL = "top_feature_level";
 
-  /** The member of {@code /status} that gives an {@link Expiries.OfSwitch}, if there is one. */
+  /**
+   * The member of {@code /status} that gives an {@link CertificateExpiries.OfSwitch}, if there is
+   * one.
+   */
   public static final String EXPIRING_SWITCH = "expiring_switch";
 
   /** These are answered even on a connection for which there is no room. */
@@ -63,7 +66,8 @@ public record AdminRoutes(
                 report
                     .put("ready", false)
                     .put("detail", "its " + loop + " thread has stopped making progress"));
-    Expiries.firstOfSwitches().ifPresent(first -> report.putPOJO(EXPIRING_SWITCH, first));
+    CertificateExpiries.firstOfSwitches()
+        .ifPresent(first -> report.putPOJO(EXPIRING_SWITCH, first));
     return report.put(TOP_LEVEL, FeatureLevel.TOP);
   }
 

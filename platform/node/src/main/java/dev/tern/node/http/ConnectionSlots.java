@@ -32,7 +32,7 @@ final class ConnectionSlots {
   /** One connection's place. Only that connection's thread may call it. */
   final class Slot {
     private final Runnable close;
-    private int caller = Room.UNKNOWN;
+    private int caller = RequestMemory.UNKNOWN;
     private volatile boolean resting = true;
 
     private Slot(Runnable close) {
@@ -90,7 +90,7 @@ final class ConnectionSlots {
       }
     }
     Slot oldest = most.iterator().next();
-    return oldest.caller == Room.TRUSTED || most.size() == 1 ? null : oldest;
+    return oldest.caller == RequestMemory.TRUSTED || most.size() == 1 ? null : oldest;
   }
 
   private void add(Slot slot) {

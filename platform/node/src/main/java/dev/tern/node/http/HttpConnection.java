@@ -63,7 +63,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final long SHORTEST_STOP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A body up to this size is not screened. */
-  private static final int SHORT_BODY_BYTES = Room.FREE_BYTES;
+  private static final int SHORT_BODY_BYTES = RequestMemory.FREE_BYTES;
 
   private static final Response ENCODED =
       Response.problem(415, "Content-Encoding is not supported; send the body as it is")
@@ -73,18 +73,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final RequestDecoder decoder;
   private final HttpLimits limits;
   private final ConnectionSlots connections;
-  private final Room room;
+  private final RequestMemory room;
   private final RequestHandler handler;
   private final ArrayDeque<HttpObject> held = new ArrayDeque<>(2);
 
   /** Counts all but bodies and answers: heads, and whatever is held or half decoded. */
-  private final Room.Lease heads;
+  private final RequestMemory.Lease heads;
 
   /** The memory of the current request's head. */
   private long headBytes;
 
   /** Who made the last request. */
-  private int lastCaller = Room.UNKNOWN;
+  private int lastCaller = RequestMemory.UNKNOWN;
 
   /** Null if the server has no room for it. It then gets one answer. */
   private ConnectionSlots.@Nullable Slot slot;
@@ -121,7 +121,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean dispatched;
 
   /** The lease of a long answer that has not left yet. */
-  private Room.@Nullable Lease sending;
+  private RequestMemory.@Nullable Lease sending;
 
   /** The client is sending a body, and may not read until it has sent all of it. */
   private boolean midBody;
@@ -137,7 +137,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       RequestDecoder decoder,
       HttpLimits limits,
       ConnectionSlots connections,
-      Room room,
+      RequestMemory room,
       RequestHandler handler) {
     this.channel = channel;
     this.limits = limits;
@@ -224,7 +224,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     if (!dispatched && sending == null && lastAnswer == null) {
-      refuseAndClose(Room.FULL);
+      refuseAndClose(RequestMemory.FULL);
       drain();
     }
     if (!headsFit()) {
@@ -435,7 +435,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         Math.clamp(2L * body.length, (int) bytes, screened ? limits.bodyBytes() : SHORT_BODY_BYTES);
     if (capacity > SHORT_BODY_BYTES && current != null) {
       if (!current.lease().tryHold(capacity)) {
-        return Room.FULL;
+        return RequestMemory.FULL;
       }
       current.lease().idle(true);
     }
@@ -506,20 +506,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** The room has been given to another caller. */
-  private void evict(Room.Lease lease) {
+  private void evict(RequestMemory.Lease lease) {
     if (isCurrent(lease) && !dispatched) {
-      finish(Room.FULL);
+      finish(RequestMemory.FULL);
       drain();
     } else if (isCurrent(lease) || isSending(lease)) {
       channel.close();
     }
   }
 
-  private boolean isCurrent(Room.Lease lease) {
+  private boolean isCurrent(RequestMemory.Lease lease) {
     return current != null && current.lease().equals(lease);
   }
 
-  private boolean isSending(Room.Lease lease) {
+  private boolean isSending(RequestMemory.Lease lease) {
     return lease.equals(sending);
   }
 
@@ -568,7 +568,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         .inc();
   }
 
-  private void holdUntil(ChannelFuture written, Room.Lease lease) {
+  private void holdUntil(ChannelFuture written, RequestMemory.Lease lease) {
     if (written.isDone()) {
       lease.end();
       return;

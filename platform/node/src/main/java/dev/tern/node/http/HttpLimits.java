@@ -8,7 +8,7 @@ import java.time.Duration;
  * What an HTTP server accepts.
  *
  * @param headBytes the most in a request line, and in the headers
- * @param roomBytes the size of the {@link Room}
+ * @param roomBytes the size of the {@link RequestMemory}
  * @param idle the longest that a client may take to start a request, or to finish one
  */
 public record HttpLimits(

@@ -1,6 +1,6 @@
 package dev.tern.node.http;
 
-import dev.tern.node.Descriptors;
+import dev.tern.node.DescriptorShare;
 import dev.tern.node.Endpoint;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -51,21 +51,21 @@ public final class HttpServer implements AutoCloseable {
     EventLoopGroup serving = loops("http", limits.threads());
     var threads = List.of(accepting, serving);
     var connections = new ConnectionSlots(slots(local, limits.connections()));
-    var room = new Room(limits.roomBytes());
+    var room = new RequestMemory(limits.roomBytes());
     var bound =
         new ServerBootstrap()
             .group(accepting, serving)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(new Descriptors(Descriptors.FOR_HTTP))
+            .handler(new DescriptorShare(DescriptorShare.FOR_HTTP))
             // What a client has not read stays here, where it is counted, and not in the kernel.
             .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 64L << 10)
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
-                new WriteBufferWaterMark(Room.FREE_BYTES, Room.FREE_BYTES))
+                new WriteBufferWaterMark(RequestMemory.FREE_BYTES, RequestMemory.FREE_BYTES))
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(64, 2 << 10, 2 * Room.FREE_BYTES))
+                new AdaptiveRecvByteBufAllocator(64, 2 << 10, 2 * RequestMemory.FREE_BYTES))
             .childHandler(
                 new ChannelInitializer<EpollSocketChannel>() {
                   @Override
@@ -94,14 +94,14 @@ public final class HttpServer implements AutoCloseable {
 
   /** A connection that is being refused or displaced needs a descriptor too. */
   private static int slots(Endpoint local, int wanted) {
-    int most = Descriptors.FOR_HTTP - Math.min(Descriptors.FOR_HTTP / 8, 1024);
+    int most = DescriptorShare.FOR_HTTP - Math.min(DescriptorShare.FOR_HTTP / 8, 1024);
     if (most < wanted) {
       LOG.warn(
           "{} takes {} connections, not {}, since this process is limited to {} open files",
           local,
           most,
           wanted,
-          Descriptors.LIMIT);
+          DescriptorShare.LIMIT);
     }
     return Math.min(most, wanted);
   }

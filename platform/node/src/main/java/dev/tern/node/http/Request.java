@@ -30,7 +30,7 @@ public record Request(
     HttpHeaders headers,
     Conditions conditions,
     AtomicReference<byte[]> content,
-    Room.Lease lease,
+    RequestMemory.Lease lease,
     long arrivedNanos,
     long unreadNanos,
     long reachedNanos,

@@ -29,7 +29,7 @@ final class ResponseBytes {
                 : "content-length: " + response.body().length,
             last);
     int length = withBody && !bodiless ? response.body().length : 0;
-    return length > Room.FREE_BYTES
+    return length > RequestMemory.FREE_BYTES
         ? Unpooled.wrappedBuffer(head, response.body())
         : buffers
             .directBuffer(head.length + length)

@@ -9,7 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param steadyNanos how long it has been heard without a break, or 0 if it is not heard now
  * @param unsteadyNanos since it was last heard for longer than a crash takes
  * @param absences how often it has lately been {@link #gone}, or lost its shards by stalling
- * @param workNanos how long it has said the same of its {@link Work}
+ * @param workNanos how long it has said the same of its {@link WorkState}
  */
 public record Attendance(
     long silentNanos,

@@ -1,6 +1,6 @@
 package dev.tern.node.map;
 
-import dev.tern.node.map.Board.Hand;
+import dev.tern.node.map.PlacementDraft.Hand;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,31 +9,31 @@ import java.util.stream.IntStream;
  * Doubles the logical shards once their layer has outgrown them. It takes one map: the former
  * replicas go on serving by themselves, until each chassis node has changed over to the new ones.
  */
-record Doubling(Board board) {
+record Doubling(PlacementDraft draft) {
   /** In cores. A shard has one thread, which for a moment must also compile a new shard. */
   private static final double BUSY_COST = 0.4;
 
   /** Whether a node would otherwise have nothing to do, or cannot relieve a busy shard. */
   boolean due() {
-    int shards = board.shards().size();
-    long nodes = board.hands().stream().filter(this::takesPart).count();
-    boolean busy = IntStream.range(0, shards).anyMatch(shard -> board.cost(shard) >= BUSY_COST);
+    int shards = draft.shards().size();
+    long nodes = draft.hands().stream().filter(this::takesPart).count();
+    boolean busy = IntStream.range(0, shards).anyMatch(shard -> draft.cost(shard) >= BUSY_COST);
     return nodes > (busy ? Math.max(2, shards) : 2L * shards)
-        && IntStream.range(0, shards).allMatch(board::runsOnAllHolders);
+        && IntStream.range(0, shards).allMatch(draft::runsOnAllHolders);
   }
 
   private boolean takesPart(Hand hand) {
-    return board.eligible(hand) && !hand.stalled() && hand.seen.proven();
+    return draft.eligible(hand) && !hand.stalled() && hand.seen.proven();
   }
 
   /** Both halves of a shard begin on its nodes. */
-  static List<Copies> halves(List<Copies> shards) {
+  static List<ShardNodes> halves(List<ShardNodes> shards) {
     return Collections.nCopies(2, shards).stream().flatMap(List::stream).toList();
   }
 
   /** No half is loaded anywhere yet, so the upper ones go straight to the nodes with least. */
   void spread() {
-    int shards = board.shards().size();
+    int shards = draft.shards().size();
     for (int shard = shards / 2; shard < shards; shard++) {
       spread(shard, true);
       spread(shard, false);
@@ -41,12 +41,12 @@ record Doubling(Board board) {
   }
 
   private void spread(int shard, boolean first) {
-    Hand holder = board.at(shard, first);
-    board
+    Hand holder = draft.at(shard, first);
+    draft
         .heir(
             shard,
             first,
             hand -> takesPart(hand) && holder != null && hand.places + 1 < holder.places)
-        .ifPresent(heir -> board.give(shard, first, heir));
+        .ifPresent(heir -> draft.give(shard, first, heir));
   }
 }

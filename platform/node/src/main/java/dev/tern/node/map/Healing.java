@@ -1,6 +1,6 @@
 package dev.tern.node.map;
 
-import dev.tern.node.map.Board.Hand;
+import dev.tern.node.map.PlacementDraft.Hand;
 import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Gives the places of silent nodes to others, and one of a shard that has stopped. There is nothing
  * to hand over, so it takes one map.
  */
-record Healing(Board board) {
+record Healing(PlacementDraft draft) {
   /** Of nodes that come back together, the first must not get the shards of all. */
   static final long RETURNING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -19,10 +19,10 @@ record Healing(Board board) {
   static final int MOST_FOR_TWINS = 3;
 
   void run() {
-    for (int shard = 0; shard < board.shards().size(); shard++) {
+    for (int shard = 0; shard < draft.shards().size(); shard++) {
       adopt(shard);
     }
-    for (int shard = 0; shard < board.shards().size(); shard++) {
+    for (int shard = 0; shard < draft.shards().size(); shard++) {
       refill(shard, true);
       refill(shard, false);
     }
@@ -39,50 +39,50 @@ record Healing(Board board) {
 
   /** Replaces only one of two useless replicas, since the other may yet come back loaded. */
   private void adopt(int shard) {
-    long ofFirst = silence(board.at(shard, true));
-    long ofSecond = silence(board.at(shard, false));
+    long ofFirst = silence(draft.at(shard, true));
+    long ofSecond = silence(draft.at(shard, false));
     long orphaned =
-        Math.min(uselessNanos(board.at(shard, true)), uselessNanos(board.at(shard, false)));
+        Math.min(uselessNanos(draft.at(shard, true)), uselessNanos(draft.at(shard, false)));
     if (orphaned < Attendance.GONE_NANOS) {
       return;
     }
     boolean first = ofFirst >= Attendance.GONE_NANOS && ofFirst >= ofSecond - Attendance.GONE_NANOS;
-    Hand twin = board.at(shard, !first);
-    board
+    Hand twin = draft.at(shard, !first);
+    draft
         .outsiders(shard)
         .filter(hand -> hand.seen.steadyNanos() >= Math.min(orphaned, RETURNING_NANOS))
         .filter(hand -> outdoesStalledHolders(hand, shard))
-        .filter(hand -> hand.places < MOST_FOR_ORPHANS * board.fairShare())
+        .filter(hand -> hand.places < MOST_FOR_ORPHANS * draft.fairShare())
         .min(
             Comparator.comparing(Hand::stalled)
-                .thenComparing(hand -> !board.runs(hand, shard))
+                .thenComparing(hand -> !draft.runs(hand, shard))
                 .thenComparing(
                     hand -> hand.seen.flaps() || (hand.places == 0 && !hand.seen.proven()))
                 .thenComparingInt(
                     hand -> (twin == null || twin.lost()) ? 0 : -hand.distanceTo(twin))
-                .thenComparing(Board.byLoad(first)))
-        .ifPresent(heir -> board.give(shard, first, heir));
+                .thenComparing(PlacementDraft.byLoad(first)))
+        .ifPresent(heir -> draft.give(shard, first, heir));
   }
 
   private boolean outdoesStalledHolders(Hand heir, int shard) {
-    return board.shards().get(shard).holders().stream()
-        .map(board::hand)
+    return draft.shards().get(shard).holders().stream()
+        .map(draft::hand)
         .allMatch(holder -> !holder.stalled() || holder.outdoneNanos(heir) > 0);
   }
 
   private void refill(int shard, boolean first) {
-    Hand holder = board.at(shard, first);
-    Hand twin = board.at(shard, !first);
+    Hand holder = draft.at(shard, first);
+    Hand twin = draft.at(shard, !first);
     if (twin == null || (holder != null && !holder.lost())) {
       return;
     }
     if (holder != null
         && holder.node.draining()
         && (twin.seen.heard() || silence(twin) <= silence(holder))) {
-      board.give(shard, first, null);
+      draft.give(shard, first, null);
     }
     if (twin.seen.heard()) {
-      board
+      draft
           .heir(
               shard,
               first,
@@ -90,8 +90,8 @@ record Healing(Board board) {
                   (hand.seen.absences() == 0 || hand.seen.steadyNanos() >= RETURNING_NANOS)
                       && (!hand.seen.flaps() || hand.seen.steadyNanos() >= Attendance.LOST_NANOS)
                       && !hand.stalled()
-                      && board.hasRoom(hand))
-          .ifPresent(heir -> board.give(shard, first, heir));
+                      && draft.hasRoom(hand))
+          .ifPresent(heir -> draft.give(shard, first, heir));
     }
   }
 }

@@ -48,8 +48,8 @@ public final class MapCodec {
         in.readBoolean());
   }
 
-  private static void writeCopies(ByteBuf out, Copies copies, List<String> names) {
-    Copies.Move move = copies.move();
+  private static void writeCopies(ByteBuf out, ShardNodes copies, List<String> names) {
+    ShardNodes.Move move = copies.move();
     writeName(out, copies.first(), names);
     writeName(out, copies.second(), names);
     writeName(out, move == null ? null : move.heir(), names);
@@ -58,14 +58,14 @@ public final class MapCodec {
     }
   }
 
-  private static Copies readCopies(ByteBuf in, List<ShardMap.Node> nodes) {
+  private static ShardNodes readCopies(ByteBuf in, List<ShardMap.Node> nodes) {
     String first = readName(in, nodes);
     String second = readName(in, nodes);
     String heir = readName(in, nodes);
-    return new Copies(
+    return new ShardNodes(
         first,
         second,
-        heir == null ? null : new Copies.Move(heir, in.readBoolean(), in.readBoolean()));
+        heir == null ? null : new ShardNodes.Move(heir, in.readBoolean(), in.readBoolean()));
   }
 
   private static void writeName(ByteBuf out, @Nullable String name, List<String> names) {

@@ -46,7 +46,7 @@ public final class MapDesk {
     long steadyAt;
     long workFrom;
     int absences;
-    Beat beat = new Beat(Readiness.COLD, Map.of());
+    NodeReport beat = new NodeReport(Readiness.COLD, Map.of());
 
     Caller(Door door) {
       this.door = door;
@@ -58,7 +58,7 @@ public final class MapDesk {
   private final Map<String, Caller> callers = new HashMap<>();
   private final Set<Line> lines = new LinkedHashSet<>();
   private final Member self;
-  private Offer offer = new Offer(null, false, List.of(), null);
+  private MapOffer offer = new MapOffer(null, false, List.of(), null);
   private volatile Set<String> removed = Set.of();
   private long openNanos;
 
@@ -81,7 +81,7 @@ public final class MapDesk {
    * @param inputs the input controllers that vote
    */
   public synchronized void offer(@Nullable ShardMap map, boolean leading, List<Member> inputs) {
-    var next = new Offer(map, leading, inputs, self);
+    var next = new MapOffer(map, leading, inputs, self);
     if (!next.equals(offer)) {
       // A node that joins does not inherit the absences of a former one of its name.
       ShardMap before = offer.map();
@@ -234,7 +234,7 @@ public final class MapDesk {
         address = frame.isReadable() ? Member.read(frame) : null;
         greeted(caller);
       } else {
-        heard(name, Beat.read(frame.skipBytes(Integer.BYTES + 1)));
+        heard(name, NodeReport.read(frame.skipBytes(Integer.BYTES + 1)));
       }
     }
 
@@ -253,14 +253,14 @@ public final class MapDesk {
       door.loop.execute(() -> Wire.send(link, MapLinks.TYPE, out -> out.writeBytes(bytes)));
     }
 
-    private void heard(String caller, Beat beat) {
+    private void heard(String caller, NodeReport beat) {
       synchronized (MapDesk.this) {
         Caller known = callers.computeIfAbsent(caller, _ -> new Caller(door));
         long now = known.door.now;
-        Work before = known.beat.readiness().work();
+        WorkState before = known.beat.readiness().work();
         boolean changed = before != beat.readiness().work();
         // With no shard it cannot tell whether it is still stalled, so it is tried ever less often.
-        boolean relieved = changed && Work.DELIVERING.outdoes(before) && hasNoShard(caller);
+        boolean relieved = changed && WorkState.DELIVERING.outdoes(before) && hasNoShard(caller);
         boolean wasGone = relieved || now - known.heardAt >= Attendance.GONE_NANOS;
         if (wasGone) {
           boolean forgiven = known.heardAt - known.steadyFrom > FORGIVEN_NANOS;

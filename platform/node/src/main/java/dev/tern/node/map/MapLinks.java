@@ -108,7 +108,7 @@ public final class MapLinks {
     }
   }
 
-  private Stream<Offer> offers() {
+  private Stream<MapOffer> offers() {
     return lines.values().stream().flatMap(line -> Stream.ofNullable(line.offer));
   }
 
@@ -139,16 +139,16 @@ public final class MapLinks {
     }
     callBack();
     if (post != null && misfit == null) {
-      Beat beat = post.beat();
+      NodeReport beat = post.beat();
       lines.values().forEach(line -> line.tell(beat));
     }
   }
 
   /** Numbers go back when the log does, so only a leader can bring an earlier one. */
   private void choose() {
-    Offer best =
+    MapOffer best =
         offers()
-            .max(Comparator.comparing(this::leads).thenComparingLong(Offer::number))
+            .max(Comparator.comparing(this::leads).thenComparingLong(MapOffer::number))
             .orElse(null);
     ShardMap map = best == null ? null : best.map();
     if (best != null
@@ -162,8 +162,8 @@ public final class MapLinks {
   }
 
   /** A former leader may not know that it is one, but the later maps of its peers show it. */
-  private boolean leads(Offer offer) {
-    List<Offer> ofVoters =
+  private boolean leads(MapOffer offer) {
+    List<MapOffer> ofVoters =
         offer.inputs().stream().flatMap(input -> offerOf(input).stream()).toList();
     long ahead = ofVoters.stream().filter(it -> it.number() > offer.number()).count();
     return offer.leading() && (ahead == 0 || 2 * ahead < ofVoters.size());
@@ -200,7 +200,7 @@ public final class MapLinks {
     return line != null && (line.offer != null || !line.failed);
   }
 
-  private Optional<Offer> offerOf(Member input) {
+  private Optional<MapOffer> offerOf(Member input) {
     return Optional.ofNullable(lines.get(deskOf(input))).map(line -> line.offer);
   }
 
@@ -219,8 +219,8 @@ public final class MapLinks {
     private final Member input;
     private final Loop.Handle dialing;
     private @Nullable Link link;
-    private @Nullable Offer offer;
-    private @Nullable Beat told;
+    private @Nullable MapOffer offer;
+    private @Nullable NodeReport told;
     private boolean failed;
 
     Line(Member input) {
@@ -241,7 +241,7 @@ public final class MapLinks {
           });
     }
 
-    void tell(Beat beat) {
+    void tell(NodeReport beat) {
       if (link != null
           && offer != null
           && link.writable()
@@ -254,7 +254,7 @@ public final class MapLinks {
     @Override
     public void frame(ByteBuf frame) {
       if (frame.readByte() == TYPE) {
-        offer = Offer.read(frame);
+        offer = MapOffer.read(frame);
         Member speaker = offer.speaker();
         if (speaker != null && file.inputs().contains(input)) {
           respelled.put(input.name(), speaker);

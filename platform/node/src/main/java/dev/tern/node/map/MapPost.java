@@ -78,8 +78,8 @@ public final class MapPost {
     busy = Map.copyOf(now);
   }
 
-  Beat beat() {
-    return new Beat(readiness, busy);
+  NodeReport beat() {
+    return new NodeReport(readiness, busy);
   }
 
   public Readiness readiness() {

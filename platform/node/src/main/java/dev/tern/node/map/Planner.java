@@ -36,14 +36,15 @@ public final class Planner {
       IntToDoubleFunction logicalCosts) {
     ShardMap next = map;
     for (Layer layer : Layer.values()) {
-      var board =
-          new Board(map, layer, attendances, layer == Layer.LOGICAL ? logicalCosts : _ -> 1);
-      new Healing(board).run();
-      new Shifts(board).advance(ageNanos);
-      if (board.shards().equals(map.shards(layer)) && !map.moving(layer)) {
-        new Shifts(board).start(ageNanos);
+      var draft =
+          new PlacementDraft(
+              map, layer, attendances, layer == Layer.LOGICAL ? logicalCosts : _ -> 1);
+      new Healing(draft).run();
+      new ReplicaMoves(draft).advance(ageNanos);
+      if (draft.shards().equals(map.shards(layer)) && !map.moving(layer)) {
+        new ReplicaMoves(draft).start(ageNanos);
       }
-      next = next.with(layer, board.shards());
+      next = next.with(layer, draft.shards());
     }
     if (next.equals(map) && Stream.of(Layer.values()).noneMatch(map::moving)) {
       next = doubledIfDue(map, attendances, logicalCosts);
@@ -54,14 +55,14 @@ public final class Planner {
   /** Every chassis node must then load a feed, so none may be loading one already. */
   private static ShardMap doubledIfDue(
       ShardMap map, Function<String, Attendance> attendances, IntToDoubleFunction costs) {
-    var chassis = new Board(map, Layer.CHASSIS, attendances, _ -> 1);
-    if (!new Doubling(new Board(map, Layer.LOGICAL, attendances, costs)).due()
+    var chassis = new PlacementDraft(map, Layer.CHASSIS, attendances, _ -> 1);
+    if (!new Doubling(new PlacementDraft(map, Layer.LOGICAL, attendances, costs)).due()
         || !IntStream.range(0, map.chassis().size()).allMatch(chassis::runsOnAllHolders)) {
       return map;
     }
     ShardMap doubled = map.with(Layer.LOGICAL, Doubling.halves(map.logical()));
-    var board = new Board(doubled, Layer.LOGICAL, attendances, _ -> 1);
-    new Doubling(board).spread();
-    return map.with(Layer.LOGICAL, board.shards());
+    var draft = new PlacementDraft(doubled, Layer.LOGICAL, attendances, _ -> 1);
+    new Doubling(draft).spread();
+    return map.with(Layer.LOGICAL, draft.shards());
   }
 }

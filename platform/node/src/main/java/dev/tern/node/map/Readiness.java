@@ -12,19 +12,20 @@ import java.util.Set;
  * @param yielded the shards that it was asked to yield, and can now drop at no cost
  * @param rules the rules version of its release, or 0 until it has said
  */
-public record Readiness(long map, Set<Integer> loaded, Set<Integer> yielded, int rules, Work work) {
-  public static final Readiness COLD = new Readiness(-1, Set.of(), Set.of(), 0, Work.UNKNOWN);
+public record Readiness(
+    long map, Set<Integer> loaded, Set<Integer> yielded, int rules, WorkState work) {
+  public static final Readiness COLD = new Readiness(-1, Set.of(), Set.of(), 0, WorkState.UNKNOWN);
 
   public Readiness {
     loaded = Set.copyOf(loaded);
     yielded = Set.copyOf(yielded);
   }
 
-  Readiness with(Work said) {
+  Readiness with(WorkState said) {
     return new Readiness(map, loaded, yielded, rules, said);
   }
 
-  /** Leaves the work out, which ends the {@link Beat}. */
+  /** Leaves the work out, which ends the {@link NodeReport}. */
   void write(ByteBuf out) {
     out.writeLong(map);
     Wire.<Integer>writeList(out, loaded, Wire::writeVarLong);
@@ -33,7 +34,8 @@ public record Readiness(long map, Set<Integer> loaded, Set<Integer> yielded, int
   }
 
   static Readiness read(ByteBuf in) {
-    return new Readiness(in.readLong(), readShards(in), readShards(in), in.readInt(), Work.UNKNOWN);
+    return new Readiness(
+        in.readLong(), readShards(in), readShards(in), in.readInt(), WorkState.UNKNOWN);
   }
 
   private static Set<Integer> readShards(ByteBuf in) {

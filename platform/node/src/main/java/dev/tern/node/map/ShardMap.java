@@ -29,8 +29,8 @@ import java.util.stream.Stream;
 public record ShardMap(
     long number,
     List<Node> nodes,
-    List<Copies> logical,
-    List<Copies> chassis,
+    List<ShardNodes> logical,
+    List<ShardNodes> chassis,
     List<String> removed) {
   private static final int MOST_REMOVED = 1000;
 
@@ -71,7 +71,7 @@ public record ShardMap(
       }
     }
     for (Layer layer : Layer.values()) {
-      for (Copies copies : layer == Layer.LOGICAL ? logical : chassis) {
+      for (ShardNodes copies : layer == Layer.LOGICAL ? logical : chassis) {
         if (!copies.all().stream().allMatch(name -> layers.get(name) == layer)) {
           throw new IllegalArgumentException(copies.all() + " are not all " + layer + " nodes");
         }
@@ -92,18 +92,18 @@ public record ShardMap(
         List.of());
   }
 
-  private static List<Copies> dealt(ClusterFile file, List<Member> layer) {
+  private static List<ShardNodes> dealt(ClusterFile file, List<Member> layer) {
     return file.shards(layer).stream()
         .map(
             pair ->
-                new Copies(
+                new ShardNodes(
                     pair.getFirst().member().name(),
                     pair.size() > 1 ? pair.getLast().member().name() : null,
                     null))
         .toList();
   }
 
-  public List<Copies> shards(Layer layer) {
+  public List<ShardNodes> shards(Layer layer) {
     return layer == Layer.LOGICAL ? logical : chassis;
   }
 
@@ -197,7 +197,7 @@ public record ShardMap(
             copies.move() != null && copies.move().yielding() && name.equals(copies.leaver()));
   }
 
-  private SortedSet<Integer> where(Layer layer, Predicate<Copies> test) {
+  private SortedSet<Integer> where(Layer layer, Predicate<ShardNodes> test) {
     return IntStream.range(0, shards(layer).size())
         .filter(shard -> test.test(shards(layer).get(shard)))
         .boxed()
@@ -217,8 +217,8 @@ public record ShardMap(
 
   /** The replica that a holder runs, or that an heir will. */
   public Replica replica(Layer layer, int shard, String name, ClusterFile file) {
-    Copies copies = shards(layer).get(shard);
-    Copies.Move move = copies.move();
+    ShardNodes copies = shards(layer).get(shard);
+    ShardNodes.Move move = copies.move();
     boolean first =
         (move != null && move.heir().equals(name)) ? move.first() : name.equals(copies.first());
     Member member = node(name).orElseThrow().member();
@@ -241,13 +241,13 @@ public record ShardMap(
   }
 
   /** The same with other nodes for one shard. */
-  public ShardMap with(Layer layer, int shard, Copies copies) {
+  public ShardMap with(Layer layer, int shard, ShardNodes copies) {
     var shards = new ArrayList<>(shards(layer));
     shards.set(shard, copies);
     return with(layer, shards);
   }
 
-  public ShardMap with(Layer layer, List<Copies> shards) {
+  public ShardMap with(Layer layer, List<ShardNodes> shards) {
     return layer == Layer.LOGICAL
         ? new ShardMap(number, nodes, shards, chassis, removed)
         : new ShardMap(number, nodes, logical, shards, removed);

@@ -31,8 +31,8 @@ class PlannerTest {
       long since = -1000 * STEP_NANOS;
       int absences;
       int rules = 6;
-      Work work = Work.DELIVERING;
-      Work said = work;
+      WorkState work = WorkState.DELIVERING;
+      WorkState said = work;
       long saidSince = since;
 
       /** How long it takes to say that it has a new map. */
@@ -109,10 +109,12 @@ class PlannerTest {
       Set<Integer> wanted = map.wanted(layer, name);
       // A chassis node dials no switch for a shard that it only loads.
       boolean untried =
-          layer == Layer.CHASSIS && life.work == Work.BLOCKED && map.held(layer, name).isEmpty();
-      Work says = wanted.isEmpty() || untried ? Work.UNKNOWN : life.work;
+          layer == Layer.CHASSIS
+              && life.work == WorkState.BLOCKED
+              && map.held(layer, name).isEmpty();
+      WorkState says = wanted.isEmpty() || untried ? WorkState.UNKNOWN : life.work;
       if (life.up && says != life.said) {
-        if (says == Work.UNKNOWN && life.said != Work.DELIVERING) {
+        if (says == WorkState.UNKNOWN && life.said != WorkState.DELIVERING) {
           life.absences++;
           life.since = now - 1;
         }
@@ -127,7 +129,7 @@ class PlannerTest {
               life.absences,
               new Readiness(
                   map.number() - (now - changedAt < life.lateNanos ? 1 : 0),
-                  says == Work.STARVED ? Set.of() : wanted,
+                  says == WorkState.STARVED ? Set.of() : wanted,
                   map.yielding(layer, name),
                   life.rules,
                   says),
@@ -159,10 +161,10 @@ class PlannerTest {
       for (Layer layer : Layer.values()) {
         assertThat(next.nodes(layer))
             .filteredOn(node -> !next.inherited(layer, node.name()).isEmpty())
-            .hasSizeLessThanOrEqualTo(Shifts.MOST_HEIRS);
+            .hasSizeLessThanOrEqualTo(ReplicaMoves.MOST_HEIRS);
         for (int shard = 0; shard < map.shards(layer).size(); shard++) {
-          Copies before = map.shards(layer).get(shard);
-          Copies after = next.shards(layer).get(shard);
+          ShardNodes before = map.shards(layer).get(shard);
+          ShardNodes after = next.shards(layer).get(shard);
           loads += (int) after.all().stream().filter(it -> !before.all().contains(it)).count();
           if (before.holders().stream().anyMatch(name -> life(name).up && !works(name))) {
             // Beside a stalled twin, only an heir can carry on.
@@ -180,12 +182,12 @@ class PlannerTest {
       }
     }
 
-    List<String> living(Copies copies) {
+    List<String> living(ShardNodes copies) {
       return copies.holders().stream().filter(this::works).toList();
     }
 
     boolean works(String name) {
-      return life(name).up && life(name).work == Work.DELIVERING;
+      return life(name).up && life(name).work == WorkState.DELIVERING;
     }
 
     List<List<String>> living() {
@@ -209,7 +211,7 @@ class PlannerTest {
     }
 
     boolean hasFullNode(Layer layer) {
-      var board = new Board(map, layer, this::merged, costs);
+      var board = new PlacementDraft(map, layer, this::merged, costs);
       return !board.hands().stream().allMatch(board::hasRoom);
     }
 
@@ -323,10 +325,12 @@ class PlannerTest {
     pair.drain("chassis-0");
     pair.run(2);
     assertThat(pair.map.wanted(Layer.CHASSIS, "chassis-0")).isEmpty();
-    pair.map = pair.map.with(Layer.CHASSIS, 0, new Copies("chassis-1", null, null));
+    pair.map = pair.map.with(Layer.CHASSIS, 0, new ShardNodes("chassis-1", null, null));
     pair.add(Layer.CHASSIS, "new", "a");
     pair.run(2);
-    assertThat(pair.map.chassis()).map(Copies::first).containsExactlyInAnyOrder("new", "chassis-1");
+    assertThat(pair.map.chassis())
+        .map(ShardNodes::first)
+        .containsExactlyInAnyOrder("new", "chassis-1");
   }
 
   @Test
@@ -445,7 +449,7 @@ class PlannerTest {
           for (Layer layer : Layer.values()) {
             List<String> staying = any.staying(layer);
             long spread = Math.min(2, staying.stream().map(any::zoneOf).distinct().count());
-            for (Copies copies : rested.shards(layer)) {
+            for (ShardNodes copies : rested.shards(layer)) {
               assertThat(copies.all()).isSubsetOf(staying).hasSize(Math.min(2, staying.size()));
               assertThat(copies.holders().stream().map(any::zoneOf).distinct())
                   .hasSize((int) spread);
@@ -456,7 +460,7 @@ class PlannerTest {
 
   @ParameterizedTest
   @EnumSource(names = {"STARVED", "BLOCKED"})
-  void stalledTwinsAreReplacedAndThenTriedEverLessOften(Work fault) {
+  void stalledTwinsAreReplacedAndThenTriedEverLessOften(WorkState fault) {
     var four = new Farm("aa", "aaaa");
     four.life("chassis-0").work = fault;
     four.life("chassis-1").work = fault;
@@ -476,11 +480,11 @@ class PlannerTest {
 
   @ParameterizedTest
   @EnumSource(names = {"STARVED", "BLOCKED"})
-  void aFaultOfAWholeLayerMovesNothingThoughItsNodesRecoverOneByOne(Work fault) {
+  void aFaultOfAWholeLayerMovesNothingThoughItsNodesRecoverOneByOne(WorkState fault) {
     farm.staying(Layer.CHASSIS).forEach(name -> farm.life(name).work = fault);
     farm.run(100);
     for (String name : farm.staying(Layer.CHASSIS)) {
-      farm.life(name).work = Work.DELIVERING;
+      farm.life(name).work = WorkState.DELIVERING;
       farm.run(0.5);
     }
     assertThat(farm.map.number()).isZero();
@@ -497,12 +501,12 @@ class PlannerTest {
             .findAny()
             .orElseThrow()
             .heir();
-    five.life(heir).work = Work.STARVED;
+    five.life(heir).work = WorkState.STARVED;
     five.run(20);
     assertThat(five.map.wanted(Layer.CHASSIS, "chassis-0")).isEmpty();
 
     var four = new Farm("aa", "aaaa");
-    four.life("chassis-2").work = Work.STARVED;
+    four.life("chassis-2").work = WorkState.STARVED;
     four.run(2);
     var before = four.map.wanted(Layer.CHASSIS, "chassis-2");
     four.set(false, "chassis-0", "chassis-1");
@@ -514,7 +518,7 @@ class PlannerTest {
   @Test
   void aDrainLeavesNoShardToAStalledOrDeadTwinAlone() {
     var pair = new Farm("ab", "ab");
-    pair.life("chassis-1").work = Work.BLOCKED;
+    pair.life("chassis-1").work = WorkState.BLOCKED;
     pair.set(false, "logical-1");
     pair.run(1);
     pair.drain("chassis-0");
@@ -549,7 +553,7 @@ class PlannerTest {
           for (int node = 2; node < zones.length(); node++) {
             switch (random.nextInt(4)) {
               case 0 -> any.set(false, "chassis-" + node);
-              case 1 -> any.life("chassis-" + node).work = Work.STARVED;
+              case 1 -> any.life("chassis-" + node).work = WorkState.STARVED;
               case 2 -> any.drain("chassis-" + node);
               default -> {}
             }
@@ -583,8 +587,8 @@ class PlannerTest {
             if (random.nextInt(10) < odds && any.canSpare(layer, name)) {
               switch (random.nextInt(3)) {
                 case 0 -> any.set(false, name);
-                case 1 -> any.life(name).work = Work.STARVED;
-                default -> any.life(name).work = Work.BLOCKED;
+                case 1 -> any.life(name).work = WorkState.STARVED;
+                default -> any.life(name).work = WorkState.BLOCKED;
               }
             }
             any.run(random.nextInt(20) / 2.0);
@@ -593,7 +597,8 @@ class PlannerTest {
           long longestRest = 0;
           // Only a holder can show that it is still cut from the switches.
           boolean triesHolders =
-              any.staying(Layer.CHASSIS).stream().anyMatch(it -> any.life(it).work == Work.BLOCKED);
+              any.staying(Layer.CHASSIS).stream()
+                  .anyMatch(it -> any.life(it).work == WorkState.BLOCKED);
           for (int second = 0; second < 400; second++) {
             int least = triesHolders && any.now - any.changedAt < 20 * STEP_NANOS ? 1 : 2;
             assertThat(any.living())
@@ -621,13 +626,13 @@ class PlannerTest {
   @Test
   void aLogicalNodeThatNoChassisNodeReachesTakesNoWorkingReplicasPlace() {
     var three = new Farm("abc", "ab");
-    three.life("logical-0").work = Work.BLOCKED;
+    three.life("logical-0").work = WorkState.BLOCKED;
     three.run(35);
     for (int second = 0; second < 100; second++) {
       three.assertWhole();
       three.run(1);
     }
-    three.life("logical-0").work = Work.DELIVERING;
+    three.life("logical-0").work = WorkState.DELIVERING;
     three.run(200);
     assertThat(three.unevenness(Layer.LOGICAL)).isZero();
   }

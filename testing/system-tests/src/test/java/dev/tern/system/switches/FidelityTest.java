@@ -9,7 +9,7 @@ import static dev.tern.openflow.FlowCommand.ADD_CHECKING_OVERLAP;
 import static dev.tern.openflow.FlowCommand.DELETE_STRICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.chassis.session.Swap;
+import dev.tern.chassis.session.VersionSwap;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.OpenVSwitch;
 import dev.tern.launcher.Processes;
@@ -111,7 +111,7 @@ class FidelityTest {
 
   private static RawController reserve(RawController controller, int serial) {
     controller.bundle(OPEN);
-    Swap.reserve(reservation(serial), controller::bundled);
+    VersionSwap.reserve(reservation(serial), controller::bundled);
     return controller.bundle(COMMIT);
   }
 
@@ -127,8 +127,8 @@ class FidelityTest {
 
   private static RawController open(RawController controller, EncodedRule from, int to) {
     controller.bundle(OPEN);
-    Swap.begin(from, controller::bundled);
-    Swap.end(version(to), controller::bundled);
+    VersionSwap.begin(from, controller::bundled);
+    VersionSwap.end(version(to), controller::bundled);
     return controller;
   }
 
@@ -307,7 +307,7 @@ class FidelityTest {
         .extracting(events -> events.getLast().kind())
         .containsExactly(Kind.OWN, Kind.ADDED, Kind.ADDED, Kind.MODIFIED, Kind.REMOVED);
     assertThat(heard.getFirst())
-        .extracting(Swap::begins)
+        .extracting(VersionSwap::begins)
         .containsExactly(false, true, false, false, false);
   }
 

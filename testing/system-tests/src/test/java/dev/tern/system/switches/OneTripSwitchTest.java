@@ -9,7 +9,7 @@ import static dev.tern.openflow.FlowCommand.DELETE_STRICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.session.BundleSeal;
-import dev.tern.chassis.session.Swap;
+import dev.tern.chassis.session.VersionSwap;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.OpenVSwitch;
 import dev.tern.openflow.EncodedRule;
@@ -137,10 +137,10 @@ class OneTripSwitchTest {
 
   private static void advance(BiConsumer<FlowCommand, EncodedRule> bundle) {
     BundleSeal.begin(bundle);
-    Swap.begin(rule(250, 1), bundle);
+    VersionSwap.begin(rule(250, 1), bundle);
     bundle.accept(DELETE_STRICT, rule(0, 1));
     bundle.accept(ADD, rule(0, 2));
-    Swap.end(rule(250, 2), bundle);
+    VersionSwap.end(rule(250, 2), bundle);
     BundleSeal.end(bundle);
   }
 
@@ -156,7 +156,7 @@ class OneTripSwitchTest {
         rival.bundle(COMMIT).sync();
         assertThat(watcher.sync())
             .singleElement()
-            .matches(reply -> Swap.begins(((Reply.Edits) reply).events()));
+            .matches(reply -> VersionSwap.begins(((Reply.Edits) reply).events()));
       }
     }
   }

@@ -1,0 +1,73 @@
+package dev.tern.model;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tenant's address on an {@link ExternalNetwork}. That network's fields are repeated here, so
+ * that a tenant compiles from its own resources alone.
+ *
+ * @param at the gateway switch, and a zone there that serves only this use of the address. Null if
+ *     the address leads nowhere, or the network has no switch
+ * @param firstRange the network's own, if {@code cidr} is one of its further ranges
+ */
+public record OutsideAddress(
+    int network,
+    String label,
+    Cidr cidr,
+    int gatewayIp,
+    int mtu,
+    int ip,
+    Port.@Nullable Binding at,
+    @Nullable Cidr firstRange) {
+  private static final int PLACED = 1;
+  private static final int FURTHER = 2;
+
+  public List<Port.Binding> bindings() {
+    return at == null ? List.of() : List.of(at);
+  }
+
+  public OutsideAddress withIp(int other) {
+    return new OutsideAddress(network, label, cidr, gatewayIp, mtu, other, at, firstRange);
+  }
+
+  void writeTo(ByteBuf out) {
+    Wire.writeString(out.writeInt(network), label);
+    cidr.writeTo(out).writeInt(gatewayIp).writeShort(mtu).writeInt(ip);
+    out.writeByte((at == null ? 0 : PLACED) | (firstRange == null ? 0 : FURTHER));
+    if (at != null) {
+      at.writeTo(out);
+    }
+    if (firstRange != null) {
+      firstRange.writeTo(out);
+    }
+  }
+
+  static OutsideAddress read(ByteBuf in) {
+    int network = in.readInt();
+    String label = Wire.readString(in);
+    Cidr cidr = Cidr.read(in);
+    int gatewayIp = in.readInt();
+    int mtu = in.readUnsignedShort();
+    int ip = in.readInt();
+    int flags = in.readByte();
+    return new OutsideAddress(
+        network,
+        label,
+        cidr,
+        gatewayIp,
+        mtu,
+        ip,
+        (flags & PLACED) == 0 ? null : Port.Binding.read(in),
+        (flags & FURTHER) == 0 ? null : Cidr.read(in));
+  }
+
+  /** The outside address of a router or a floating IP. */
+  public static @Nullable OutsideAddress of(@Nullable Resource resource) {
+    return resource instanceof FloatingIp floating
+        ? floating.outsideAddress()
+        : resource instanceof Router router ? router.outsideAddress() : null;
+  }
+}
