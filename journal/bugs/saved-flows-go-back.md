@@ -44,6 +44,6 @@ So it keeps old rules out, but `ovs-ctl` does not wait, and (2) would hang on a 
 | Have the agent empty an older table | The table has been back for a moment by then, and for good if the agent is down |
 | Let old rules expire | `ovs-save` drops their age, and an outage must flush nothing |
 
-So the limit stands for the rules that `ovs-ctl` is allowed to put back. The one way round it spoils every dump, and makes `ovs-ctl restart` report an error. No packet would fare otherwise, so the promise is that a switch never forwards by an older group.
+So the limit stands for the rules that `ovs-ctl` is allowed to put back. The one way round it spoils every dump, and makes `ovs-ctl restart` report an error. No packet would fare otherwise, so the promise has this one exception.
 
 **Test.** `SavedRulesTest.aTableThatWentBackForwardsNothingUntilItIsTheNewestAgain`.

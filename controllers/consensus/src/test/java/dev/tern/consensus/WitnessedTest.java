@@ -7,6 +7,8 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.NoteFile;
 import dev.tern.consensus.jraft.JRaftInternals;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
@@ -122,6 +124,20 @@ class WitnessedTest {
     members.start("a");
     members.save("c", "after");
     assertThat(members.read("b")).containsExactly("before", "saved", "after");
+  }
+
+  /** It runs before the others do, but is the last to stand. */
+  @Test
+  @KnownBug(value = "reachable-member-is-outvoted-by-a-rollback", sometimes = true)
+  void withNoWitnessTheMemberWithTheChangeIsEnough() throws IOException {
+    rollBackWithMemory();
+    members.hideWitness();
+    members.tune(Map.of("election_timeout_ms", 3000L));
+    members.start("a");
+    members.tune(Map.of("election_timeout_ms", 300L));
+    members.start("b", "c");
+    var read = members.read("b");
+    KnownBugs.demand(() -> assertThat(read).contains("saved"));
   }
 
   @Test
