@@ -22,7 +22,7 @@ Patches in `experiments/` and the prose of older entries have the old names. Log
 | chassis | Intake → `FeedIntake`, Lead → `ShardLead`, Lulls → `IntakePauses`, Peaks → `PeakQuartile`, Pulse → `NodeSpeed`, Reports → `ReportPacer`, Starvation → `StarvedSwitches`, Sector → `SwitchPartition`, Trust → `TableVerification`, Descent → `HistoryCheck`, Cover → `TwinSwitchState`, Allowance → `BulkWorkLimits`, Author → `VersionAuthor`, Backlog → `SwitchBacklog`, Crowds → `PendingTableReads`, Duty → `DrivingDuty`, Fill → `FullTable`, Pace → `ChassisTimings`, Rounds → `SwitchRotation`, Survey → `PartitionProgress`, Turn → `BundleTurn`, Listing → `FlowDump`, Nudges → `LateAnswerProbes`, Swap → `VersionSwap`, Watch → `EditDetector`, Excerpt → `SheetExcerpt`, Excerpts → `SheetExcerpts`, Sheet → `RuleSheet`, Parking → `ParkedChanges`, Share → `TenantOnSwitch` |
 | config | Courtesy → `ReuseSkipLimit`, Cutoff → `GuestCutoff`, Consequences → `DependantDrafts`, Seating → `SeatAllocator`, Outlets → `OutsideAddressAllocator`, Leavers → `StaleSwitches`, Marks → `InterfaceMarks`, Spending → `BudgetSpending`, Clearance → `TenantRemoval`, Holdings → `TenantResources`, OutletFields → `OutsideAddressFields` |
 | model | Outlet → `OutsideAddress` |
-| input | Interest → `FollowerFilter`, Fitness → `SwitchFitness`, Place → `ChangePlace`, Reach → `ChangeScope`, Spread → `ControllerLayout`, Survival → `SurvivalForecast`, Advice → `OperatorAdvice`, Until → `WaitCondition` |
+| input | Interest → `FollowerFilter`, Fitness → `SwitchFitness`, Place → `ChangePlace`, Reach → `ChangeScope`, Spread → `ControllerLayout`, Survival → `SurvivalForecast`, Advice → `OperatorAdvice`, Until → `WaitCondition`, Doorstep → `StartupQueue`, Payer → `TenantQueue`, Debts → `SwitchBacklogs`, Unwritten → `ClusterBacklog`, Turns → `DeferredChanges`, Meter → `ApplyTimer`, Growth → `Throughput`, Places → `RetryPlaces` |
 | logical | Difference → `TenantDifference`, Part → `TenantPart`, Placed → `PlacedRecipe`, Recent → `RecentValues`, Routed → `RoutedRecords`, Tally → `PortCounts` |
 | agent | Desk → `HandlerRegistry`, Rivals → `GatewayFencing`, Allowances → `QuestionLimits`, Inquiries → `SharedAddressProbes`, Nudger → `ConnectionNudger`, Orphans → `OrphanedFlows`, Piece → `DatagramPiece`, Quotes → `QuotedPackets`, Standing → `SharerState`, Tallies → `AnnouncementCounters`, Witness → `LastAnnouncers`, Latch → `SavedRulesLatch`, Rollback → `SavedRulesCheck`, Bequest → `RestartNotes`, Mirror → `DatabaseMirror`, Memo → `RoundCache`, Rations → `GuestLimits`, Reception → `ServiceListener`, Retirement → `AuthorityRetirement`, Renewal → `CertificateRenewal` |
 | confirm | Testimony → `ReportSnapshot`, Lack → `UnconfirmedRange`, Arrears → `OverdueWork`, Demand → `ReportDemand`, Stamp → `HistoryStamp`, Hearing → `HeardSwitches`, Holdups → `InstallBlockers`, Mentions → `TenantShardIndex`, Obstacle → `FirstBlocker`, Lineage → `ReplicaHistoryCheck`, Absences → `AbsenceJudge` |

@@ -8,7 +8,7 @@ import dev.tern.confirm.Installs;
 import dev.tern.confirm.log.CommitPoint;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.admission.Admission;
-import dev.tern.input.admission.Meter;
+import dev.tern.input.admission.ApplyTimer;
 import dev.tern.input.api.Api;
 import dev.tern.input.balance.DownMembers;
 import dev.tern.input.clock.Duties;
@@ -38,9 +38,9 @@ import dev.tern.input.history.InstalledMark;
 import dev.tern.input.history.PendingMarks;
 import dev.tern.input.history.RecentGroups;
 import dev.tern.input.history.RecollectionFile;
-import dev.tern.input.http.Doorstep;
 import dev.tern.input.http.OpenRequests;
 import dev.tern.input.http.Routes;
+import dev.tern.input.http.StartupQueue;
 import dev.tern.input.http.Workers;
 import dev.tern.input.publish.GroupPublisher;
 import dev.tern.input.replica.AppliedState;
@@ -164,7 +164,7 @@ public final class InputController implements AutoCloseable {
               (change, nanos, answer) -> installs.watch(change.awaited(), nanos, answer),
               loop,
               System::nanoTime);
-      var meter = new Meter(admission, this::logReady);
+      var meter = new ApplyTimer(admission, this::logReady);
       var trail =
           new AuditTrail(
               data.resolve("audit"),
@@ -301,7 +301,7 @@ public final class InputController implements AutoCloseable {
                   configuration,
                   routes,
                   new OpenRequests(tuning, machine::shareOf),
-                  new Doorstep(loop, log::ready, answer -> monitor.allServed(installs, answer)),
+                  new StartupQueue(loop, log::ready, answer -> monitor.allServed(installs, answer)),
                   health,
                   admin));
       closers.push(server::close);

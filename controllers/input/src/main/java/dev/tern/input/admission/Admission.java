@@ -44,13 +44,14 @@ import org.jspecify.annotations.Nullable;
  * Decides when a change goes to the log, and makes every refusal for load. It guesses at no cost.
  *
  * <ul>
- *   <li>A change goes at once while the {@link Unwritten} has room. Otherwise it waits in its
- *       {@link Payer}'s line, and the payers that have lately caused the least work are served
+ *   <li>A change goes at once while the {@link ClusterBacklog} has room. Otherwise it waits in its
+ *       {@link TenantQueue}, and the payers that have lately caused the least work are served
  *       first. What could not be served within the {@link Deadlines} is refused, which leaves the
  *       heaviest payers'. Those that return for long get half of the room. A revocation goes first
  *       in its line.
  *   <li>A tenant whose large parts are late waits for the {@link BulkLane}.
- *   <li>The state machine may find a change large, and defer it. It then waits for {@link Turns}.
+ *   <li>The state machine may find a change large, and defer it. It then waits for {@link
+ *       DeferredChanges}.
  * </ul>
  *
  * One thread owns all this. Others only take from a count of room and leave messages, so a change
@@ -103,13 +104,13 @@ public final class Admission {
     private boolean kept;
 
     private long number;
-    private Places.Place place;
+    private RetryPlaces.Place place;
     private @Nullable Runnable uncount;
 
     private Waiter(Ask ask, LongFunction<CompletableFuture<Result>> save) {
       this.ask = ask;
       this.save = save;
-      place = new Places.Place(0, ask.sinceNanos);
+      place = new RetryPlaces.Place(0, ask.sinceNanos);
     }
   }
 
@@ -128,7 +129,7 @@ public final class Admission {
   }
 
   // For any thread.
-  private final Map<String, Payer> tenants = new ConcurrentHashMap<>();
+  private final Map<String, TenantQueue> tenants = new ConcurrentHashMap<>();
   private final WideTenants wide = new WideTenants();
   private final Map<Long, Waiter> byTicket = new ConcurrentHashMap<>();
   private final Queue<Runnable> messages = new ConcurrentLinkedQueue<>();
@@ -141,17 +142,17 @@ public final class Admission {
   private volatile long written;
   private volatile boolean crowded;
 
-  private final Map<String, Payer> operators = new HashMap<>();
-  private final Set<Payer> waiting = new LinkedHashSet<>();
+  private final Map<String, TenantQueue> operators = new HashMap<>();
+  private final Set<TenantQueue> waiting = new LinkedHashSet<>();
 
   /** The waiting changes with their payers, oldest first: before their verdict, and after it. */
-  private final NavigableMap<Waiter, Payer> unjudged = new TreeMap<>(Admission::byAge);
+  private final NavigableMap<Waiter, TenantQueue> unjudged = new TreeMap<>(Admission::byAge);
 
-  private final NavigableMap<Waiter, Payer> kept = new TreeMap<>(Admission::byAge);
-  private final Places places = new Places();
-  private final Unwritten backlog;
-  private final Debts debts;
-  private final Turns turns;
+  private final NavigableMap<Waiter, TenantQueue> kept = new TreeMap<>(Admission::byAge);
+  private final RetryPlaces places = new RetryPlaces();
+  private final ClusterBacklog backlog;
+  private final SwitchBacklogs debts;
+  private final DeferredChanges turns;
   private final Shedding shedding;
   private final Tuning tuning;
   private final long burst;
@@ -179,7 +180,7 @@ public final class Admission {
       String self,
       Tuning tuning,
       Consumer<Budget> log,
-      Debts.Installing installs,
+      SwitchBacklogs.Installing installs,
       Executor loop,
       LongSupplier nanoTime) {
     this.tuning = tuning;
@@ -188,9 +189,9 @@ public final class Admission {
     this.nanoTime = nanoTime;
     now = sweptNanos = nanoTime.getAsLong();
     shedding = new Shedding(now);
-    backlog = new Unwritten(tuning.get(Tunable.BACKLOG_FLOOR), now);
-    debts = new Debts(installs);
-    turns = new Turns(self, debts, now);
+    backlog = new ClusterBacklog(tuning.get(Tunable.BACKLOG_FLOOR), now);
+    debts = new SwitchBacklogs(installs);
+    turns = new DeferredChanges(self, debts, now);
     burst = tuning.get(Tunable.TENANT_BURST);
     fadeNanos = 1e9 * burst / tuning.get(Tunable.TENANT_RATE);
     mostWaiting = Math.ceilDiv(tuning.get(Tunable.HTTP_CONNECTIONS), 2);
@@ -218,7 +219,7 @@ public final class Admission {
    */
   public CompletableFuture<Result> admit(Ask ask, LongFunction<CompletableFuture<Result>> save) {
     var waiter = new Waiter(ask, save);
-    Payer tenant = ask.byOperator ? null : payer(ask.tenant, false);
+    TenantQueue tenant = ask.byOperator ? null : payer(ask.tenant, false);
     if ((tenant == null || (!tenant.hasLine && tenant.hasSeat(written)))
         && !bulk.restrains(ask.tenant)
         && !wide.restrains(ask.tenant)
@@ -240,15 +241,15 @@ public final class Admission {
     return waiter;
   }
 
-  private Payer payer(String tenant, boolean operator) {
-    Map<String, Payer> all = operator ? operators : tenants;
-    Payer known = all.get(tenant);
+  private TenantQueue payer(String tenant, boolean operator) {
+    Map<String, TenantQueue> all = operator ? operators : tenants;
+    TenantQueue known = all.get(tenant);
     return known != null
         ? known
-        : all.computeIfAbsent(tenant, _ -> new Payer(operator, nanoTime.getAsLong()));
+        : all.computeIfAbsent(tenant, _ -> new TenantQueue(operator, nanoTime.getAsLong()));
   }
 
-  private void send(Waiter waiter, @Nullable Payer payer, long ticket) {
+  private void send(Waiter waiter, @Nullable TenantQueue payer, long ticket) {
     unsaved.incrementAndGet();
     if (payer != null) {
       payer.unsaved.incrementAndGet();
@@ -264,7 +265,10 @@ public final class Admission {
   }
 
   private void ended(
-      Waiter waiter, @Nullable Payer payer, @Nullable Result result, @Nullable Throwable failure) {
+      Waiter waiter,
+      @Nullable TenantQueue payer,
+      @Nullable Result result,
+      @Nullable Throwable failure) {
     if (waiter.uncount != null) {
       messages.add(waiter.uncount); // After the message that counts what it really cost.
     }
@@ -312,7 +316,7 @@ public final class Admission {
   }
 
   private void queue(Waiter waiter) {
-    Payer payer = payer(waiter.ask.tenant, waiter.ask.byOperator);
+    TenantQueue payer = payer(waiter.ask.tenant, waiter.ask.byOperator);
     waiter.number = arrivals++;
     unjudged.put(waiter, payer);
     waiter.place = places.of(waiter.ask, waiter.number);
@@ -332,17 +336,17 @@ public final class Admission {
         : Long.compare(one.number, other.number);
   }
 
-  private void unqueue(Waiter waiter, Payer payer) {
+  private void unqueue(Waiter waiter, TenantQueue payer) {
     payer.line.remove(waiter);
     (waiter.kept ? kept : unjudged).remove(waiter);
   }
 
   private void charge(Applied change) {
     Cost cost = change.cost;
-    Payer payer = payer(cost.tenant(), cost.byOperator());
+    TenantQueue payer = payer(cost.tenant(), cost.byOperator());
     double units =
         LEAST_WORK
-            + (double) cost.rules() / Payer.UNIT_RULES
+            + (double) cost.rules() / TenantQueue.UNIT_RULES
             + (double) change.nanos / Deadlines.UNIT;
     payer.share = cost.share();
     payer.used += Math.max(1, units) / cost.share();
@@ -357,7 +361,7 @@ public final class Admission {
       payer.lastGroup = newestGroup = answer.group();
       newChanges++;
       bulk.charge(cost, answer.group(), now);
-      newUnits += Unwritten.unitsOf(cost.rules());
+      newUnits += ClusterBacklog.unitsOf(cost.rules());
       if (footprint != null && !footprint.bySwitch().isEmpty()) {
         debts.add(ChangeScope.of(answer), footprint.bySwitch(), now);
       }
@@ -368,7 +372,7 @@ public final class Admission {
     }
   }
 
-  private void fade(Payer payer) {
+  private void fade(TenantQueue payer) {
     payer.fade(fadeNanos, now);
     payer.overShare = !payer.operator && payer.used > burst;
   }
@@ -449,10 +453,10 @@ public final class Admission {
     readMessages();
     // With no replica loaded there is nothing to wait for, but this controller may only be cut off.
     backlog.heard(hearsNobody && turns.allDeaf(now) ? newestGroup : 0);
-    backlog.update(shedding.overloaded(now), deaf || debts.total() >= Debts.FULL, now);
+    backlog.update(shedding.overloaded(now), deaf || debts.total() >= SwitchBacklogs.FULL, now);
     written = backlog.written();
     wide.written(Math.min(written, whole), now);
-    List<Payer> order = new ArrayList<>(waiting);
+    List<TenantQueue> order = new ArrayList<>(waiting);
     order.forEach(this::fade);
     order.forEach(payer -> payer.rank = rank(payer));
     order.sort(comparingDouble(payer -> payer.rank));
@@ -485,18 +489,18 @@ public final class Admission {
   }
 
   /** A change that has been told to stay is passed only by far lighter payers. */
-  private double rank(Payer payer) {
+  private double rank(TenantQueue payer) {
     return rushes(payer)
         ? 0
         : (payer.work + LEAST_WORK * payer.line.size()) / (payer.line.getFirst().kept ? 4 : 1);
   }
 
   /** One revocation a second passes all other payers, however heavy its own is. */
-  private boolean rushes(Payer payer) {
+  private boolean rushes(TenantQueue payer) {
     return payer.line.getFirst().ask.revokes && now - payer.mayRushNanos >= 0;
   }
 
-  private boolean idle(Payer payer) {
+  private boolean idle(TenantQueue payer) {
     fade(payer);
     return payer.used < 1 && !payer.hasLine && payer.nothingUnderWay(written);
   }
@@ -506,7 +510,7 @@ public final class Admission {
    * were told to stay come first, since it is too late to refuse them quickly. Beside them go only
    * modest tenants' changes, and one at a time of any other payer's.
    */
-  private long release(List<Payer> order, long plain, long stretched) {
+  private long release(List<TenantQueue> order, long plain, long stretched) {
     boolean keptFirst = shedding.overloaded(now) && !kept.isEmpty();
     long sent = keptFirst ? release(order, true, plain, stretched) : 0;
     roundsUp = !roundsUp;
@@ -518,12 +522,12 @@ public final class Admission {
    * Serves the oldest first, and returns how many went. A backlog of a few seconds would otherwise
    * be left to the heaviest payer, for which it is one of many seconds.
    */
-  private long releaseOverdue(List<Payer> order, long most) {
-    var oldestFirst = new PriorityQueue<Payer>(comparingLong(payer -> -refusedNanos(payer)));
+  private long releaseOverdue(List<TenantQueue> order, long most) {
+    var oldestFirst = new PriorityQueue<TenantQueue>(comparingLong(payer -> -refusedNanos(payer)));
     order.stream().filter(this::overdue).forEach(oldestFirst::add);
     long sent = 0;
     while (sent < most && !oldestFirst.isEmpty()) {
-      Payer payer = oldestFirst.remove();
+      TenantQueue payer = oldestFirst.remove();
       if (unrestrained(payer, false)) {
         sent += sendNext(payer);
         if (overdue(payer)) {
@@ -535,7 +539,7 @@ public final class Admission {
   }
 
   /** A payer that is behind by more than the promised time floods, and waits its turn. */
-  private boolean overdue(Payer payer) {
+  private boolean overdue(TenantQueue payer) {
     return !payer.line.isEmpty()
         && !payer.overShare
         && refusedNanos(payer) > Deadlines.OVERDUE
@@ -543,12 +547,12 @@ public final class Admission {
   }
 
   /** From the first sending of its next change to the present one. */
-  private static long refusedNanos(Payer payer) {
+  private static long refusedNanos(TenantQueue payer) {
     Waiter next = payer.line.getFirst();
     return next.ask.sinceNanos - next.place.sinceNanos();
   }
 
-  private boolean unrestrained(Payer payer, boolean rushes) {
+  private boolean unrestrained(TenantQueue payer, boolean rushes) {
     String tenant = payer.line.getFirst().ask.tenant;
     return payer.hasSeat(written)
         && (rushes || !wide.restrains(tenant))
@@ -556,7 +560,7 @@ public final class Admission {
   }
 
   /** Returns 1 if it went, and 0 if it was too late. */
-  private int sendNext(Payer payer) {
+  private int sendNext(TenantQueue payer) {
     Waiter next = payer.line.getFirst();
     unqueue(next, payer);
     if (expire(next)) {
@@ -567,12 +571,12 @@ public final class Admission {
   }
 
   /** Returns how many went. */
-  private long release(List<Payer> order, boolean keptFirst, long plain, long stretched) {
+  private long release(List<TenantQueue> order, boolean keptFirst, long plain, long stretched) {
     long sent = 0;
     double light = order.isEmpty() ? 0 : order.get(order.size() / 2).work / 2;
     for (var round = order; !round.isEmpty(); ) {
-      var again = new ArrayList<Payer>();
-      for (Payer payer : round) {
+      var again = new ArrayList<TenantQueue>();
+      for (TenantQueue payer : round) {
         if (payer.line.isEmpty()) {
           continue;
         }
@@ -597,7 +601,7 @@ public final class Admission {
    * Judges the changes that have waited longest, and no others. Those are the heaviest payers',
    * since the rest are served first. Half of the connections stay free for newcomers.
    */
-  private void shed(List<Payer> order) {
+  private void shed(List<TenantQueue> order) {
     long competing =
         order.stream().mapToLong(payer -> runsAhead(payer) ? 1 : payer.competing()).sum();
     shedding.queued(competing, crowded, backlog, now);
@@ -630,7 +634,7 @@ public final class Admission {
     return !unjudged.isEmpty() && now - unjudged.firstKey().ask.sinceNanos > nanos;
   }
 
-  private boolean runsAhead(Payer payer) {
+  private boolean runsAhead(TenantQueue payer) {
     return !payer.line.isEmpty() && wide.restrains(payer.line.getFirst().ask.tenant);
   }
 
@@ -638,7 +642,7 @@ public final class Admission {
    * The operators' long lines are an overload even while there is room, and are refused as quickly.
    * No other line is, so one tenant's flood takes no wait from another's changes.
    */
-  private boolean waitsForTheLane(Payer payer, int moreThan) {
+  private boolean waitsForTheLane(TenantQueue payer, int moreThan) {
     return payer.operator
         && payer.line.size() > moreThan
         && bulk.restrains(payer.line.getFirst().ask.tenant);
@@ -648,7 +652,7 @@ public final class Admission {
    * Whatever holds a change up in an overload may last, even if there is room at this moment. While
    * it may yet be a stall, a payer's only change stays.
    */
-  private void judge(Waiter waiter, Payer payer, boolean full) {
+  private void judge(Waiter waiter, TenantQueue payer, boolean full) {
     boolean spared = shedding.onlySuspected(now) && payer.line.size() == 1;
     if (runsAhead(payer) && payer.line.size() > mostWaiting) {
       unqueue(waiter, payer);

@@ -115,7 +115,7 @@ final class BulkLane {
     return full && rebuilding.containsKey(tenant);
   }
 
-  boolean admits(String tenant, Payer payer) {
+  boolean admits(String tenant, TenantQueue payer) {
     return !restrains(tenant) || (!late && !rebuildsTooMuch(tenant) && payer.unsaved.get() == 0);
   }
 }

@@ -35,7 +35,7 @@ final class Shedding {
   }
 
   /** Takes how many changes wait for room. More than can be served in time are an overload. */
-  void queued(long changes, boolean crowded, Unwritten backlog, long now) {
+  void queued(long changes, boolean crowded, ClusterBacklog backlog, long now) {
     if (!crowded) {
       provenQueue = backlog.own().growthIn(Deadlines.BURST);
       crowdedFromNanos = timedFromNanos = now;
@@ -49,7 +49,7 @@ final class Shedding {
         timed(now)
             ? backlog.own().growthIn(Deadlines.BURST, timedFromNanos)
             : Math.max(UNTIMED_QUEUE, provenQueue);
-    if (changes > Math.max(Payer.MOST_UNSAVED, most)) {
+    if (changes > Math.max(TenantQueue.MOST_UNSAVED, most)) {
       shed(now);
     }
   }
@@ -63,7 +63,7 @@ final class Shedding {
    * like a stall, and once it is timed, whoever was told to stay can only be refused late. So a
    * stall excuses no more load than the cluster is built for, or has just carried.
    */
-  void verdictIsDue(long arrivals, Unwritten backlog, long now) {
+  void verdictIsDue(long arrivals, ClusterBacklog backlog, long now) {
     long most = Math.max(UNTIMED_ARRIVALS, Math.max(backlog.credit, provenQueue));
     if (arrivals > most && !timed(now) && !overloaded(now)) {
       suspectedNanos = now;

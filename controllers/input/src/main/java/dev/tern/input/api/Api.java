@@ -12,10 +12,10 @@ import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
 import dev.tern.input.http.Deadlines;
-import dev.tern.input.http.Doorstep;
 import dev.tern.input.http.OpenRequests;
 import dev.tern.input.http.Responses;
 import dev.tern.input.http.Routes;
+import dev.tern.input.http.StartupQueue;
 import dev.tern.input.replica.Configuration;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.NotAfter;
@@ -46,7 +46,7 @@ public final class Api implements RequestHandler {
   private final Configuration configuration;
   private final Routes routes;
   private final OpenRequests open;
-  private final Doorstep doorstep;
+  private final StartupQueue startupQueue;
   private final ClusterHealth health;
   private final AdminRoutes admin;
   private final Assets assets = new Assets();
@@ -56,7 +56,7 @@ public final class Api implements RequestHandler {
       Configuration configuration,
       Routes routes,
       OpenRequests open,
-      Doorstep doorstep,
+      StartupQueue startupQueue,
       ClusterHealth health,
       AdminRoutes admin) {
     if (!operatorTokenSha256.matches("\\p{XDigit}{64}")) {
@@ -69,7 +69,7 @@ public final class Api implements RequestHandler {
     this.configuration = configuration;
     this.routes = routes;
     this.open = open;
-    this.doorstep = doorstep;
+    this.startupQueue = startupQueue;
     this.health = health;
     this.admin = admin;
   }
@@ -219,7 +219,7 @@ public final class Api implements RequestHandler {
                 return found;
               });
     }
-    CompletableFuture<Boolean> letIn = route.isChange() ? doorstep.knock() : null;
+    CompletableFuture<Boolean> letIn = route.isChange() ? startupQueue.knock() : null;
     if (letIn != null) {
       long since = System.nanoTime();
       return letIn.thenComposeAsync(

@@ -8,7 +8,7 @@ import dev.tern.config.state.HistoryOpening;
 import dev.tern.confirm.log.InstalledChanges;
 import dev.tern.consensus.StateMachine;
 import dev.tern.consensus.StateMachine.Part;
-import dev.tern.input.admission.Meter;
+import dev.tern.input.admission.ApplyTimer;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.InstallDates;
 import dev.tern.input.history.LongHoldUp;
@@ -50,7 +50,7 @@ public final class AppliedState implements StateMachine<Result> {
   private final AuditTrail trail;
   private final Consumer<Group> observer;
   private final Runnable onSkip;
-  private final Meter meter;
+  private final ApplyTimer meter;
   private final LongSupplier witnessed;
   private final Supplier<ShardMap> maps;
   private final MapDesk desk;
@@ -74,7 +74,7 @@ public final class AppliedState implements StateMachine<Result> {
       AuditTrail trail,
       Consumer<Group> observer,
       Runnable onSkip,
-      Meter meter,
+      ApplyTimer meter,
       LongSupplier witnessed,
       Supplier<ShardMap> maps,
       MapDesk desk) {

@@ -810,7 +810,7 @@ class AdmissionTest {
 
   @Test
   void oneQuickSecondInAFloodLetsInNoMoreThanCanBeWritten() {
-    var backlog = new Unwritten(128, 0);
+    var backlog = new ClusterBacklog(128, 0);
     for (int tenth = 1; tenth <= 90; tenth++) {
       long drained = tenth <= 80 ? 50 : 500;
       backlog.add(tenth, drained, drained, 0, tenth * SECOND / 10);

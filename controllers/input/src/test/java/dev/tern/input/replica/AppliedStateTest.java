@@ -6,7 +6,7 @@ import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Command;
 import dev.tern.confirm.log.InstalledSpan;
 import dev.tern.input.Groups;
-import dev.tern.input.admission.Meter;
+import dev.tern.input.admission.ApplyTimer;
 import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.InstallDates;
@@ -37,7 +37,7 @@ class AppliedStateTest {
             Runnable::run,
             () -> true);
     var recent = new RecentGroups(dir, history, machine::upPorts);
-    var meter = new Meter(null, () -> false);
+    var meter = new ApplyTimer(null, () -> false);
     var state =
         new AppliedState(
             machine,

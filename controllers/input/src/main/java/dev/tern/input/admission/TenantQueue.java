@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * settles at {@code tenant_burst} for a payer that keeps to {@code tenant_rate}. Only the volatile
  * and atomic fields are for other threads than {@link Admission}'s.
  */
-final class Payer {
+final class TenantQueue {
 
   static final long UNIT_RULES = 4000;
 
@@ -45,7 +45,7 @@ final class Payer {
 
   private long fadedNanos;
 
-  Payer(boolean operator, long nowNanos) {
+  TenantQueue(boolean operator, long nowNanos) {
     this.operator = operator;
     fadedNanos = mayRushNanos = nowNanos;
   }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * every deferral, so any can do this. The author of the last budget goes on, and another steps in
  * when one is overdue. Only speed depends on there being one author.
  */
-final class Turns {
+final class DeferredChanges {
   /** After large changes that reach this many resources, small ones have a turn. */
   private static final int RESOURCES = 2000;
 
@@ -35,15 +35,16 @@ final class Turns {
   /** A plan goes through all waiting changes, and the thread has other work. In nanoseconds. */
   private static final long REST_FOR_EACH = 10_000;
 
-  private record Deferred(Payer payer, Footprint needs, long rules, long sinceNanos) {
+  private record Deferred(TenantQueue payer, Footprint needs, long rules, long sinceNanos) {
     /** The payer that has had the least goes first, and among equals the smaller change. */
     double rank() {
-      return payer.usedInTurns + (double) Math.min(rules, Debts.FULL) / Payer.UNIT_RULES;
+      return payer.usedInTurns
+          + (double) Math.min(rules, SwitchBacklogs.FULL) / TenantQueue.UNIT_RULES;
     }
   }
 
   private final String self;
-  private final Debts debts;
+  private final SwitchBacklogs debts;
   private final SequencedMap<Long, Deferred> waiting = new LinkedHashMap<>();
 
   /** These have their turn, and are on their way to the log again. */
@@ -61,7 +62,7 @@ final class Turns {
   /** Since when the budgets have told nothing of the layers below. */
   private long deafSinceNanos;
 
-  Turns(String self, Debts debts, long nowNanos) {
+  DeferredChanges(String self, SwitchBacklogs debts, long nowNanos) {
     this.self = self;
     this.debts = debts;
     heardNanos = sentNanos = plannedNanos = quietNanos = restUntilNanos = nowNanos;
@@ -69,7 +70,7 @@ final class Turns {
   }
 
   /** A large change, or one with a ticket, has kept the apply thread for so long. */
-  void tried(Payer payer, long ticket, @Nullable Footprint footprint, long nanos, long now) {
+  void tried(TenantQueue payer, long ticket, @Nullable Footprint footprint, long nanos, long now) {
     called.remove(ticket);
     seen = footprint == null ? seen : footprint.number();
     if (payer.overShare && (footprint == null || footprint.large())) {
@@ -78,7 +79,7 @@ final class Turns {
     }
   }
 
-  void deferred(Payer payer, Footprint needs, long now) {
+  void deferred(TenantQueue payer, Footprint needs, long now) {
     waiting.put(needs.number(), new Deferred(payer, needs, needs.rules(), now));
   }
 
@@ -117,7 +118,7 @@ final class Turns {
       boolean blocked,
       boolean overloaded,
       long written,
-      Consumer<Payer> fade,
+      Consumer<TenantQueue> fade,
       long now) {
     while (!waiting.isEmpty()
         && now - waiting.firstEntry().getValue().sinceNanos > Deadlines.WAIT) {
@@ -189,12 +190,13 @@ final class Turns {
       boolean first = true;
       boolean room =
           !change.needs.large()
-              || rules < Debts.FULL
+              || rules < SwitchBacklogs.FULL
               || rules + change.rules <= Limits.RULES_PER_CHANGE;
       for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(change.needs.bySwitch())) {
         int key = at.getIntKey();
         long before = ahead.get(key);
-        room &= debts.owedBy(key) + granted.get(key) < Debts.FULL && !reserved.contains(key);
+        room &=
+            debts.owedBy(key) + granted.get(key) < SwitchBacklogs.FULL && !reserved.contains(key);
         first &= before == 0;
         start = Math.max(start, debts.nanosFor(key, before, now));
         end = Math.max(end, debts.nanosFor(key, before + at.getLongValue(), now));
@@ -219,7 +221,7 @@ final class Turns {
       }
     }
 
-    private boolean mayReach(Payer payer) {
+    private boolean mayReach(TenantQueue payer) {
       return resources < RESOURCES && !(payer.overShare && now - restUntilNanos < 0);
     }
 
@@ -235,15 +237,16 @@ final class Turns {
     Budget budget(boolean deaf, long written) {
       Int2LongMap owed = debts.large();
       for (int key : ahead.keySet()) {
-        if (debts.owedBy(key) + ahead.get(key) >= Debts.FULL) {
+        if (debts.owedBy(key) + ahead.get(key) >= SwitchBacklogs.FULL) {
           reserved.add(key);
         }
       }
-      queueing |= !reserved.isEmpty() || owed.values().longStream().anyMatch(n -> n >= Debts.FULL);
+      queueing |=
+          !reserved.isEmpty() || owed.values().longStream().anyMatch(n -> n >= SwitchBacklogs.FULL);
       return new Budget(
           seen,
           RESOURCES,
-          Debts.FULL,
+          SwitchBacklogs.FULL,
           owed,
           debts.total(),
           Limits.RULES_PER_CHANGE,

@@ -9,18 +9,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Times each change on the apply thread, and leaves all reckoning to {@link Admission}'s. */
-public final class Meter implements Consumer<@Nullable Cost> {
+public final class ApplyTimer implements Consumer<@Nullable Cost> {
   private final Admission admission;
   private final BooleanSupplier caughtUp;
   private List<Admission.Applied> changes = List.of();
   private long lastNanos;
 
-  public Meter(Admission admission, BooleanSupplier caughtUp) {
+  public ApplyTimer(Admission admission, BooleanSupplier caughtUp) {
     this.admission = admission;
     this.caughtUp = caughtUp;
   }
 
-  public Meter start() {
+  public ApplyTimer start() {
     changes = new ArrayList<>();
     lastNanos = System.nanoTime();
     return this;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * layers load a state that runs away, and then read every table before they write to it. A
  * controller that meets no flood before its log is ready holds nothing back. Thread-safe.
  */
-public final class Doorstep {
+public final class StartupQueue {
   /** A flood is so many changes beyond one in each {@link #GAP_NANOS}. */
   private static final int FLOOD = 500;
 
@@ -36,7 +36,7 @@ public final class Doorstep {
   /**
    * @param lowerLayersLoaded answers on the loop
    */
-  public Doorstep(
+  public StartupQueue(
       Loop loop, BooleanSupplier logReady, Consumer<Consumer<Boolean>> lowerLayersLoaded) {
     this.loop = loop;
     this.logReady = logReady;

@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
  * How fast a running total has grown over the last span of time. A total that grows in steps
  * further apart than that is timed from the step before. One thread samples it.
  */
-final class Growth {
+final class Throughput {
   private record Sample(long nanos, long total) {}
 
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
@@ -17,7 +17,7 @@ final class Growth {
 
   private Sample latest;
 
-  Growth(long spanNanos, long nowNanos) {
+  Throughput(long spanNanos, long nowNanos) {
     this.spanNanos = spanNanos;
     before = new Sample(nowNanos - spanNanos, 0);
     latest = new Sample(nowNanos, 0);

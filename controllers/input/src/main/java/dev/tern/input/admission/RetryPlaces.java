@@ -8,7 +8,7 @@ import java.util.Objects;
  * refused gets its old place back when it returns with its idempotency key. Otherwise every retry
  * would be a new draw, and a few changes would lose them all.
  */
-final class Places {
+final class RetryPlaces {
   private static final int MOST_REMEMBERED = 1 << 16;
 
   /**

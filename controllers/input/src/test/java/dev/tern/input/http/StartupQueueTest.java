@@ -8,14 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class DoorstepTest {
+class StartupQueueTest {
   private final SimWorld world = new SimWorld(1);
   private final List<String> fates = new ArrayList<>();
   private boolean ready;
   private boolean loaded;
   private int looks;
-  private final Doorstep doorstep =
-      new Doorstep(
+  private final StartupQueue startupQueue =
+      new StartupQueue(
           world.host("a").newLoop("installs"),
           () -> ready,
           answer -> {
@@ -25,7 +25,7 @@ class DoorstepTest {
 
   private void knock(int times, int thenMillis) {
     for (int i = 0; i < times; i++) {
-      var letIn = doorstep.knock();
+      var letIn = startupQueue.knock();
       if (letIn == null) {
         fates.add("at once");
       } else {
@@ -63,7 +63,7 @@ class DoorstepTest {
     loaded = true;
     knock(0, 20);
     assertThat(fates).hasSize(501).containsOnly("let in");
-    assertThat(doorstep.knock()).isNull();
+    assertThat(startupQueue.knock()).isNull();
   }
 
   @Test
@@ -87,6 +87,6 @@ class DoorstepTest {
     assertThat(fates).containsOnly("refused");
     knock(1, 200);
     assertThat(fates).hasSize(570).endsWith("let in");
-    assertThat(doorstep.knock()).isNull();
+    assertThat(startupQueue.knock()).isNull();
   }
 }

@@ -20,7 +20,7 @@ import java.util.function.IntPredicate;
  * writes them. A switch that cannot be reached owes nothing, and one that is only late owes no more
  * for that.
  */
-final class Debts {
+final class SwitchBacklogs {
   /** A switch that owes this many takes no large change. A quick one needs a quarter second. */
   static final long FULL = 25_000;
 
@@ -49,8 +49,8 @@ final class Debts {
   private final ArrayDeque<Unpaid> recent = new ArrayDeque<>();
 
   /**
-   * A few rules are owed only once the layers have passed them on. Until then {@link Unwritten}
-   * counts them, and the switch is not to blame.
+   * A few rules are owed only once the layers have passed them on. Until then {@link
+   * ClusterBacklog} counts them, and the switch is not to blame.
    */
   private final ArrayDeque<Unpaid> onTheirWay = new ArrayDeque<>();
 
@@ -64,7 +64,7 @@ final class Debts {
   /** The switches whose shard has no controller. One that starts writes each table only once. */
   IntPredicate unserved = _ -> false;
 
-  Debts(Installing installs) {
+  SwitchBacklogs(Installing installs) {
     this.installs = installs;
   }
 

@@ -8,8 +8,10 @@ import java.util.ArrayDeque;
  * The room for more follows from that speed, so the wait is the same at any speed, whichever layer
  * is the slowest. From rest, the room trebles with each report of progress.
  */
-final class Unwritten {
-  /** One change counts for no more units than this. {@link Debts} bounds the large ones. */
+final class ClusterBacklog {
+  /**
+   * One change counts for no more units than this. {@link SwitchBacklogs} bounds the large ones.
+   */
   private static final int MOST_UNITS = 32;
 
   /** So many changes may always be on their way to the log. */
@@ -25,9 +27,9 @@ final class Unwritten {
   private record Saved(long group, long changes, long units, long own, long nanos) {}
 
   private final ArrayDeque<Saved> saved = new ArrayDeque<>();
-  private final Growth unitsDrained;
-  private final Growth unitsDrainedOnAverage;
-  private final Growth ownDrained;
+  private final Throughput unitsDrained;
+  private final Throughput unitsDrainedOnAverage;
+  private final Throughput ownDrained;
   private final long floor;
   private long changes;
   private long units;
@@ -50,18 +52,18 @@ final class Unwritten {
   /**
    * @param floor the units that are allowed however slowly they drain
    */
-  Unwritten(long floor, long nowNanos) {
+  ClusterBacklog(long floor, long nowNanos) {
     this.floor = floor;
     limit = floor;
-    unitsDrained = new Growth(Deadlines.SPEED, nowNanos);
-    unitsDrainedOnAverage = new Growth(Deadlines.AVERAGE, nowNanos);
-    ownDrained = new Growth(Deadlines.SPEED, nowNanos);
+    unitsDrained = new Throughput(Deadlines.SPEED, nowNanos);
+    unitsDrainedOnAverage = new Throughput(Deadlines.AVERAGE, nowNanos);
+    ownDrained = new Throughput(Deadlines.SPEED, nowNanos);
     movedNanos = calmNanos = nowNanos;
     slowNanos = nowNanos - Deadlines.AVERAGE;
   }
 
   static long unitsOf(long rules) {
-    return Math.clamp(rules / Payer.UNIT_RULES, 1, MOST_UNITS);
+    return Math.clamp(rules / TenantQueue.UNIT_RULES, 1, MOST_UNITS);
   }
 
   void add(long group, long moreChanges, long moreUnits, long own, long nowNanos) {
@@ -145,7 +147,7 @@ final class Unwritten {
   }
 
   /** How this controller's own changes drain. */
-  Growth own() {
+  Throughput own() {
     return ownDrained;
   }
 
