@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Applies a log at feature levels 2 to 8, and prints digests of all its results: FILE. */
+/** Applies a log at feature levels 2 to 8, and prints digests of all its results: FILE FOLDER_FOR_IMAGES. */
 public final class SameResults {
   private final MessageDigest digest = MessageDigest.getInstance("SHA-256");
   private final ConfigMachine machine = new ConfigMachine();
@@ -24,21 +24,22 @@ public final class SameResults {
   private SameResults() throws Exception {}
 
   public static void main(String[] args) throws Exception {
-    new SameResults().run(args[0]);
+    new SameResults().run(args[0], java.nio.file.Path.of(args[1]));
   }
 
-  private void run(String file) throws Exception {
+  private void run(String file, java.nio.file.Path images) throws Exception {
     machine.takeId(0x1234_5678_9abcL);
     int entries = 0;
     try (var in = LogFile.open(file)) {
       for (LogFile.Entry entry; (entry = LogFile.read(in)) != null; ) {
         long now = entry.timeMillis();
         note(machine.apply(now, entry.commands(), this::note));
-        if (++entries % 500 == 0) {
+        if (++entries % 250 == 0) {
           var image = new ByteArrayOutputStream();
           machine.capture().writeTo(image);
           machine.load(new ByteArrayInputStream(image.toByteArray()));
-          System.out.println(HexFormat.of().formatHex(digest.digest(image.toByteArray())));
+          java.nio.file.Files.write(images.resolve("after-" + entries), image.toByteArray());
+          System.out.println(HexFormat.of().formatHex(digest.digest()));
         }
         switch (entries) {
           case 400, 800, 1_200, 1_600, 2_200, 2_500 ->

@@ -358,7 +358,7 @@ public final class ConfigMachine {
     }
     state.installed.reached(position().group());
     var applied = new Applied(results, group.close());
-    if (applied.group() != null && state.levels.current() >= state.times.since()) {
+    if (applied.group() != null && state.levels.current() >= FeatureLevel.SOUND) {
       state.times.add(timeMillis);
     }
     showApplied();

@@ -21,7 +21,6 @@ import dev.tern.node.FeatureLevel;
 import dev.tern.node.Sha256;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -207,7 +206,7 @@ class IdentityTest {
     var rest = Unpooled.wrappedBuffer(record).skipBytes(1);
     assertThat(ResourceCodec.readWithoutAdditions(rest)).isEqualTo(port("a"));
     assertThat(rest.isReadable()).isFalse();
-    assertThat(ByteBuffer.wrap(driver.image()).getInt(Integer.BYTES)).isEqualTo(2);
+    assertThat(driver.copy().machine.levels().current()).isEqualTo(FeatureLevel.FIRST);
     assertThat(driver.refuse(WITH_DATABASE))
         .startsWith("409 ops[0] (switch hv-1): ovsdb: this needs feature level 3");
   }

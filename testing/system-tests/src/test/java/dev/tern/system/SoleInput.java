@@ -59,6 +59,10 @@ public final class SoleInput {
   }
 
   static ClusterFile cluster(Ports ports) {
+    return cluster(ports, Tuning.DEFAULTS);
+  }
+
+  static ClusterFile cluster(Ports ports, Tuning tuning) {
     return new ClusterFile(
         ClusterFile.FORMAT,
         Sha256.hex(TOKEN),
@@ -67,6 +71,6 @@ public final class SoleInput {
         List.of(new Member("input-0", "127.0.0.1", ports.base())),
         List.of(new Member("logical-0", "127.0.0.1", ports.base() + Member.PORTS)),
         List.of(new Member("chassis-0", "127.0.0.1", ports.base() + 2 * Member.PORTS)),
-        Tuning.DEFAULTS);
+        tuning);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.cli.common.ResourceFinder;
 import dev.tern.client.TernClient;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Caller;
@@ -16,25 +17,36 @@ import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.input.InputController;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Ports;
+import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
+import dev.tern.node.Tuning;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -78,25 +90,11 @@ class StoredFormatTest {
     try (Ports ports = Ports.reserve(SoleInput.PORTS)) {
       var cluster = SoleInput.cluster(ports);
       var input = cluster.inputs().getFirst();
-      if (source.equals("backup")) {
-        Path file = dir.resolve(Deployment.FILE);
-        Deployment.write(file, cluster);
-        Cli.run(
-                "restore",
-                stored.resolve(source).toString(),
-                "--cluster=" + file,
-                "--name=" + input.name(),
-                "--data=" + data)
-            .ok();
-      } else {
-        PathUtils.copyDirectory(stored.resolve(source), data);
-      }
-      Files.deleteIfExists(NoteFile.pathOf(input));
+      lay(stored.resolve(source), cluster, dir);
 
       try (var _ = SoleInput.witness(cluster);
           var _ = InputController.start(cluster, input.name(), data, false);
-          var client =
-              new TernClient(Deployment.access(cluster, SoleInput.TOKEN), Duration.ofSeconds(60))) {
+          var client = client(cluster)) {
         JsonNode expected = expected(format);
         for (String name : List.copyOf(expected.propertyNames())) {
           if (name.endsWith("tokens") && source.equals("backup")) {
@@ -134,17 +132,7 @@ class StoredFormatTest {
           expected.findParents("adopt_from").forEach(it -> ((ObjectNode) it).remove("adopt_from"));
         }
         assertThat(listed).isEqualTo(expected);
-        if (format >= 2) {
-          for (JsonNode earlier : Json.MAPPER.readTree(stored.resolve("answers.json"))) {
-            JsonNode again =
-                client
-                    .send(
-                        "POST", "/v1/changes", earlier.path("body"), earlier.path("key").asString())
-                    .orThrow()
-                    .json();
-            assertThat(again.path("group")).isEqualTo(earlier.path("group"));
-          }
-        }
+        assertKeptAnswers(client, stored);
         client.change(List.of(Ledger.create("newer")));
       }
     }
@@ -165,8 +153,7 @@ class StoredFormatTest {
       Files.deleteIfExists(NoteFile.pathOf(input));
       try (var _ = SoleInput.witness(cluster);
           var _ = InputController.start(cluster, input.name(), data, false);
-          var client =
-              new TernClient(Deployment.access(cluster, SoleInput.TOKEN), Duration.ofSeconds(60))) {
+          var client = client(cluster)) {
         JsonNode expected = Json.MAPPER.readTree(stored.resolve("expected.json"));
         assertThat(listed(client, expected)).isEqualTo(expected);
         client.change(List.of(Ledger.create("newer")));
@@ -174,13 +161,75 @@ class StoredFormatTest {
     }
   }
 
-  /** A member that has not raised its level must write what the older members read. */
+  /** An old folder runs at its own level until the lower layers are heard. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8})
-  void anImageIsWrittenBackAsItWasStored(int format) throws IOException {
-    var written = new ByteArrayOutputStream();
-    loaded(format).writeTo(written);
-    assertThat(written.toByteArray()).isEqualTo(image(format));
+  @MethodSource("fixtures")
+  void outlastsASnapshotAndARestartBeforeItsLevelRises(String fixture, @TempDir Path dir)
+      throws IOException {
+    try (Ports ports = Ports.reserve(SoleInput.PORTS)) {
+      var cluster = SoleInput.cluster(ports, new Tuning(Map.of("snapshot_after_bytes", 1024L)));
+      String name = cluster.inputs().getFirst().name();
+      lay(RESOURCES.resolve(fixture), cluster, dir);
+      int level;
+      Map<String, List<JsonNode>> before;
+      try (var _ = SoleInput.witness(cluster);
+          var _ = InputController.start(cluster, name, data, false);
+          var client = client(cluster)) {
+        long group = client.change(List.of(Ledger.create("newer"))).required("group").asLong();
+        var names = new AtomicInteger();
+        BooleanSupplier snapshotted =
+            () -> {
+              client.change(List.of(Ledger.create("filler-" + names.incrementAndGet())));
+              return snapshotGroup() >= group;
+            };
+        assertThat(Waiting.until(Duration.ofSeconds(60), snapshotted)).isTrue();
+        level = SoleInput.level(client);
+        before = everything(client);
+      }
+      assertThat(level).isLessThan(FeatureLevel.TOP);
+
+      try (var _ = SoleInput.witness(cluster);
+          var _ = InputController.start(cluster, name, data, false);
+          var client = client(cluster)) {
+        assertThat(everything(client)).isEqualTo(before);
+        assertThat(SoleInput.level(client)).isEqualTo(level);
+        assertKeptAnswers(client, RESOURCES.resolve(fixture).getParent());
+        SoleInput.finishUpgrade(cluster, client);
+        client.change(List.of(Ledger.create("risen")));
+      }
+    }
+  }
+
+  static Stream<String> fixtures() {
+    return Stream.concat(
+        IntStream.rangeClosed(1, 8)
+            .mapToObj(format -> "format-" + format)
+            .flatMap(folder -> Stream.of(folder + "/data", folder + "/backup")),
+        Stream.of(
+            "stopped-0.4.0/router",
+            "stopped-0.4.0/subnet",
+            "stopped-0.4.0/switch",
+            "stopped-0.6.0",
+            "wide-0.1.0.zip"));
+  }
+
+  /** A member that has not raised its level must write what those of release 0.7.0 read. */
+  @Test
+  void anImageOfFormat8IsWrittenBackAsItWasStored() throws IOException {
+    assertThat(bytes(loaded(8))).isEqualTo(image(8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+  void anOlderImageIsSavedInFormat8WithItsLevel(int format) throws IOException {
+    byte[] written = bytes(loaded(format));
+    assertThat(ByteBuffer.wrap(written).getInt(Integer.BYTES)).isEqualTo(8);
+
+    var machine = new ConfigMachine();
+    machine.load(new ByteArrayInputStream(written));
+    assertThat(machine.levels().current()).isEqualTo(Math.max(format, FeatureLevel.FIRST));
+    assertThat(machine.capture().resources()).isEqualTo(loaded(format).resources());
+    assertThat(bytes(machine.capture())).isEqualTo(written);
   }
 
   @Test
@@ -247,6 +296,84 @@ class StoredFormatTest {
         .contains("iface_id")
         .filteredOn(field -> !field.equals("up_stale"))
         .allMatch(field -> stored.findValue(field) != null);
+  }
+
+  /** Fills the data folder from a stored folder, an archive of one, or a backup. */
+  private void lay(Path stored, ClusterFile cluster, Path scratch) throws IOException {
+    var input = cluster.inputs().getFirst();
+    if (stored.endsWith("backup")) {
+      Path file = scratch.resolve(Deployment.FILE);
+      Deployment.write(file, cluster);
+      Cli.run(
+              "restore",
+              stored.toString(),
+              "--cluster=" + file,
+              "--name=" + input.name(),
+              "--data=" + data)
+          .ok();
+    } else if (Files.isDirectory(stored)) {
+      PathUtils.copyDirectory(stored, data);
+    } else {
+      try (var zip = FileSystems.newFileSystem(stored)) {
+        PathUtils.copyDirectory(zip.getPath("/"), data);
+      }
+    }
+    Files.deleteIfExists(NoteFile.pathOf(input));
+  }
+
+  private static TernClient client(ClusterFile cluster) {
+    return new TernClient(Deployment.access(cluster, SoleInput.TOKEN), Duration.ofSeconds(60));
+  }
+
+  private static void assertKeptAnswers(TernClient client, Path stored) {
+    Path answers = stored.resolve("answers.json");
+    for (JsonNode earlier :
+        Files.exists(answers) ? Json.MAPPER.readTree(answers) : List.<JsonNode>of()) {
+      JsonNode again =
+          client
+              .send("POST", "/v1/changes", earlier.path("body"), earlier.path("key").asString())
+              .orThrow()
+              .json();
+      assertThat(again.path("group")).isEqualTo(earlier.path("group"));
+    }
+  }
+
+  /** Every resource and token. */
+  private static Map<String, List<JsonNode>> everything(TernClient client) {
+    var finder = new ResourceFinder(client);
+    Map<String, List<JsonNode>> all = new TreeMap<>();
+    for (Kind kind : Kind.values()) {
+      all.put(
+          kind.collection(),
+          kind.inTenant() ? finder.listEverywhere(kind).orElseThrow() : finder.list(kind, ""));
+    }
+    Stream.concat(
+            Stream.of("/v1/tokens"),
+            finder.names(Kind.TENANT).stream().map(name -> "/v1/tenants/" + name + "/tokens"))
+        .forEach(path -> all.put(path, items(client, path).valueStream().toList()));
+    return all;
+  }
+
+  /** The newest group in a finished snapshot, or 0 if none can be read just now. */
+  private long snapshotGroup() {
+    long newest = 0;
+    try (var folders = Files.newDirectoryStream(data.resolve("snapshot"), "snapshot_*")) {
+      for (Path folder : folders) {
+        try (InputStream image =
+            SnapshotFile.check(folder.resolve(SnapshotFile.NAME)).openImage()) {
+          newest = Math.max(newest, Image.read(image).position.group());
+        }
+      }
+      return newest;
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  private static byte[] bytes(Image image) throws IOException {
+    var written = new ByteArrayOutputStream();
+    image.writeTo(written);
+    return written.toByteArray();
   }
 
   private static JsonNode expected(int format) {

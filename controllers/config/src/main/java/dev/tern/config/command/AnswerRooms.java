@@ -1,7 +1,6 @@
 package dev.tern.config.command;
 
 import dev.tern.config.table.Section;
-import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.Collections;
@@ -52,11 +51,6 @@ public final class AnswerRooms implements Section {
     next.values().removeIf(room -> room >= Answers.MOST_BYTES);
     byMember = next;
     answers.limitTo(next.isEmpty() ? Answers.MOST_BYTES : Collections.min(next.values()));
-  }
-
-  @Override
-  public int since() {
-    return FeatureLevel.MENDED;
   }
 
   @Override

@@ -183,11 +183,6 @@ final class FoldedReleases implements Section {
     return copy;
   }
 
-  @Override
-  public int since() {
-    return FeatureLevel.MENDED;
-  }
-
   /** A block for each datapath, so that writing them needs no large buffer. */
   @Override
   public List<Consumer<ByteBuf>> capture() {

@@ -69,11 +69,6 @@ public final class FreedAhead implements Section {
   }
 
   @Override
-  public int since() {
-    return FeatureLevel.REGION;
-  }
-
-  @Override
   public List<Consumer<ByteBuf>> capture() {
     var frozen = freed;
     return List.of(out -> frozen.forEach(out::writeLong));

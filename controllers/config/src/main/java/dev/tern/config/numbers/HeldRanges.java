@@ -160,11 +160,6 @@ public final class HeldRanges implements Section {
   }
 
   @Override
-  public int since() {
-    return FeatureLevel.REGION;
-  }
-
-  @Override
   public List<Consumer<ByteBuf>> capture() {
     var frozen = byDatapath;
     return List.of(

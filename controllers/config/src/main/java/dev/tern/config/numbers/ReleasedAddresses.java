@@ -262,11 +262,6 @@ public final class ReleasedAddresses implements Section {
   }
 
   @Override
-  public int since() {
-    return FeatureLevel.MENDED;
-  }
-
-  @Override
   public List<Consumer<ByteBuf>> capture() {
     var frozen = byDatapath;
     return List.of(

@@ -6,7 +6,6 @@ import dev.tern.config.store.Store;
 import dev.tern.config.table.Section;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
-import dev.tern.node.FeatureLevel;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,11 +53,6 @@ public record Tenures(Cursors last) implements Section {
 
   Tenures copy() {
     return new Tenures(last.copy());
-  }
-
-  @Override
-  public int since() {
-    return FeatureLevel.SOUND;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.tern.config.state;
 
 import dev.tern.config.table.Section;
-import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -61,11 +60,6 @@ public final class GroupTimes implements Section {
   public Span between(long one, long other) {
     var direct = new Span(Math.min(one, other), Math.max(one, other));
     return goneBack.stream().filter(direct::meets).reduce(direct, Span::with);
-  }
-
-  @Override
-  public int since() {
-    return FeatureLevel.SOUND;
   }
 
   @Override

@@ -40,11 +40,6 @@ public final class HistoryStarts implements Section {
   }
 
   @Override
-  public int since() {
-    return FeatureLevel.MENDED;
-  }
-
-  @Override
   public List<Consumer<ByteBuf>> capture() {
     List<Start> now = starts;
     return now.isEmpty()

@@ -13,6 +13,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import dev.tern.model.Switch;
 import dev.tern.node.Digests;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
@@ -48,9 +49,11 @@ import org.jspecify.annotations.Nullable;
  * clocks | count | pages of answers, each a time and a block
  * </pre>
  *
- * <p>Its version is the feature level, and at least 2, since a member of an older release may need
- * it. From version 3 on, each resource and tombstone comes after its length. Resources are in the
- * order of kinds, and from version 5 on in that of tenants.
+ * <p>Every version is read. From version 3 on, each resource and tombstone comes after its length.
+ * Resources are in the order of kinds, and from version 5 on in that of tenants.
+ *
+ * <p>It is written in the version of the feature level, so that every member can read it. A level
+ * below {@link FeatureLevel#OLDEST_PEER} is saved in that one's version.
  */
 public final class Image {
   static final int MAGIC = 0x54434647;
@@ -110,17 +113,17 @@ public final class Image {
   public Image(State state) {
     position = state.position;
     levels = state.levels;
-    version = Math.clamp(levels.current(), 2, VERSION);
+    version = Math.clamp(levels.current(), FeatureLevel.OLDEST_PEER, VERSION);
     historyBegan = state.historyBegan;
     revision = state.revision;
     rulesPerChange = state.rulesPerChange;
     live = state.store.freezeResources();
     deletedSwitches = state.tombstones.switches();
-    tombstones = Wire.toBytes(out -> state.tombstones.write(out, this::writeResource));
+    tombstones = Wire.toBytes(out -> state.tombstones.write(out, Image::writeResource));
     successions = Wire.toBytes(state.successions::write);
     numbers = state.numbers.copy();
     upPorts = state.upPorts.copy();
-    tokens = state.tokens.capture(version);
+    tokens = state.tokens.capture();
 
     answers = state.answers.capture();
     state
@@ -217,36 +220,24 @@ public final class Image {
             }));
     writeBlock(out, tombstones);
     writeBlock(out, successions);
-    if (version >= 3) {
-      writeBlock(
-          out,
-          Wire.toBytes(
-              block -> {
-                levels.write(block);
-                numbers.seats.write(block);
-                upPorts.write(block);
-                numbers.writeLaterKeys(block, levels.current());
-              }));
-    }
-    if (version >= 4) {
-      writeBlock(
-          out, Wire.toBytes(block -> upPorts.writeReportedAt(block.writeLong(historyBegan))));
-    }
-    if (version >= 5) {
-      out.writeInt(sections.size());
-      for (var section : sections) {
-        out.writeInt(section.getKey());
-        writeBlock(out, Wire.toBytes(section.getValue()));
-      }
+    writeBlock(
+        out,
+        Wire.toBytes(
+            block -> {
+              levels.write(block);
+              numbers.seats.write(block);
+              upPorts.write(block);
+              numbers.writeLaterKeys(block, levels.current());
+            }));
+    writeBlock(out, Wire.toBytes(block -> upPorts.writeReportedAt(block.writeLong(historyBegan))));
+    out.writeInt(sections.size());
+    for (var section : sections) {
+      out.writeInt(section.getKey());
+      writeBlock(out, Wire.toBytes(section.getValue()));
     }
 
-    var blocks = new BlockWriter(out, live.size());
     try {
-      if (version >= 5) {
-        live.byTenant(blocks);
-      } else {
-        live.byKind(_ -> true, List.of(), blocks);
-      }
+      live.byTenant(new BlockWriter(out, live.size()));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -258,7 +249,7 @@ public final class Image {
   }
 
   /** Writes so many resources in blocks. */
-  private final class BlockWriter implements Records.Sink {
+  private static final class BlockWriter implements Records.Sink {
     private final DataOutputStream out;
     private final ByteBuf block = Unpooled.buffer();
     private int left;
@@ -277,7 +268,7 @@ public final class Image {
         left -= leftInBlock;
         Wire.writeVarLong(block.clear(), leftInBlock);
       }
-      (version >= 3 ? block.writeInt(length) : block).writeBytes(bytes, start, length);
+      block.writeInt(length).writeBytes(bytes, start, length);
       if (--leftInBlock == 0) {
         try {
           out.writeInt(block.writerIndex());
@@ -289,12 +280,10 @@ public final class Image {
     }
   }
 
-  private void writeResource(ByteBuf out, Resource resource) {
+  private static void writeResource(ByteBuf out, Resource resource) {
     int start = out.writerIndex() + Integer.BYTES;
-    ResourceCodec.write(version >= 3 ? out.writeInt(0) : out, resource);
-    if (version >= 3) {
-      out.setInt(start - Integer.BYTES, out.writerIndex() - start);
-    }
+    ResourceCodec.write(out.writeInt(0), resource);
+    out.setInt(start - Integer.BYTES, out.writerIndex() - start);
   }
 
   public static State read(InputStream stream) throws IOException {

@@ -3,7 +3,6 @@ package dev.tern.config.state;
 import dev.tern.config.table.Section;
 import dev.tern.confirm.log.InstalledChanges;
 import dev.tern.confirm.log.InstalledSpan;
-import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.Comparator;
@@ -12,11 +11,6 @@ import java.util.function.Consumer;
 
 /** Stores which changes are recorded as installed. */
 record InstalledSection(InstalledChanges changes) implements Section {
-  @Override
-  public int since() {
-    return FeatureLevel.REGION;
-  }
-
   @Override
   public List<Consumer<ByteBuf>> capture() {
     long through = changes.through();

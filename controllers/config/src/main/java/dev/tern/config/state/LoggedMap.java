@@ -3,7 +3,6 @@ package dev.tern.config.state;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.table.Section;
-import dev.tern.node.FeatureLevel;
 import dev.tern.node.map.MapCodec;
 import dev.tern.node.map.ShardMap;
 import io.netty.buffer.ByteBuf;
@@ -34,11 +33,6 @@ public final class LoggedMap implements Section {
   /** A backup's map names the machines of the cluster that it came from. */
   public void drop() {
     map = null;
-  }
-
-  @Override
-  public int since() {
-    return FeatureLevel.REGION;
   }
 
   @Override

@@ -85,11 +85,6 @@ public final class SwitchMoves implements Section {
   }
 
   @Override
-  public int since() {
-    return FeatureLevel.MENDED;
-  }
-
-  @Override
   public List<Consumer<ByteBuf>> capture() {
     return captureEach(
         _ -> true,
@@ -117,11 +112,6 @@ public final class SwitchMoves implements Section {
   /** The rest of each move, to be read after this section. */
   Section datapaths() {
     return new Section() {
-      @Override
-      public int since() {
-        return FeatureLevel.MENDED;
-      }
-
       @Override
       public List<Consumer<ByteBuf>> capture() {
         return captureEach(

@@ -101,24 +101,13 @@ public final class Tokens {
   }
 
   /** Returns what will write the tokens as they are now, in this format of {@link Image}. */
-  Consumer<ByteBuf> capture(int format) {
+  Consumer<ByteBuf> capture() {
     Map<Integer, List<Grant>> copy = new HashMap<>(byHolder);
     return out ->
         Wire.writeList(
             out,
             new TreeMap<>(copy).values(),
-            format >= 5
-                ? (to, held) -> Wire.writeList(to, held, Grant::write)
-                : Tokens::writeHashes);
-  }
-
-  private static void writeHashes(ByteBuf out, List<Grant> held) {
-    Access tenant = held.getFirst().access();
-    Wire.writeString(out.writeInt(tenant.key()), tenant.tenant());
-    Wire.writeList(
-        out,
-        held,
-        (to, grant) -> to.writeLong(grant.token().high()).writeLong(grant.token().low()));
+            (to, held) -> Wire.writeList(to, held, Grant::write));
   }
 
   void read(ByteBuf in, int format) {

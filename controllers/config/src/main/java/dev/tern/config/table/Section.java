@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 
 /** A part of the {@code State} that an {@code Image} stores under an id, from version 5 on. */
 public interface Section {
-  /** The first version of the image that has it. An older release refuses an id that it lacks. */
+  /** A new section gives its level here, since an older member refuses an id that it lacks. */
   default int since() {
-    return FeatureLevel.GUESTS;
+    return FeatureLevel.OLDEST_PEER;
   }
 
   /**

@@ -36,11 +36,6 @@ public final class StoredTable implements Section {
   }
 
   @Override
-  public int since() {
-    return FeatureLevel.MENDED;
-  }
-
-  @Override
   public List<Consumer<ByteBuf>> capture() {
     SharedTable<Void> frozen = copy().numbers;
     return List.of(
