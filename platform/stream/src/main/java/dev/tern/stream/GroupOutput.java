@@ -15,7 +15,7 @@ public interface GroupOutput {
     return true;
   }
 
-  /** The keys by which its records are divided, for a {@link SnapshotSource#sparseFor} source. */
+  /** The keys by which its records are divided, for a {@link SnapshotSource#sparse} source. */
   default int[] keys() {
     return new int[0];
   }

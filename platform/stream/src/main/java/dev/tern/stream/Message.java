@@ -14,10 +14,7 @@ public sealed interface Message {
   /** The wire format. A receiver names it in each request, and a sender refuses any other. */
   int FORMAT = 2;
 
-  /** Of chassis controllers of 0.5.0. It is read only so that their refusal names the cause. */
-  int FORMAT_WITH_LAYOUT = 3;
-
-  /** The same as the first, with chassis shards. Input controllers are never asked in it. */
+  /** The same, with chassis shards. Input controllers are never asked in it. */
   int FORMAT_WITH_SWITCHES = 4;
 
   long ANY_GROUP = Long.MAX_VALUE;
@@ -224,12 +221,12 @@ public sealed interface Message {
 
   private static Feed readRequest(ByteBuf in) {
     int format = in.readByte();
-    if (format < FORMAT || format > FORMAT_WITH_SWITCHES) {
+    if (format != FORMAT && format != FORMAT_WITH_SWITCHES) {
       throw new ProtocolException("stream format " + format + " was asked for; this is " + FORMAT);
     }
     var tenants = new Shard(in.readUnsignedShort(), in.readUnsignedShort());
     int version = in.readInt();
-    in.skipBytes(format == FORMAT_WITH_LAYOUT ? Integer.BYTES : 0);
+
     return new Feed(
         version, tenants, format == FORMAT_WITH_SWITCHES ? Shards.read(in) : Shards.NONE);
   }

@@ -48,15 +48,15 @@ public interface SnapshotSource {
   }
 
   /**
-   * Whether a receiver of this version is told the {@link Message.Activity} of its layer. It then
-   * gets groups at once only if they have records for it, and it has not asked to be relaxed.
+   * Whether a receiver is told the {@link Message.Activity} of its layer. It then gets groups at
+   * once only if they have records for it, and it has not asked to be relaxed.
    */
-  default boolean sparseFor(int consumedVersion) {
+  default boolean sparse() {
     return false;
   }
 
-  /** All senders of the stream, if they can change and a receiver of this version can be told. */
-  default List<Message.Sender> sendersFor(int consumedVersion) {
+  /** All senders of the stream, if they can change. */
+  default List<Message.Sender> senders() {
     return List.of();
   }
 

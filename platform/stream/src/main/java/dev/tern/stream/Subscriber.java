@@ -71,7 +71,7 @@ final class Subscriber {
 
         lane = subscribe.lane();
         cursor = subscribe.after();
-        sparse = snapshots.sparseFor(feed.version());
+        sparse = snapshots.sparse();
         judge();
         queueTurn();
         sender.demandChanged();
@@ -124,7 +124,7 @@ final class Subscriber {
   }
 
   void nameSenders() {
-    List<Message.Sender> now = snapshots.sendersFor(feed.version());
+    List<Message.Sender> now = snapshots.senders();
     if (welcome && link != null && link.writable() && !now.equals(sendersSent)) {
       sendersSent = now;
       new Message.Senders(now).sendOn(link);

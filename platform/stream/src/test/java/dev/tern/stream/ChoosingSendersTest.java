@@ -239,7 +239,7 @@ class ChoosingSendersTest {
     }
 
     @Override
-    public List<Message.Sender> sendersFor(int consumedVersion) {
+    public List<Message.Sender> senders() {
       return named;
     }
 

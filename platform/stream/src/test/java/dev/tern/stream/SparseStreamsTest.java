@@ -281,7 +281,7 @@ class SparseStreamsTest {
     }
 
     @Override
-    public boolean sparseFor(int consumedVersion) {
+    public boolean sparse() {
       return true;
     }
 

@@ -24,7 +24,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * Release 0.5.0 would overlook the fields that came later. So a logical controller of it that is
+ * An older release would overlook the fields that came later. So a logical controller of it that is
  * left running, or starts again, must get no such record.
  */
 class OlderTierTest {
@@ -41,14 +41,16 @@ class OlderTierTest {
     world.allowBadFrames();
     machine.takeId(1);
     publisher.restart();
-    var older = new Logical("older", FeatureLevel.MENDED);
+    var older = new Logical("older", FeatureLevel.OLDEST_PEER);
+    var tooOld = new Logical("too-old", FeatureLevel.OLDEST_PEER - 1);
     var newer = new Logical("newer", FeatureLevel.TOP);
     apply(putTenant("a"));
     assertThat(List.of(older.group, newer.group)).containsOnly(1L);
+    assertThat(tooOld.group).isZero();
 
     apply(new Command.RaiseLevel(FeatureLevel.TOP));
     apply(putTenant("b"));
-    var restarted = new Logical("restarted", FeatureLevel.MENDED);
+    var restarted = new Logical("restarted", FeatureLevel.OLDEST_PEER);
     apply(putTenant("c"));
     assertThat(newer.group).isEqualTo(3);
     assertThat(older.group).isEqualTo(1);

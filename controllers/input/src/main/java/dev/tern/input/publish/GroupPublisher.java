@@ -133,7 +133,7 @@ public final class GroupPublisher implements SnapshotSource {
   /** The level rises before the first group that needs it is published. */
   @Override
   public int producedVersion() {
-    return machine.levels().current();
+    return Math.max(machine.levels().current(), FeatureLevel.OLDEST_PEER);
   }
 
   /** A logical controller names its release's top feature level. */
@@ -143,8 +143,8 @@ public final class GroupPublisher implements SnapshotSource {
   }
 
   @Override
-  public boolean sparseFor(int consumedVersion) {
-    return consumedVersion >= FeatureLevel.GUESTS;
+  public boolean sparse() {
+    return true;
   }
 
   /** Has logical controllers listen to these input controllers too. Any thread may call this. */
@@ -153,8 +153,8 @@ public final class GroupPublisher implements SnapshotSource {
   }
 
   @Override
-  public List<Message.Sender> sendersFor(int consumedVersion) {
-    return consumedVersion >= FeatureLevel.MENDED ? voters : List.of();
+  public List<Message.Sender> senders() {
+    return voters;
   }
 
   @Override
