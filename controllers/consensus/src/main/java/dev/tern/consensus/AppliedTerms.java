@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class AppliedTerms {
   private static final int MOST = 4096;
 
-  /** A field of the snapshot's note that JRaft, and so an older release, skips. */
+  /** A field of the snapshot's note that JRaft skips. */
   private static final int FIELD = 1001;
 
   /** Old copies of disks elect leaders of the same terms again, but those draw other openings. */

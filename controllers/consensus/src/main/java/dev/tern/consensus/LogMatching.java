@@ -36,8 +36,8 @@ final class LogMatching {
   private static final Logger LOG = LoggerFactory.getLogger(LogMatching.class);
 
   /**
-   * A field that JRaft, and so an older release, skips: the mark of the entry that a request goes
-   * on from, and the leader's last index.
+   * A field that JRaft skips: the mark of the entry that a request goes on from, and the leader's
+   * last index.
    */
   private static final int STAMP = 1000;
 

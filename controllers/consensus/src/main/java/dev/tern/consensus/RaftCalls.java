@@ -358,7 +358,7 @@ final class RaftCalls {
     long index = in.readLong();
     if (gate.mayFollow() && term == folder.promises().term()) {
       earlyCommit = SyntheticMessages.heartbeat(node, from.name(), term, new LogEnd(term, index));
-      earlyMark = in.isReadable() ? in.readLong() : LogMarks.UNKNOWN;
+      earlyMark = in.readLong();
       applyCommit();
     }
     return index;

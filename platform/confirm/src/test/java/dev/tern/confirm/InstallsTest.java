@@ -3,6 +3,7 @@ package dev.tern.confirm;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import dev.tern.confirm.log.AppliedLog;
@@ -848,6 +849,33 @@ class InstallsTest {
     questions.getLast().accept(new CommitPoint(CLUSTER, 12));
     world.run(ofMillis(20));
     assertThat(links.commitPoint(later)).isEqualTo(new CommitPoint(CLUSTER, 12));
+  }
+
+  @Test
+  void aChassisControllerOfRelease060IsRefusedWithTheCause() {
+    world
+        .host("old")
+        .newLoop("reports")
+        .connect(
+            INPUT,
+            Framing.TERN,
+            new LinkHandler() {
+              @Override
+              public void opened(Link link) {
+                byte[] hello = {
+                  Frames.FORMAT, 0, 1, 3, 'o', 'l', 'd', Frames.STAMP, 6, 0, 0, 0, 0, 0
+                };
+                Wire.send(link, Frames.HELLO, out -> out.writeBytes(hello));
+              }
+
+              @Override
+              public void frame(ByteBuf frame) {}
+
+              @Override
+              public void closed(String reason) {}
+            });
+    assertThatThrownBy(() -> world.run(ofMillis(200)))
+        .hasStackTraceContaining("old is of a release before 0.7.0");
   }
 
   @Test

@@ -37,4 +37,10 @@ public final class FeatureLevel {
   public static final int TOP = STEADY;
 
   private FeatureLevel() {}
+
+  /** Refuses a peer whose greeting shows that it is older than {@link #OLDEST_PEER}. */
+  public static ProtocolException tooOld(String peer) {
+    return new ProtocolException(
+        peer + " is of a release before 0.7.0, and cannot run beside this one");
+  }
 }

@@ -1,6 +1,7 @@
 package dev.tern.consensus.net;
 
 import dev.tern.consensus.gate.LogEnd;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -12,7 +13,7 @@ import java.util.Map;
  * @param lives those that it knows
  * @param succeeds the life whose place it means to take
  * @param log its log's end, if that log makes it a voter
- * @param side whether the link is a {@link Peers#sideLink}. Earlier releases end before it
+ * @param side whether the link is a {@link Peers#sideLink}
  */
 record Hello(
     String name,
@@ -36,13 +37,21 @@ record Hello(
     if (version != VERSION) {
       throw new ProtocolException("the peer speaks version " + version + ", not " + VERSION);
     }
+    String name = Wire.readString(in);
     return new Hello(
-        Wire.readString(in),
+        name,
         in.readLong(),
         in.readLong(),
         Wire.readNumbersByName(in.skipBytes(1)),
         in.readLong(),
         new LogEnd(in.readLong(), in.readLong()),
-        in.isReadable() && in.readBoolean());
+        readSide(in, name));
+  }
+
+  private static boolean readSide(ByteBuf in, String name) {
+    if (!in.isReadable()) {
+      throw FeatureLevel.tooOld(name);
+    }
+    return in.readBoolean();
   }
 }

@@ -313,10 +313,7 @@ public final class PeerLink implements LinkHandler {
               this,
               roundTripNanos,
               new Pong(
-                  frame.readBoolean(),
-                  frame.readLong(),
-                  frame.isReadable() && frame.readBoolean(),
-                  frame.isReadable() && frame.readBoolean()));
+                  frame.readBoolean(), frame.readLong(), frame.readBoolean(), frame.readBoolean()));
         }
       }
       case CALL -> {

@@ -43,7 +43,6 @@ public record Roster(
     return voters.contains(name) || growth.newcomers().contains(name);
   }
 
-  /** Release 0.5.0 ends before the lack, and 0.6.0 after it. */
   static Roster read(ByteBuf in) {
     return new Roster(
         Member.read(in),
@@ -54,7 +53,7 @@ public record Roster(
         PendingVoters.read(in),
         in.readBoolean(),
         Wire.readList(in, Member::read),
-        in.isReadable() ? Wire.readString(in) : "",
-        in.isReadable() ? Wire.readNumbersByName(in) : Map.of());
+        Wire.readString(in),
+        Wire.readNumbersByName(in));
   }
 }

@@ -32,7 +32,7 @@ public enum SwitchFitness {
   /** What is wrong with the switch, by a replica that reaches it. */
   public static @Nullable LaggingSwitch seenOn(int switchKey, InstallStatus status) {
     LaggingSwitch entry = status.laggingByKey().get(switchKey);
-    return entry != null && entry.presumedContact() == LaggingSwitch.Contact.REACHED ? entry : null;
+    return entry != null && entry.contact() == LaggingSwitch.Contact.REACHED ? entry : null;
   }
 
   /**

@@ -31,8 +31,9 @@ class GatewayHealthTest {
 
   private static LaggingSwitch entry(String reason, Condition condition, long foreign) {
     boolean driven = !reason.equals("not connected");
+    var contact = driven ? LaggingSwitch.Contact.REACHED : LaggingSwitch.Contact.LOST;
     return new LaggingSwitch(
-        0, "", reason, List.of(), foreign, false, driven, List.of(), condition);
+        0, "", reason, List.of(), foreign, false, driven, List.of(), condition, contact, 0, 0);
   }
 
   private static LaggingSwitch without(String uplink) {

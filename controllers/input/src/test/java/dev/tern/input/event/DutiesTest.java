@@ -570,7 +570,12 @@ class DutiesTest {
               deleted,
               false,
               List.of(),
-              condition));
+              condition,
+              condition == LaggingSwitch.Condition.DOUBTFUL
+                  ? LaggingSwitch.Contact.LOST
+                  : LaggingSwitch.Contact.REACHED,
+              0,
+              0));
     }
 
     void tell(LaggingSwitch entry) {

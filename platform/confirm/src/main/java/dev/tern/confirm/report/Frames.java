@@ -58,7 +58,7 @@ public final class Frames {
    */
   public static final int AWAITED = 16;
 
-  /** Input: its first frame, if it reads the next. */
+  /** Input: its first frame, after which it may be sent the next. */
   public static final int JUDGES_STAMPS = 17;
 
   /** Chassis: a {@link HistoryStamp}, again and again. Input: its verdict, and the same stamp. */
@@ -75,7 +75,7 @@ public final class Frames {
 
   /**
    * Chassis: the hash of its tier's names, and the indexes of all its shards, in place of those of
-   * the hello. Only a map changes them, and by then every input controller reads this.
+   * the hello. Only a map changes them.
    */
   public static final int SHARDS = 30;
 

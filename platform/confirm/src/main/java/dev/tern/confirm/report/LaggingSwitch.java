@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * @param driven whether the reporter is the replica that writes to it
  * @param spoiled the tenants that it carries or has gone back to, if its table is known to be
  *     wrong. Their changes are not installed, whatever it once confirmed
- * @param datapathId 0 if the reporter is of release 0.5.0
  * @param addressedAt a replica that lacks this group does not know where the switch is
  * @param arrivals if its table is known to be wrong, the tenants that have only just come to it
  */
@@ -49,9 +48,9 @@ public record LaggingSwitch(
 
   /** Whether the reporter can reach the switch. */
   public enum Contact {
-    /** The switch answers it, or the reporter is of release 0.5.0, which does not say. */
+    /** The switch answers it. */
     REACHED,
-    /** It is dialing. Release 0.6.0 also says this, and reads this, for the last two. */
+    /** It is dialing. */
     UNSURE,
     /** A dial has failed, or the switch has been silent for longer than any work explains. */
     LOST,
@@ -139,7 +138,7 @@ public record LaggingSwitch(
         List.of());
   }
 
-  /** As release 0.5.0 reports it. */
+  /** Of a switch that answers, with no datapath id. */
   public LaggingSwitch(
       int key,
       String name,
@@ -163,12 +162,6 @@ public record LaggingSwitch(
         Contact.REACHED,
         0,
         0);
-  }
-
-  /** As {@link #contact}, with a guess for a reporter of release 0.5.0. */
-  public Contact presumedContact() {
-    boolean untold = datapathId == 0 && contact == Contact.REACHED;
-    return untold && !driven && condition == Condition.DOUBTFUL ? Contact.LOST : contact;
   }
 
   public boolean gone() {
@@ -330,7 +323,7 @@ public record LaggingSwitch(
     out.writeBoolean(mending).writeByte(CONTACTS.indexOf(contact)).writeLong(datapathId);
   }
 
-  /** Older releases write and read fewer fields. */
+  /** Release 0.7.0 ends before the arrivals. */
   static LaggingSwitch read(ByteBuf in) {
     return read(in, true);
   }
@@ -351,11 +344,11 @@ public record LaggingSwitch(
         in.readLong(),
         in.readBoolean(),
         in.readBoolean(),
-        in.isReadable() ? Wire.readList(in, Wire::readVarInt) : List.of(),
-        in.isReadable() ? readCondition(in) : Condition.DOUBTFUL,
-        in.isReadable() ? readContact(in) : Contact.REACHED,
-        in.isReadable() ? in.readLong() : 0,
-        framed && in.isReadable() ? Wire.readVarLong(in) : 0,
+        Wire.readList(in, Wire::readVarInt),
+        readCondition(in),
+        readContact(in),
+        in.readLong(),
+        framed ? Wire.readVarLong(in) : 0,
         framed && in.isReadable()
             ? Wire.readList(in, i -> new Arrival(Wire.readVarInt(i), Wire.readVarLong(i)))
             : List.of());
@@ -369,7 +362,7 @@ public record LaggingSwitch(
   private static Condition readCondition(ByteBuf in) {
     boolean doubtful = in.readBoolean();
     boolean gone = in.readBoolean();
-    if (in.isReadable() && in.readBoolean()) {
+    if (in.readBoolean()) {
       return Condition.MENDING;
     }
     return gone ? Condition.GONE : doubtful ? Condition.DOUBTFUL : Condition.SOUND;

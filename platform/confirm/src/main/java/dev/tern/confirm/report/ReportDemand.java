@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which reports an input controller wants at once. It can make an answer late, but never wrong.
  *
- * @param newest nobody waits for a later group. Release 0.5.0 reads only this
+ * @param newest nobody waits for a later group
  * @param through it wants every step towards this group
  * @param change it also wants to hear when a shard has finished with this
  */
@@ -30,10 +30,9 @@ public record ReportDemand(long newest, long through, @Nullable AwaitedChange ch
   }
 
   public static ReportDemand read(ByteBuf in) {
-    long newest = in.readLong();
     return new ReportDemand(
-        newest,
-        in.isReadable() ? in.readLong() : newest,
+        in.readLong(),
+        in.readLong(),
         in.isReadable() ? new AwaitedChange(in.readLong(), readKeys(in), readKeys(in)) : null);
   }
 

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One chassis replica's word on which seats of a switch hold their own interface, and have their
- * rules. Only a switch with a database gets one, so an input controller that predates databases is
- * never sent any.
+ * rules. Only a switch with a database gets one.
  *
  * @param driven whether the reporter is the replica that writes to the switch
  * @param checks the switch's {@code CheckResults}. They are sent only if there are any, or more

@@ -69,11 +69,11 @@ public final class AbsenceJudge {
         .all()
         .flatMap(Tiers::heard)
         .flatMap(voice -> voice.view().lagging().stream())
-        .filter(entry -> entry.presumedContact() != Contact.REACHED)
+        .filter(entry -> entry.contact() != Contact.REACHED)
         .forEach(
             entry ->
                 verdicts.computeIfAbsent(
-                    entry.key(), (int key) -> verdict(key, LaggingSwitch::presumedContact)));
+                    entry.key(), (int key) -> verdict(key, LaggingSwitch::contact)));
     return verdicts;
   }
 
@@ -149,7 +149,7 @@ public final class AbsenceJudge {
             .filter(replicas -> mixed || thin(replicas))
             .flatMap(Tiers::heard)
             .flatMap(voice -> voice.view().lagging().stream())
-            .anyMatch(entry -> entry.presumedContact() != Contact.REACHED);
+            .anyMatch(entry -> entry.contact() != Contact.REACHED);
   }
 
   private static boolean thin(Replicas replicas) {

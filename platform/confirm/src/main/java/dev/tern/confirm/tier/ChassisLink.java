@@ -11,6 +11,7 @@ import dev.tern.confirm.report.SwitchRules;
 import dev.tern.confirm.seats.SeatReports;
 import dev.tern.confirm.tier.Tier.Voice;
 import dev.tern.node.Endpoint;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
@@ -191,8 +192,8 @@ public final class ChassisLink implements LinkHandler {
     }
     node = Wire.readString(frame);
     lastTypeRead = Wire.readVarInt(frame);
-    if (lastTypeRead < Frames.STAMP) {
-      throw new ProtocolException(node + " is of a release before 0.5.0");
+    if (lastTypeRead < Frames.OTHERS_HEAD) {
+      throw FeatureLevel.tooOld(node);
     }
     rulesVersion = Wire.readVarInt(frame);
     shardCount = reported.count();
@@ -275,9 +276,7 @@ public final class ChassisLink implements LinkHandler {
    * A node's twins may all be cut off as it is, and then cannot show it that groups are flowing.
    */
   private void tellIfLeftBehind(ReplicaView view) {
-    if (lastTypeRead >= Frames.OTHERS_HEAD
-        && othersHeadSent <= view.head()
-        && view.head() < tiers.due()) {
+    if (othersHeadSent <= view.head() && view.head() < tiers.due()) {
       long head = tiers.furthestHead(peers);
       if (head > view.head()) {
         othersHeadSent = head;

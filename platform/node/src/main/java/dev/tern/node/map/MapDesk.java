@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.node.Endpoint;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Framing;
 import dev.tern.node.Identity;
 import dev.tern.node.Link;
@@ -201,7 +202,6 @@ public final class MapDesk {
     private @Nullable Identity holder;
     private @Nullable String name;
 
-    /** A node of release 0.6.0 gives none. */
     private @Nullable Member address;
 
     @SuppressWarnings("NullAway.Init") // Set by opened, before any frame.
@@ -231,7 +231,10 @@ public final class MapDesk {
         }
       } else if (name == null) {
         String caller = Wire.readString(frame.skipBytes(Integer.BYTES + 1));
-        address = frame.isReadable() ? Member.read(frame) : null;
+        if (!frame.isReadable()) {
+          throw FeatureLevel.tooOld(caller);
+        }
+        address = Member.read(frame);
         greeted(caller);
       } else {
         heard(name, NodeReport.read(frame.skipBytes(Integer.BYTES + 1)));

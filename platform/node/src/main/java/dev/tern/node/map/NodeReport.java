@@ -21,13 +21,11 @@ record NodeReport(Readiness readiness, Map<Integer, Float> busy) {
 
   @SuppressWarnings("EnumOrdinal")
   static NodeReport read(ByteBuf in) {
-    var beat = new NodeReport(Readiness.read(in), new HashMap<>());
+    Readiness readiness = Readiness.read(in);
+    Map<Integer, Float> busy = new HashMap<>();
     for (int left = Wire.readCount(in); left > 0; left--) {
-      beat.busy.put(in.readInt(), in.readFloat());
+      busy.put(in.readInt(), in.readFloat());
     }
-    // That of release 0.6.0 ends here.
-    return in.isReadable()
-        ? new NodeReport(beat.readiness.with(WorkState.values()[in.readByte()]), beat.busy)
-        : beat;
+    return new NodeReport(readiness.with(WorkState.values()[in.readByte()]), busy);
   }
 }

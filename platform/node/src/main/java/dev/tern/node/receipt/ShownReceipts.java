@@ -21,7 +21,7 @@ public record ShownReceipts(List<Receipt> receipts, List<String> inputs, boolean
   static ShownReceipts read(ByteBuf in) {
     List<Receipt> receipts = Wire.readList(in, Receipt::read);
     List<String> inputs = Wire.readList(in, Wire::readString);
-    boolean restarted = in.isReadable() && in.readBoolean();
+    boolean restarted = in.readBoolean();
     return new ShownReceipts(
         receipts.stream().map(each -> each.readOpening(in)).toList(), inputs, restarted);
   }
