@@ -1,7 +1,6 @@
 package dev.tern.input.duty;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.node.Json;
@@ -25,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param members the names of all that vote, whether or not they are in touch
  */
 public record Attendances(ClusterHealth health, MapDesk desk, Supplier<List<String>> members) {
-  /** All that release 0.6.0 tells and reads. */
+  /** For operators. */
   private static final String SILENCES = "last_heard_ms";
 
   private static final String ATTENDANCE = "attendance";
@@ -76,12 +75,6 @@ public record Attendances(ClusterHealth health, MapDesk desk, Supplier<List<Stri
     return status
         .path(ATTENDANCE)
         .optional(node)
-        .map(it -> Json.MAPPER.treeToValue(it, Attendance.class))
-        .or(
-            () ->
-                status
-                    .path(SILENCES)
-                    .optional(node)
-                    .map(millis -> Attendance.silentFor(MILLISECONDS.toNanos(millis.asLong()))));
+        .map(it -> Json.MAPPER.treeToValue(it, Attendance.class));
   }
 }

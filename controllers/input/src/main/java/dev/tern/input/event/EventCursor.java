@@ -51,7 +51,7 @@ public record EventCursor(long cluster, ChangePlace next, List<Awaited> awaited,
     this(cluster, next, awaited, "");
   }
 
-  /** What the follower is owed. Release 0.3.0 knows only the first. */
+  /** What the follower is owed. */
   enum Debt {
     /** A first event. */
     UNTOLD('-'),

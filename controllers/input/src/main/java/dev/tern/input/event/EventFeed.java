@@ -8,7 +8,6 @@ import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.GroupHistory.Entry;
 import dev.tern.input.history.InstallDates;
 import dev.tern.input.history.SavedChange;
-import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,10 +109,10 @@ final class EventFeed {
   private volatile @Nullable Long dueAt;
 
   /**
-   * @param level the feature level, which tells what cursors every input controller can read
+   * @param level the feature level, which tells what the log knows of installs
    */
   EventFeed(Source source, int level) {
-    this(source, level, level < FeatureLevel.MENDED ? 0 : PackedPlaces.MOST_BITS);
+    this(source, level, PackedPlaces.MOST_BITS);
   }
 
   /** With another room for the list of {@link SecondEvents}. */
@@ -202,7 +201,7 @@ final class EventFeed {
       boolean installed = candidate.installed.join();
       boolean due = installed || nowNanos - candidate.appliedNanos >= PATIENCE_NANOS;
       if (due && page.take(new Event(place.group(), candidate.change, installed))) {
-        if (!installed && level >= FeatureLevel.GUESTS) {
+        if (!installed) {
           second.add(place);
         }
       } else if (place.compareTo(last.next()) >= 0

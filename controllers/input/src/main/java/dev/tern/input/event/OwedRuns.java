@@ -59,7 +59,7 @@ final class OwedRuns {
   final OwedTenants tenants;
 
   private final EventFeed.Source source;
-  private final boolean oneRun;
+
   private final boolean takesTenants;
 
   /** Oldest first. */
@@ -68,12 +68,9 @@ final class OwedRuns {
   private final List<Run> ofLike = new ArrayList<>();
   private long scanned;
 
-  /**
-   * @param level the feature level, which tells what cursors every member reads
-   */
   OwedRuns(EventCursor cursor, EventFeed.Source source, int level) {
     this.source = source;
-    oneRun = level < FeatureLevel.MENDED;
+
     takesTenants = level >= FeatureLevel.REGION;
     tenants = new OwedTenants(cursor, source);
     Iterator<ChangePlace> ends = cursor.owed(Debt.UNTIL).iterator();
@@ -132,7 +129,7 @@ final class OwedRuns {
     if ((at > 0 && extend(ofAll.get(at - 1), place)) || setAside(place, change, ofAll.isEmpty())) {
       return;
     }
-    if (ofAll.size() < (oneRun ? 1 : EventCursor.MOST_RUNS)) {
+    if (ofAll.size() < EventCursor.MOST_RUNS) {
       ofAll.add(at, new Run(EventCursor.ANY_SORT, place, place));
     } else if (at == 0) {
       ofAll.getFirst().from = place;
@@ -148,7 +145,7 @@ final class OwedRuns {
    * @param mayOpen whether it may start a run
    */
   boolean setAside(ChangePlace place, @Nullable SavedChange change, boolean mayOpen) {
-    if (oneRun || (change != null && scanned > SCANNED_BYTES)) {
+    if (change != null && scanned > SCANNED_BYTES) {
       return false;
     } else if (change == null) {
       sum(place.group());

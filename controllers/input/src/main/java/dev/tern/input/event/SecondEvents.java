@@ -73,7 +73,7 @@ final class SecondEvents {
 
   /**
    * @param listBits the room for {@link PackedPlaces}
-   * @param level see {@link OwedRuns}
+   * @param level the feature level
    */
   SecondEvents(EventCursor cursor, EventFeed.Source source, int listBits, int level) {
     this.source = source;

@@ -20,7 +20,6 @@ import dev.tern.input.http.InputMetrics;
 import dev.tern.input.replica.AppliedState;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.ForeignSwitches;
-import dev.tern.node.FeatureLevel;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import java.util.List;
@@ -197,9 +196,9 @@ public final class Monitor {
         && cluster.nanoTime() - pulseNanos < STUCK_NANOS;
   }
 
-  /** Whether it should be able to leave receipts with the lower layers, and cannot. */
+  /** Whether it cannot leave receipts with the lower layers. */
   public boolean unwitnessed() {
-    return !log.witnessed() && configuration.levels().current() >= FeatureLevel.REGION;
+    return !log.witnessed();
   }
 
   /** The names of the input controllers that vote. */

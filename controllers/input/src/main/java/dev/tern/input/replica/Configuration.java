@@ -280,7 +280,7 @@ public final class Configuration {
    */
   public LongFunction<CompletableFuture<Result>> prepare(
       Command command, byte[] encoded, boolean urgent) {
-    byte[] sent = levels().current() < FeatureLevel.SOUND ? encoded : Deflated.ifWorthIt(encoded);
+    byte[] sent = Deflated.ifWorthIt(encoded);
     LongFunction<CompletableFuture<Result>> save =
         ticket ->
             ticket == 0

@@ -6,7 +6,6 @@ import dev.tern.node.Member;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.ShardMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -80,7 +79,7 @@ record ControllerLayout(List<Place> places, List<String> voters, List<Runners> s
     for (Layer layer : Layer.values()) {
       for (int index = 0; index < map.shards(layer).size(); index++) {
         var shard = new Runners(layer.toString(), index, new ArrayList<>(), new ArrayList<>());
-        for (String node : runners(map, layer, index, reports)) {
+        for (String node : map.shards(layer).get(index).holders()) {
           shard.replicas.add(new Runner(node, serves(reports.get(node), index)));
         }
         discountCutOff(shard, reports);
@@ -137,26 +136,6 @@ record ControllerLayout(List<Place> places, List<String> voters, List<Runners> s
         || (!report.hasNonNull("detail")
             && shard.path("loaded").asBoolean(false)
             && shard.path("inputs_connected").asInt(1) > 0);
-  }
-
-  /** Until the log has a map, a node's own word counts, since it may be of an older release. */
-  private static List<String> runners(
-      ShardMap map, Layer layer, int shard, Map<String, JsonNode> reports) {
-    List<String> holders = map.shards(layer).get(shard).holders();
-    if (map.number() > 0) {
-      return holders;
-    }
-    return map.nodes(layer).stream()
-        .map(ShardMap.Node::name)
-        .filter(
-            node -> {
-              JsonNode report = reports.get(node);
-              return (report != null && report.has("shards"))
-                  ? saidOf(report, shard).findAny().isPresent()
-                  : holders.contains(node);
-            })
-        .sorted(Comparator.comparing(node -> !node.equals(holders.getFirst())))
-        .toList();
   }
 
   /** Only its twin can tell that a replica is cut off from switches, and that they are not dead. */

@@ -579,15 +579,6 @@ class EventFeedTest {
     assertThat(drain()).containsExactly("group 301");
   }
 
-  @Test
-  void inAnUpgradeACursorHasOneRunWhichIsAllThatAnOlderMemberReads() {
-    level = FeatureLevel.GUESTS;
-    IntStream.rangeClosed(1, 500).forEach(n -> held.add(2 * n));
-    addGroup(1000);
-    look(1000, later());
-    assertThat(EventCursor.parse(cursor).owed(EventCursor.Debt.FROM)).hasSize(1);
-  }
-
   private static long later() {
     return System.nanoTime() + EventFeed.PATIENCE_NANOS;
   }

@@ -127,22 +127,6 @@ class SurvivalForecastTest {
     assertThat(survival.fatal()).contains(new Fatal(Kind.ZONE, "c", "saving"));
   }
 
-  /** Release 0.5.0 puts each logical shard on two neighbours, whatever their zones. */
-  @Test
-  void whatNodesSayTheyRunCountsBeforeTheFile() {
-    ClusterFile cluster = cluster("abc", "aabb", "abc");
-    assertThat(SurvivalForecast.of(spread(cluster)).zone()).isTrue();
-    for (int node = 0; node < 4; node++) {
-      report(
-          "logical-" + node,
-          "{'ready': true, 'shards': [{'shard': %d}, {'shard': %d}]}"
-              .formatted(node, (node + 3) % 4));
-    }
-    assertThat(SurvivalForecast.of(spread(cluster)).fatal())
-        .extracting(Fatal::name)
-        .containsExactly("a", "b");
-  }
-
   @Test
   void anInputControllerThatJoinedLaterNamesItsOwnZone() {
     ClusterFile cluster = cluster("abc", "abc", "abc");

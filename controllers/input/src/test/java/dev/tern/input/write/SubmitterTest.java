@@ -166,12 +166,12 @@ class SubmitterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"7, false", "8, true"})
-  void aLongChangeIsDeflatedOnceEveryMemberCanReadThat(int level, boolean deflated) {
+  @CsvSource({"7", "8"})
+  void aLongChangeIsDeflatedAtAnyLevel(int level) {
     machine.takeId(1);
     var _ = machine.begin(level);
     assertThat(((Result.Accepted) send(null, longChange())).resources()).hasSize(400);
-    assertThat(sent.length < 8000).isEqualTo(deflated);
+    assertThat(sent.length).isLessThan(8000);
   }
 
   @Test
