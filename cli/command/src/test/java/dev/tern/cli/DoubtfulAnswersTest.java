@@ -233,13 +233,13 @@ class DoubtfulAnswersTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void aNodeIsNotCalledSilentWhileItsReleaseMayKnowNoMap(int map) throws IOException {
+  void aNodeThatIsNotHeardIsSilentWithOrWithoutAMap(int map) throws IOException {
     String nodes =
         "{'map':%d,'items':[{'name':'n','role':'logical','host':'h','port':1,'zone':'z','heard':false,'draining':false}]}"
             .formatted(map)
             .replace('\'', '"');
     assertThat(run(exchange -> answer(exchange, 200, nodes), "node", "list")).isZero();
-    assertThat(out.toString()).contains(map == 0 ? "unknown" : "silent");
+    assertThat(out.toString()).contains("silent");
   }
 
   @Test

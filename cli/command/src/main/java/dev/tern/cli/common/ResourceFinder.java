@@ -4,7 +4,6 @@ import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
 import dev.tern.config.field.ResourceName;
 import dev.tern.model.Kind;
-import dev.tern.node.FeatureLevel;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -108,31 +107,15 @@ public record ResourceFinder(TernClient client, String filter) {
   }
 
   public List<JsonNode> list(Kind kind, String tenant) {
-    try {
-      return pages(KindName.path(kind, tenant) + "?");
-    } catch (RefusedException refused) {
-      if (refused.status() == 404 && isTooNew(kind)) {
-        return List.of();
-      }
-      throw refused;
-    }
+    return pages(KindName.path(kind, tenant) + "?");
   }
 
-  /** During an upgrade, a controller may not know a kind. There are none of it then. */
-  private boolean isTooNew(Kind kind) {
-    return kind.level() >= FeatureLevel.REGION
-        && !client
-            .get("/v1/openapi.json")
-            .path("paths")
-            .has("/v1/tenants/{tenant}/" + kind.collection());
-  }
-
-  /** All tenants' resources of a kind. Nothing if the token is a tenant's, or the release older. */
+  /** All tenants' resources of a kind. Nothing if the token is a tenant's. */
   public Optional<List<JsonNode>> listEverywhere(Kind kind) {
     try {
       return Optional.of(pages("/v1/resources?kind=" + kind + "&"));
     } catch (RefusedException refused) {
-      if (refused.status() == 403 || refused.status() == 404 || isTooNew(kind)) {
+      if (refused.status() == 403) {
         return Optional.empty();
       }
       throw refused;

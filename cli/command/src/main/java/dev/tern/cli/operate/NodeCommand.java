@@ -67,16 +67,15 @@ public final class NodeCommand {
             node.path("role").asString(),
             Endpoint.spell(node.path("host").asString(), node.path("port").asInt()),
             node.path("zone").asString(),
-            state(node, listing.path("map").asLong(0) != 0),
+            state(node),
             numbers(node.path("shards")),
             numbers(node.path("loading")));
       }
       table.print(out);
     }
 
-    /** Until there is a map, a node may be of a release that never calls for one. */
-    private static String state(JsonNode node, boolean mapped) {
-      String life = node.path("heard").asBoolean() ? "up" : mapped ? "silent" : "unknown";
+    private static String state(JsonNode node) {
+      String life = node.path("heard").asBoolean() ? "up" : "silent";
       if (!node.path("draining").asBoolean()) {
         return life;
       }
