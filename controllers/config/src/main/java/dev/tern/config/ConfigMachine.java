@@ -46,6 +46,7 @@ import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.map.ShardMap;
 import dev.tern.stream.Position;
@@ -128,24 +129,24 @@ public final class ConfigMachine {
    * @return false if it did nothing, since an older member would not
    */
   public synchronized boolean startHistory(long timeMillis, boolean begun) {
-    if (state.levels.current() < FeatureLevel.HISTORY) {
+    if (!state.levels.has(Feature.SKIPPED_NUMBERS)) {
       return false;
     }
     int perMilli = HistoryOpening.numbersPerMilli(state.levels.current());
     long first = Math.max(perMilli * timeMillis, Math.max(position().group(), state.revision) + 1);
-    if (state.levels.current() >= FeatureLevel.MENDED) {
+    if (state.levels.has(Feature.STORED_HISTORY_STARTS)) {
       state.numbers.released().forEach(each -> each.skip(first - state.revision));
       state.histories.add(new HistoryStarts.Start(first, position().group(), begun));
     }
     state.position = new Position(position().cluster(), first, position().chain());
     state.revision = first;
     state.historyBegan = first;
-    if (state.levels.current() >= FeatureLevel.REGION) {
+    if (state.levels.has(Feature.HELD_RANGES)) {
       state.suspectLostHistory();
-    } else if (state.levels.current() == FeatureLevel.MENDED) {
+    } else if (state.levels.has(Feature.HELD_OUTSIDE_ADDRESSES)) {
       state.numbers.addresses.releaseFromLostHistory(state.store, first);
     }
-    if (state.levels.current() >= FeatureLevel.GUESTS) {
+    if (state.levels.has(Feature.TOKENS_END_WITH_HISTORY)) {
       state.tokens.revokeEverything();
     }
     if (!begun) {
@@ -168,7 +169,7 @@ public final class ConfigMachine {
   private void raise(OpenGroup group, int level, boolean fresh) {
     group.raise(level, fresh);
     // A switch that was emptied must not come back as one to adopt, whatever a restore's level.
-    if (state.levels.current() >= FeatureLevel.MENDED
+    if (state.levels.has(Feature.ADOPTIONS_END_AT_RESTORE)
         && state.tombstones.anySettled()
         && (fresh || state.historyBegan != 0)) {
       group.keep();
@@ -325,7 +326,7 @@ public final class ConfigMachine {
 
   /** Later entries are stamped with another clock, which now shows this time. */
   public synchronized void leaderBegins(long timeMillis) {
-    if (state.levels.current() >= FeatureLevel.MENDED) {
+    if (state.levels.has(Feature.LEADERS_CLOCK_FOR_ANSWERS)) {
       state.answers.countFrom(timeMillis);
     }
   }
@@ -358,7 +359,7 @@ public final class ConfigMachine {
     }
     state.installed.reached(position().group());
     var applied = new Applied(results, group.close());
-    if (applied.group() != null && state.levels.current() >= FeatureLevel.SOUND) {
+    if (applied.group() != null && state.levels.has(Feature.GROUP_TIMES)) {
       state.times.add(timeMillis);
     }
     showApplied();
@@ -562,7 +563,7 @@ public final class ConfigMachine {
           state.installed.add(
               through,
               spans,
-              state.levels.current() < FeatureLevel.SOUND ? 0 : InstalledChanges.SHARED_SPANS);
+              state.levels.has(Feature.SHARED_INSTALLED_SPANS) ? InstalledChanges.SHARED_SPANS : 0);
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
       case Command.LimitAnswers(String member, long bytes) -> state.rooms.set(member, bytes);
       case Command.Allow(Budget budget) -> state.spending.follow(budget);
@@ -629,7 +630,7 @@ public final class ConfigMachine {
       Logged logged, Access access, Change change, OpenGroup group, AnswerSpace room) {
     state.answers.checkAge(logged.cameAt);
     if (!room.takesRefusal()
-        && (logged.refusal != null || state.levels.current() < FeatureLevel.GUESTS)) {
+        && (logged.refusal != null || !state.levels.has(Feature.REVOCATIONS_IN_A_FULL_ROOM))) {
       throw Answers.full("");
     }
     logged.room = room;

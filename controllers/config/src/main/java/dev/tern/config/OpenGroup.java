@@ -28,7 +28,7 @@ import dev.tern.model.Switch;
 import dev.tern.model.SwitchAddress;
 import dev.tern.model.Tenant;
 import dev.tern.node.Digests;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -153,7 +153,7 @@ final class OpenGroup implements Transaction.Effects {
     if (level > before) {
       state.levels = state.levels.raisedTo(level, state.position.group() + 1);
     }
-    boolean identifies = before < FeatureLevel.IDENTITY && level >= FeatureLevel.IDENTITY;
+    boolean identifies = Feature.INTERFACE_IDS.comesBetween(before, level);
     if (fresh || (identifies && state.revision == 0)) {
       state.numbers.startApart(state.identities(), state.revision > 0);
     }
@@ -161,20 +161,20 @@ final class OpenGroup implements Transaction.Effects {
       rewritePorts(
           old -> old.with(old.binding(), state.identities().ifaceId(old.key(), old.revision())));
     }
-    if (before < FeatureLevel.MENDED && level >= FeatureLevel.MENDED) {
+    if (Feature.HELD_OUTSIDE_ADDRESSES.comesBetween(before, level)) {
       state.numbers.addresses.releaseFromDownGateways(state.store, state.position.group());
       holdAddressesOfFormerGateways();
     }
-    if (before < FeatureLevel.REGION && level >= FeatureLevel.REGION) {
+    if (Feature.HELD_RANGES.comesBetween(before, level)) {
       state.numbers.holdByRange(state.store);
       if (state.historyBegan != 0) {
         state.suspectLostHistory();
       }
     }
-    if (before < FeatureLevel.SOUND && level >= FeatureLevel.SOUND) {
+    if (Feature.ALL_RANGES_HELD_AFTER_LOSS.comesBetween(before, level)) {
       state.numbers.ranges.holdEverything(state.historyBegan);
     }
-    if (before < FeatureLevel.STEADY && level >= FeatureLevel.STEADY) {
+    if (Feature.TENURE_ROUNDS.comesBetween(before, level)) {
       state.numbers.tenures.pastTheFirstRound().forEach(this::renewTenures);
       // Until 0.7.0, a made-up event cursor could have groups recorded that were yet to come.
       state.installed.endAt(state.position.group());
@@ -182,7 +182,7 @@ final class OpenGroup implements Transaction.Effects {
     if (fresh) {
       distrustNumbers();
     }
-    if (fresh && level >= FeatureLevel.MENDED) {
+    if (fresh && Feature.ADOPTIONS_END_AT_RESTORE.at(level)) {
       endAdoptions();
     }
   }
@@ -275,7 +275,7 @@ final class OpenGroup implements Transaction.Effects {
   @Override
   public void saved(Resource resource, byte @Nullable [] encoded, boolean created) {
     if (created && resource instanceof Switch node) {
-      if (state.levels.current() >= FeatureLevel.MENDED) {
+      if (state.levels.has(Feature.SWITCH_MOVES)) {
         registered.add(node);
       }
       Switch tombstone = state.tombstones.remove(node.datapathId());
@@ -308,9 +308,9 @@ final class OpenGroup implements Transaction.Effects {
     Map<Long, IntSet> left =
         ReleasedOfports.departures(
             heirs.stream().mapToLong(heir -> heir.tombstone.datapathId()),
-            state.levels.current() < FeatureLevel.MENDED
-                ? List.of(state.numbers.ofports)
-                : state.numbers.released());
+            state.levels.has(Feature.DEPARTURES_BY_EVERY_NUMBER)
+                ? state.numbers.released()
+                : List.of(state.numbers.ofports));
     for (Heir heir : heirs) {
 
       Set<Integer> gone =

@@ -1,5 +1,6 @@
 package dev.tern.model;
 
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -74,7 +75,7 @@ public enum Kind implements StoredId {
    * this number, so it can change only with the feature level.
    */
   public int limit(int atLevel) {
-    return this == PORT && atLevel < FeatureLevel.REGION ? PORTS_BEFORE_REGION : limit;
+    return this == PORT && !Feature.LARGE_TENANTS.at(atLevel) ? PORTS_BEFORE_REGION : limit;
   }
 
   /** The kind's segment in a URL, such as {@code security-groups}. */

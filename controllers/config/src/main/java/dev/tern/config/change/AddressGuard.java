@@ -11,7 +11,7 @@ import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Switch;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +85,7 @@ final class AddressGuard {
 
   /** Call once the change is in the store for good. */
   void commit(Drafts drafts, long group) {
-    if (level < FeatureLevel.REGION) {
+    if (!Feature.HELD_RANGES.at(level)) {
       return;
     }
     for (Draft draft : drafts.of(Kind.SWITCH)) {
@@ -93,7 +93,7 @@ final class AddressGuard {
           && draft.after instanceof Switch node
           && draft.continued() == null) {
         state.numbers.ranges.suspect(node.datapathId(), group);
-        if (level >= FeatureLevel.SOUND
+        if (Feature.ALL_RANGES_HELD_AFTER_LOSS.at(level)
             && (node.adoptFrom() != 0 || state.numbers.ranges.anyUnconfirmed(state.historyBegan))) {
           state.numbers.ranges.holdEverythingFor(node.datapathId());
         }
@@ -138,7 +138,7 @@ final class AddressGuard {
     if (node == null) {
       return new Refusal(Code.UNSETTLED, reason);
     }
-    boolean tells = byOperator && level >= FeatureLevel.REGION;
+    boolean tells = byOperator && Feature.AWAITED_SWITCH_NAMED.at(level);
     return new Refusal(
             Code.UNSETTLED, reason + (tells ? " (it waits for switch " + node.name() + ")" : ""))
         .awaiting(node.key());

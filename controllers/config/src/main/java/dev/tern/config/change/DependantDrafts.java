@@ -17,6 +17,7 @@ import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import java.util.List;
 import java.util.Objects;
@@ -41,7 +42,7 @@ final class DependantDrafts {
 
   /** Call once all operations are in, so that their order does not matter. */
   void extend() {
-    for (int i = 0; level >= FeatureLevel.GUESTS && i < Operation.KINDS.size(); i++) {
+    for (int i = 0; Feature.ADDRESSES_MOVE_LAST.at(level) && i < Operation.KINDS.size(); i++) {
       forEach(Operation.KINDS.get(i), Dependants.ADDRESSES, this::moveAddresses);
     }
     for (int i = 0; i < Operation.KINDS.size(); i++) {
@@ -50,10 +51,12 @@ final class DependantDrafts {
         reachReferrers(ofKind.get(at));
       }
     }
-    for (int i = 0; level >= FeatureLevel.MENDED && i < Operation.KINDS.size(); i++) {
+    for (int i = 0; Feature.FOLLOWED_REFERENCES.at(level) && i < Operation.KINDS.size(); i++) {
       forEach(Operation.KINDS.get(i), Dependants.FOLLOWERS, this::reachFollowers);
     }
-    for (int i = 0; level >= FeatureLevel.SOUND && i < drafts.of(Kind.PORT).size(); i++) {
+    for (int i = 0;
+        Feature.ZONES_FOLLOW_INSTANCES.at(level) && i < drafts.of(Kind.PORT).size();
+        i++) {
       reachIfInstanceLeft(drafts.of(Kind.PORT).get(i));
     }
     for (int i = 0; i < drafts.of(Kind.ROUTER).size(); i++) {
@@ -113,7 +116,7 @@ final class DependantDrafts {
       return;
     }
     if (!draft.replaced && anyDiffers(draft, Dependants.IDENTITY)) {
-      if (level >= FeatureLevel.MENDED && draft.staleRead != 0) {
+      if (Feature.STALE_READS_REFUSED.at(level) && draft.staleRead != 0) {
         throw draft.blame(Revisions.stale(draft.staleRead));
       }
       draft.replaced = true;

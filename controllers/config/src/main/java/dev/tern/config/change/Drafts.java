@@ -30,7 +30,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Tenant;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import dev.tern.node.Suggestions;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -125,7 +125,7 @@ public final class Drafts {
     account.reach(ops.size());
     lone = ops.size() == 1;
     failover =
-        level >= FeatureLevel.MENDED
+        Feature.LONE_FAILOVERS.at(level)
             && lone
             && ExternalNetworkSchema.onlySaysWhichAreDown(ops.getFirst());
     mentions = lone ? mentions : new HashMap<>();
@@ -144,7 +144,7 @@ public final class Drafts {
         var _ = draft.fields();
       }
       Resource continued = draft.continued();
-      if (draft.reached && continued != null && level >= FeatureLevel.MENDED) {
+      if (draft.reached && continued != null && Feature.REVISED_DEPENDANTS.at(level)) {
         draft.readBefore = new Views(store).asRead(continued);
       }
     }
@@ -217,7 +217,7 @@ public final class Drafts {
       return missing(tenant);
     }
     // Release 0.2.0 suggested a name here, and answers are part of the state.
-    if (level >= FeatureLevel.IDENTITY) {
+    if (Feature.HINTS_OUTSIDE_THE_STATE.at(level)) {
       return Refusal.missing(name);
     }
     Set<String> near = new LinkedHashSet<>();
@@ -237,7 +237,7 @@ public final class Drafts {
    * Notes an adoption, which also holds for the deleted switches of that name. Those need no draft.
    */
   private boolean adoptsOnlyTombstones(Operation op) {
-    if (level < FeatureLevel.MENDED
+    if (!Feature.ADOPTED_TOMBSTONES.at(level)
         || SwitchSchema.onlyAdoptsFrom(op) == 0
         || !tombstones.mayHave(op.target().name())) {
       return false;
@@ -253,7 +253,7 @@ public final class Drafts {
       throw missing(op.target());
     }
     if (!access.isOperator() && op.target().kind() == Kind.PORT) {
-      op = level < FeatureLevel.SOUND ? op : PortEdits.withoutLapsedRestraints(op, draft);
+      op = Feature.LAPSED_RESTRAINTS.at(level) ? PortEdits.withoutLapsedRestraints(op, draft) : op;
       PortEdits.checkLock(op, draft);
     }
     checkRevision(op, draft);
@@ -281,12 +281,12 @@ public final class Drafts {
    */
   private boolean putsBack(Operation op) {
     if (op.target().kind() == Kind.PORT) {
-      return level >= FeatureLevel.REGION
+      return Feature.PORTS_PUT_BACK.at(level)
           && access.isOperator()
           && op.verb() == Verb.PUT
           && op.readAt() != 0;
     }
-    if (level < FeatureLevel.MENDED
+    if (!Feature.OUTSIDE_ADDRESSES_PUT_BACK.at(level)
         || op.verb() != Verb.PUT
         || !OutsideAddressAllocator.namesAddress(op)) {
       return false;
@@ -307,18 +307,18 @@ public final class Drafts {
                   : "its revision is " + current + ", not " + op.ifRevision();
       throw new Refusal(Code.REVISION, reason).in("if_revision");
     }
-    if (op.readAt() == Operation.ANY_READ && level >= FeatureLevel.MENDED) {
+    if (op.readAt() == Operation.ANY_READ && Feature.STALE_READS_REFUSED.at(level)) {
       return;
     }
     if (op.readAt() != 0 && continued != null && op.readAt() != current) {
       draft.staleRead = op.readAt();
-      if (op.verb() == Verb.DELETE && level >= FeatureLevel.MENDED) {
+      if (op.verb() == Verb.DELETE && Feature.GUARDED_DELETES.at(level)) {
         throw Revisions.stale(op.readAt());
       }
     }
     // A lost history may have made it and deleted it again.
     boolean lost =
-        level >= FeatureLevel.MENDED
+        Feature.STALE_READS_REFUSED.at(level)
             && (op.readAt() < historyBegan
                 || HistoryOpening.isOfWiderHistory(op.readAt(), revision));
     if (op.readAt() != 0
@@ -395,7 +395,7 @@ public final class Drafts {
     draft.live = true;
     if (op.verb() == Verb.PUT && !old.isEmpty()) {
       for (Field<?> field : Schema.of(op.target().kind()).fields.members()) {
-        if ((field.kept || (field.operatorsOnly && level >= FeatureLevel.GUESTS))
+        if ((field.kept || (field.operatorsOnly && Feature.PUT_KEEPS_OPERATORS_FIELDS.at(level)))
             && !given.mentions(field)) {
           draft.set(draft.fields().orFrom(old, field));
         }
@@ -406,10 +406,10 @@ public final class Drafts {
       mentionParents(draft);
     }
     draft.set(Schema.of(op.target().kind()).edited(draft.fields(), given));
-    if (level >= FeatureLevel.MENDED) {
+    if (Feature.OUTSIDE_ADDRESSES_FOLLOW_WRITES.at(level)) {
       OutsideAddressAllocator.write(draft, op);
     }
-    if (level >= FeatureLevel.GUESTS) {
+    if (Feature.ADDRESSES_MOVE_LAST.at(level)) {
       DependantDrafts.pin(draft, given);
     } else {
       consequences.moveAtOnce(draft, last, given);
@@ -488,7 +488,7 @@ public final class Drafts {
   private Draft reach(Resource resource, ResourceName name, @Nullable Draft known, Draft parent) {
     Draft draft = known;
     if (draft == null) {
-      if (level >= FeatureLevel.SOUND && !failover) {
+      if (Feature.REACHED_NAMES_CHECKED.at(level) && !failover) {
         names.reach(name);
       }
       draft = add(name, resource);
@@ -515,7 +515,7 @@ public final class Drafts {
    */
   private @Nullable Resource weigh(@Nullable Resource saved) {
     entries += entriesOf(saved);
-    if (entries > Limits.ENTRIES_PER_CHANGE && level >= FeatureLevel.MENDED) {
+    if (entries > Limits.ENTRIES_PER_CHANGE && Feature.ENTRY_LIMIT.at(level)) {
       throw new Refusal(
           Code.TOO_LARGE,
           "the resources that the change touches have more than "
@@ -542,7 +542,7 @@ public final class Drafts {
                 ? ENTRIES_PER_MEMBER * balancer.members().size()
                 : 0);
     draftedEntries += more;
-    if (more > 0 && tab != null && level >= FeatureLevel.SOUND) {
+    if (more > 0 && tab != null && Feature.ENTRIES_IN_THE_BUDGET.at(level)) {
       tab.reach(all.size() + draftedEntries / ENTRIES_PER_RESOURCE);
     }
   }

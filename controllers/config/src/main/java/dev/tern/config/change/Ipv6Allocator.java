@@ -10,7 +10,7 @@ import dev.tern.model.Cidr;
 import dev.tern.model.IpAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Subnet;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ record Ipv6Allocator(Draft draft, Subnet subnet, int level, Predicate<Claim> cla
   }
 
   private boolean staysInPlace(IpAddress ip, IpAddress carried) {
-    return level >= FeatureLevel.STEADY ? ip.low() == carried.low() : ip.equals(carried);
+    return Feature.CARRIED_IPV6_SUFFIXES.at(level) ? ip.low() == carried.low() : ip.equals(carried);
   }
 
   private void check(IpAddress ip) {

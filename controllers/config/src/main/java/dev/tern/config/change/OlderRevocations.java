@@ -7,6 +7,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +27,7 @@ final class OlderRevocations {
     boolean mustBeShort =
         !room.takesLongRevocation()
             || (!room.takesRefusal()
-                && level >= FeatureLevel.MENDED
+                && Feature.SHORT_ANSWERS_TO_NEW_RULES.at(level)
                 && changed.stream().anyMatch(OlderRevocations::addsRule));
     return !changed.isEmpty()
         && changed.stream().allMatch(OlderRevocations::takesAway)

@@ -26,7 +26,7 @@ import dev.tern.model.Port.Binding;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.Digests;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -84,7 +84,7 @@ final class OutsideAddressAllocator {
 
   /** Notes the drafts' addresses, while the store is still as it was before the change. */
   void vacate() {
-    for (int i = 0; level >= FeatureLevel.MENDED && i < drafts.all().size(); i++) {
+    for (int i = 0; Feature.HELD_OUTSIDE_ADDRESSES.at(level) && i < drafts.all().size(); i++) {
       Resource old = drafts.all().get(i).before;
       OutsideAddress outsideAddress = ReleasedAddresses.guardedOf(old, level);
       if (old != null && outsideAddress != null && outsideAddress.at() != null) {
@@ -143,7 +143,8 @@ final class OutsideAddressAllocator {
           network.ranges().stream()
               .map(range -> range.pool().toString())
               .collect(joining(" or ", "", ", "));
-      String pool = level < FeatureLevel.MENDED || drafts.byOperator() ? pools : "";
+      String pool =
+          !Feature.POOLS_HIDDEN_FROM_TENANTS.at(level) || drafts.byOperator() ? pools : "";
       throw Refusal.invalid(
               Addresses.ip(ip) + " is not a host in " + pool + "the pool of " + network.name())
           .in(address);
@@ -253,8 +254,9 @@ final class OutsideAddressAllocator {
     try {
       return seats.besides(gateway, tenant, had);
     } catch (Refusal refusal) {
-      if (level < FeatureLevel.MENDED
-          || (level < FeatureLevel.REGION && refusal.problem().code() != Problem.Code.EXHAUSTED)
+      if (!Feature.DOWN_GATEWAY_KEPT_IF_FULL.at(level)
+          || (!Feature.DOWN_GATEWAY_KEPT_ON_ANY_REFUSAL.at(level)
+              && refusal.problem().code() != Problem.Code.EXHAUSTED)
           || had == null
           || !network.downSwitches().contains(had.switchKey())
           || !store.has(Kind.SWITCH, had.switchKey())) {

@@ -21,7 +21,7 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -79,7 +79,7 @@ final class PortAllocator {
    * plugged by number keeps that number as its zone for as long as it stays on the switch.
    */
   private boolean isGuarded(Port.Binding at) {
-    return level < FeatureLevel.REGION || at.zone() == at.ofport();
+    return !Feature.OFPORTS_GUARDED_ONLY_AS_ZONES.at(level) || at.zone() == at.ofport();
   }
 
   /** Fills in the drafts' fields. None of these ports may be in the store. */
@@ -109,7 +109,7 @@ final class PortAllocator {
       pass(ports, port -> ipv6(port).claimLoose());
       pass(ports, port -> ipv6(port).claimNew());
     }
-    if (level >= FeatureLevel.MENDED) {
+    if (Feature.KEPT_PAIR_SLOTS.at(level)) {
       keepSlots(drafts, resolver);
     }
   }

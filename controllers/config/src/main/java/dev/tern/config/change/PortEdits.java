@@ -10,7 +10,7 @@ import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.Operation.Verb;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.store.Draft;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -110,7 +110,7 @@ final class PortEdits {
           && !given.clears(PortSchema.MIGRATED_FROM)) {
         port.set(port.fields().with(PortSchema.MIGRATED_FROM, old.get(PortSchema.SWITCH)));
         String last = old.get(PortSchema.MIGRATED_FROM);
-        if (last != null && level >= FeatureLevel.MENDED) {
+        if (last != null && Feature.EARLIER_SOURCES.at(level)) {
           var earlier = new ArrayList<>(old.getOr(PortSchema.EARLIER_SOURCES, List.of()));
           earlier.addFirst(last);
           port.set(port.fields().with(PortSchema.EARLIER_SOURCES, List.copyOf(earlier)));

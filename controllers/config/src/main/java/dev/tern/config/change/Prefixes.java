@@ -21,7 +21,7 @@ import dev.tern.model.OutsideAddress;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.node.Digests;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -132,7 +132,7 @@ final class Prefixes {
   /** One that was just released comes last, and {@link #route} then says who must wait for it. */
   private Cidr search(Writing it, Range6 range) {
     for (Skipping skipping :
-        level < FeatureLevel.SOUND
+        !Feature.WHOLE_PREFIX_SEARCH.at(level)
             ? List.of(Skipping.VACATED_AND_HELD)
             : List.of(Skipping.VACATED_AND_HELD, Skipping.VACATED, Skipping.NOTHING)) {
       Cidr found = search(it, range, skipping);
@@ -149,7 +149,8 @@ final class Prefixes {
    */
   private @Nullable Cidr search(Writing it, Range6 range, Skipping skipping) {
     var search =
-        new Search(range.pool(), level < FeatureLevel.SOUND ? null : range.cidr(), skipping);
+        new Search(
+            range.pool(), Feature.WHOLE_PREFIX_SEARCH.at(level) ? range.cidr() : null, skipping);
     long size = 1L << Math.min(Integer.SIZE, SUBNET_PREFIX - range.pool().prefix());
     long start = Digests.HASH.hashLongLongToLong(it.revision(), it.key()) & (size - 1);
     LongFunction<Cidr> at =

@@ -2,7 +2,7 @@ package dev.tern.config.change;
 
 import dev.tern.config.command.Levels;
 import dev.tern.config.numbers.ReleasedOfports;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 
 /**
  * How many resting numbers one change may still pass over. Resting only spares a change the wait
@@ -15,8 +15,8 @@ final class ReuseSkipLimit {
   private int left;
 
   ReuseSkipLimit(Levels levels) {
-    renews = levels.current() >= FeatureLevel.MENDED;
-    left = levels.current() < FeatureLevel.HISTORY ? Integer.MAX_VALUE : NUMBERS;
+    renews = levels.has(Feature.RENEWED_SKIP_LIMIT);
+    left = levels.has(Feature.SKIP_LIMIT) ? NUMBERS : Integer.MAX_VALUE;
   }
 
   /**

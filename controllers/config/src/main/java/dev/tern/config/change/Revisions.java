@@ -8,7 +8,7 @@ import dev.tern.config.store.Notes;
 import dev.tern.config.store.Store;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,7 +20,7 @@ record Revisions(Store store, int level, long next) {
   /** A write that changes nothing keeps the revision, and only such a one may be stale. */
   Resource unlessSame(Draft draft, Resource written) {
     Resource old = draft.continued();
-    if (old == null || !draft.revised || level < FeatureLevel.GUESTS) {
+    if (old == null || !draft.revised || !Feature.IDLE_WRITES_KEEP_REVISIONS.at(level)) {
       return written;
     }
     if (store.sameFields(old, written) && Notes.of(draft).equals(store.notes(old))) {

@@ -14,7 +14,7 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -184,7 +184,7 @@ final class RewriteEstimate {
         estimate.addGroup(spread.group, spread);
       }
     }
-    for (int i = 0; level >= FeatureLevel.MENDED && i < estimate.local.size(); i++) {
+    for (int i = 0; Feature.WORK_BY_SWITCH.at(level) && i < estimate.local.size(); i++) {
       estimate.load((int) estimate.local.key(i), estimate.local.value(i));
     }
     return estimate;
@@ -193,7 +193,9 @@ final class RewriteEstimate {
   /** From level 7 on, a switch that a tenant leaves loses all its rules by a few deletions. */
   long work() {
     long shared = copies * USUAL_SWITCHES / Math.max(USUAL_SWITCHES, store.count(Kind.SWITCH));
-    return level < FeatureLevel.REGION ? work : work - dropped - copies + shared / COPIES_FOR_ONE;
+    return Feature.MASKED_DELETIONS.at(level)
+        ? work - dropped - copies + shared / COPIES_FOR_ONE
+        : work;
   }
 
   /** Whether a subnet gets another domain, which rewrites a shared rule of each of its ports. */
@@ -400,7 +402,9 @@ final class RewriteEstimate {
       gained += tenant.ports.value(i);
     }
     long rules = Math.min(after.sharedOfPorts(gained), after.shared() - tenant.gained);
-    return level < FeatureLevel.REGION || rules < LEAST_MASKED ? 0 : rules - rules / MASKED_FOR_ONE;
+    return !Feature.MASKED_DELETIONS.at(level) || rules < LEAST_MASKED
+        ? 0
+        : rules - rules / MASKED_FOR_ONE;
   }
 
   private void addTenant(Spread tenant) {

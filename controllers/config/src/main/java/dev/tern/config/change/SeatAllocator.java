@@ -21,7 +21,7 @@ import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -86,10 +86,10 @@ public final class SeatAllocator {
           if (old.zone() != old.seat()) {
             vacated.put(slot(node, old.zone()), draft.before.tenant());
           }
-          if (old.ofport() == 0 && level < FeatureLevel.MENDED) {
+          if (old.ofport() == 0 && !Feature.DEPARTURES_BY_EVERY_NUMBER.at(level)) {
             withoutOfport.put(slot(node, old.seat()), 0);
           }
-          if (level >= FeatureLevel.REGION) {
+          if (Feature.FREED_NUMBERS_PASSED_OVER.at(level)) {
             noteIfAhead(node, old);
           }
         }
@@ -153,7 +153,7 @@ public final class SeatAllocator {
       return null;
     }
     boolean left = old.instance().givesWayTo(port.instance().id());
-    return left && level >= FeatureLevel.SOUND ? null : old;
+    return left && Feature.ZONES_FOLLOW_INSTANCES.at(level) ? null : old;
   }
 
   /** A port's tenure begins anew whenever its guest comes to an address pair. */
@@ -162,11 +162,11 @@ public final class SeatAllocator {
       return old.tenure();
     }
     int latest = lastTenures.getOrDefault(port.tenant(), tenures.getOrDefault(port.tenant(), 0));
-    if (level < FeatureLevel.SOUND || latest == Integer.MAX_VALUE) {
+    if (!Feature.TENURES.at(level) || latest == Integer.MAX_VALUE) {
       return 0;
     }
     lastTenures.put(port.tenant(), latest + 1);
-    if ((latest + 1) % Port.TENURES_IN_A_ROUND == 0 && level >= FeatureLevel.STEADY) {
+    if ((latest + 1) % Port.TENURES_IN_A_ROUND == 0 && Feature.TENURE_ROUNDS.at(level)) {
       roundsEnded.put(port.tenant(), 0);
     }
     return latest + 1;
@@ -209,7 +209,7 @@ public final class SeatAllocator {
       return isOn(old.binding(), home) ? old.sources() : List.of();
     }
     return Stream.concat(Stream.ofNullable(old.binding()), old.sources().stream())
-        .limit(level < FeatureLevel.MENDED ? 1 : 1 + Limits.EARLIER_SOURCES)
+        .limit(Feature.EARLIER_SOURCES.at(level) ? 1 + Limits.EARLIER_SOURCES : 1)
         .toList();
   }
 

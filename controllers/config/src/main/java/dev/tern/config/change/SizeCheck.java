@@ -11,7 +11,7 @@ import dev.tern.config.table.SmallMap;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Tenant;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 
@@ -37,7 +37,7 @@ final class SizeCheck {
     for (Draft draft : drafts) {
       if (isNew(draft)) {
         draft.countBefore = store.countAround(draft.name);
-        if (draft.name.kind() == Kind.TENANT && level >= FeatureLevel.MENDED) {
+        if (draft.name.kind() == Kind.TENANT && Feature.NEW_TENANTS_COUNTED.at(level)) {
           founded.put(draft.key, 0);
         }
       }
@@ -106,14 +106,17 @@ final class SizeCheck {
 
   /** A tenant is not told the total, which shows how many switches it is on. */
   private void checkRules(RuleEstimate estimate, Access access) {
-    boolean older = level < FeatureLevel.REGION;
+    boolean older = !Feature.LARGE_TENANTS.at(level);
     long onASwitch = older ? estimate.perSwitch() : estimate.toJoin();
     long mostOnASwitch =
         older ? Limits.OLDER_DISTINCT_RULES_PER_TENANT : Limits.RULES_TO_JOIN_A_TENANT;
     if (onASwitch > mostOnASwitch) {
       throw tooManyRules(onASwitch + " rules on a switch, and the limit is " + mostOnASwitch);
     }
-    long distinct = level < FeatureLevel.STEADY ? estimate.perSwitch() : estimate.perSwitchAtRest();
+    long distinct =
+        Feature.RULE_LIMIT_FOR_EACH_SWITCH.at(level)
+            ? estimate.perSwitchAtRest()
+            : estimate.perSwitch();
     if (distinct > Limits.DISTINCT_RULES_PER_TENANT) {
       throw tooManyRules(
           distinct + " distinct rules, and the limit is " + Limits.DISTINCT_RULES_PER_TENANT);
@@ -136,7 +139,7 @@ final class SizeCheck {
   }
 
   private void checkEachSwitch(int tenant, RuleEstimate estimate) {
-    if (level >= FeatureLevel.STEADY) {
+    if (Feature.RULE_LIMIT_FOR_EACH_SWITCH.at(level)) {
       IntList full = estimate.switchesAbove(Limits.RULES_TO_JOIN_A_TENANT);
       if (!full.isEmpty() && full.intStream().anyMatch(new RuleGrowth(tenant, drafts)::addsTo)) {
         throw tooManyRules("more than " + Limits.RULES_TO_JOIN_A_TENANT + " rules on a switch");

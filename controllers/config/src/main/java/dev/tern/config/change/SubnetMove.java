@@ -17,7 +17,7 @@ import dev.tern.model.Port.Binding;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -47,9 +47,9 @@ final class SubnetMove {
     this.toNetwork = toNetwork;
     this.before = store.referrers(from);
     this.shifts =
-        state.levels.current() < FeatureLevel.GUESTS
-            ? !range.equals(from.cidr())
-            : !range.overlaps(from.cidr());
+        state.levels.has(Feature.OVERLAPPING_RANGE_KEEPS_ADDRESSES)
+            ? !range.overlaps(from.cidr())
+            : !range.equals(from.cidr());
     this.after = shifts ? shifted(range.base() - from.cidr().base(), state.revision + 1) : before;
   }
 
@@ -75,10 +75,10 @@ final class SubnetMove {
       if (!(resource instanceof Port port
           && move.fits(port, range, gateway)
           && keepsItsPlace(state, port)
-          && !(state.levels.current() >= FeatureLevel.SOUND && AddressPairs.mayMeetASlot(port))
+          && !(state.levels.has(Feature.SLOT_MACS_CHECKED) && AddressPairs.mayMeetASlot(port))
           && !Balancers.anyNames(port, state.store)
           && !(move.shifts
-              && state.levels.current() >= FeatureLevel.MENDED
+              && state.levels.has(Feature.FOLLOWED_REFERENCES)
               && DependantDrafts.hasFollowers(PortSchema.IP, port, state.store)))) {
         return null;
       }
@@ -125,7 +125,7 @@ final class SubnetMove {
 
   /** Whether {@link PortAllocator} and {@link SeatAllocator} would leave the port as it is. */
   private static boolean keepsItsPlace(State state, Port port) {
-    if (port.ifaceId() == null && state.levels.current() >= FeatureLevel.IDENTITY) {
+    if (port.ifaceId() == null && state.levels.has(Feature.INTERFACE_IDS)) {
       return false;
     }
     Binding at = port.binding();

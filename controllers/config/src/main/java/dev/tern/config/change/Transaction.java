@@ -41,6 +41,7 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -133,7 +134,7 @@ public final class Transaction {
     this.drafts = new Drafts(state, access);
     this.ports = new PortAllocator(state);
     this.revisions = new Revisions(store, levels.current(), revision);
-    this.seatAllocator = levels.current() < FeatureLevel.IDENTITY ? null : new SeatAllocator(state);
+    this.seatAllocator = levels.has(Feature.SEATS) ? new SeatAllocator(state) : null;
     this.outsideAddresses = new OutsideAddressAllocator(state, drafts, seatAllocator);
   }
 
@@ -176,7 +177,7 @@ public final class Transaction {
       for (Draft draft : drafts.all()) {
         checkUnreferenced(draft);
       }
-      if (levels.current() >= FeatureLevel.MENDED) {
+      if (levels.has(Feature.CHECKED_INTERFACE_MARKS)) {
         marks.check(drafts.of(Kind.PORT));
       }
       for (Resource revised : revisions.settle(drafts.all())) {
@@ -198,12 +199,12 @@ public final class Transaction {
       if (room.isLimited()) {
         checkRoom(ops);
       }
-      if (levels.current() >= FeatureLevel.MENDED) {
+      if (levels.has(Feature.WORK_BY_SWITCH)) {
         rewrites.countFew(revision, tab.watched());
       }
       tab.write(rewrites.bySwitch());
       Notes.check(drafts.all(), store, levels.current());
-      if (levels.current() >= FeatureLevel.SOUND) {
+      if (levels.has(Feature.NAME_ROOM)) {
         NameRoom.check(drafts.all(), store);
       }
       writing = true;
@@ -235,7 +236,7 @@ public final class Transaction {
             ? drafts.of(Kind.LOAD_BALANCER).size()
             : 0;
     return (drafts.all().size() - followers <= 1 && carried == null && !estimate.renames())
-        || (levels.current() >= FeatureLevel.REGION
+        || (levels.has(Feature.LARGE_TENANTS)
             && ops.size() == 1
             && ops.getFirst().verb() == Verb.DELETE
             && ops.getFirst().target().kind() == Kind.TENANT);
@@ -293,7 +294,7 @@ public final class Transaction {
         numbers.release(draft.before, group, levels.current());
       }
     }
-    if (levels.current() >= FeatureLevel.MENDED) {
+    if (levels.has(Feature.RECORDS_OF_WHAT_LEFT)) {
       deletions.add(drafts.all(), revision);
       marks.commit(drafts.of(Kind.PORT));
       outsideAddresses.commit(group);
@@ -490,7 +491,7 @@ public final class Transaction {
 
   /** Call before the notes are saved. */
   private void checkRoom(List<Operation> ops) {
-    if (levels.current() >= FeatureLevel.REGION) {
+    if (levels.has(Feature.ANSWER_ROOM_BY_SIZE)) {
       room.check(
           ops,
           answer(

@@ -15,7 +15,7 @@ import dev.tern.model.OutsideAddress;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +107,7 @@ record Writing(Resolver resolver, Draft draft, int tenant, long revision) implem
   @Override
   public boolean follows(Field<String> reference) {
     Kind kind = Objects.requireNonNull(reference.target);
-    Draft led = level() < FeatureLevel.MENDED ? null : draftOf(reference);
+    Draft led = Feature.FOLLOWED_REFERENCES.at(level()) ? draftOf(reference) : null;
     Resource old = led == null ? null : led.before;
     Resource now = led == null ? null : led.after;
     if (old instanceof Port was

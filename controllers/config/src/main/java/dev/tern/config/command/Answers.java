@@ -6,7 +6,7 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.table.TaggedIndex;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import dev.tern.node.Sha256;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -155,7 +155,7 @@ public final class Answers {
    */
   public void tick(long timeMillis, int level) {
     this.level = level;
-    long back = level >= FeatureLevel.GUESTS ? -LONGEST_STEP_MILLIS : 0;
+    long back = Feature.ANSWERS_CLOCK_GOES_BACK.at(level) ? -LONGEST_STEP_MILLIS : 0;
     long next = clock + Math.clamp(timeMillis - logTime, back, LONGEST_STEP_MILLIS);
     clock = next;
     logTime = timeMillis;
@@ -209,11 +209,11 @@ public final class Answers {
     AnswerSpace room = room(caller);
     Result result = apply.apply(room);
     if (!(result instanceof Result.Refused(Problem problem) && !problem.lasts())) {
-      long longest = level >= FeatureLevel.SOUND ? LONGEST_BYTES : Long.MAX_VALUE;
+      long longest = Feature.LONGEST_ANSWER.at(level) ? LONGEST_BYTES : Long.MAX_VALUE;
       AnswerCodec.write(scratch.clear(), ops, result, longest);
       int length = scratch.readableBytes();
       boolean crowded =
-          level >= FeatureLevel.REGION
+          Feature.ANSWER_ROOM_BY_SIZE.at(level)
               && HEAD_BYTES + length > Math.max(room.bytes(), SHORT_BYTES)
               && !holdsUnder(caller, 4);
       if ((crowded || length > longest) && result instanceof Result.Accepted whole) {
@@ -328,8 +328,8 @@ public final class Answers {
     if (!isFull(caller)) {
       return AnswerSpace.ENOUGH;
     }
-    if (level < FeatureLevel.REGION) {
-      boolean mended = level >= FeatureLevel.MENDED;
+    if (!Feature.ANSWER_ROOM_BY_SIZE.at(level)) {
+      boolean mended = Feature.ROOM_FOR_REFUSALS.at(level);
       return new AnswerSpace(0, mended && holdsUnder(caller, 3), !mended || holdsUnder(caller, 4));
     }
     if (caller.isOperator()) {
@@ -350,10 +350,10 @@ public final class Answers {
    * answers. Ordinary ones are bounded by how fast changes are applied, and must not cap that rate.
    */
   private boolean isFull(Access caller) {
-    boolean all = level < FeatureLevel.GUESTS;
+    boolean all = !Feature.ONLY_LONG_ANSWERS_COUNT.at(level);
     if (caller.isOperator()) {
       return (all ? bytes : excess) >= mostBytes
-          && (level < FeatureLevel.REGION || !operatorsUnder(2));
+          && (!Feature.ANSWER_ROOM_BY_SIZE.at(level) || !operatorsUnder(2));
     }
     return (all ? bytes - bytesByTenant.get(Access.OPERATOR.key()) : tenantsExcess) >= mostBytes / 2
         || !ownUnder(caller, 2);

@@ -7,6 +7,7 @@ import dev.tern.config.schema.Avoided;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.Schema;
 import dev.tern.model.Kind;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -30,6 +31,10 @@ public final class Levels {
     return steps.isEmpty() ? FeatureLevel.FIRST : steps.getLast().level;
   }
 
+  public boolean has(Feature feature) {
+    return feature.at(current());
+  }
+
   /** The level at which a group was applied. Those before there were levels count as the first. */
   public int at(long group) {
     int level = FeatureLevel.FIRST;
@@ -51,10 +56,10 @@ public final class Levels {
     for (int i = 0; current() < FeatureLevel.TOP && i < ops.size(); i++) {
       Operation op = ops.get(i);
       Kind kind = op.target().kind();
-      if (op.readAt() != 0 && current() < FeatureLevel.GUESTS) {
+      if (op.readAt() != 0 && !has(Feature.READ_REVISIONS)) {
         throw tooLow(FeatureLevel.GUESTS).in("revision").at(i, op.target());
       }
-      if (!op.avoid().isEmpty() && current() < FeatureLevel.REGION) {
+      if (!op.avoid().isEmpty() && !has(Feature.AVOIDED_ADDRESSES)) {
         throw tooLow(FeatureLevel.REGION).in(Avoided.MEMBER).at(i, op.target());
       }
       if (kind.level() > current()) {
@@ -69,12 +74,12 @@ public final class Levels {
     }
   }
 
-  /** An operator's call in the safest form that every member can read. */
+  /** An operator's call in the safest form that this level takes. */
   public Command fit(Command.OnBehalf request) {
     return current() >= request.level() ? request : request.call();
   }
 
-  /** Drops from a request what this level ignores, and its members could not read. */
+  /** Drops from a request what this level ignores, as the answers that it has kept did. */
   public List<Operation> fit(List<Operation> ops) {
     return fit(current(), ops);
   }
@@ -84,11 +89,11 @@ public final class Levels {
     Predicate<Operation> ignored =
         op ->
             op.readAt() != 0
-                && level
-                    < (op.verb() == Operation.Verb.DELETE
-                        ? FeatureLevel.MENDED
-                        : FeatureLevel.GUESTS);
-    return level >= FeatureLevel.MENDED || ops.stream().noneMatch(ignored)
+                && !(op.verb() == Operation.Verb.DELETE
+                        ? Feature.GUARDED_DELETES
+                        : Feature.READ_REVISIONS)
+                    .at(level);
+    return Feature.GUARDED_DELETES.at(level) || ops.stream().noneMatch(ignored)
         ? ops
         : ops.stream().map(op -> ignored.test(op) ? op.unread() : op).toList();
   }

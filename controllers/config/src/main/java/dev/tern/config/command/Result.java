@@ -2,7 +2,7 @@ package dev.tern.config.command;
 
 import dev.tern.config.field.Problem;
 import dev.tern.config.schema.View;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.List;
 
 /** The state machine's answer to one command. */
@@ -32,8 +32,8 @@ public sealed interface Result {
 
     /** As the log keeps it at this level. */
     public Accepted after(Altered altered, int operations, boolean takesAway, Levels levels) {
-      return levels.current() >= FeatureLevel.REGION && !altered.isNothing(operations)
-          ? asEffective(takesAway && levels.current() >= FeatureLevel.SOUND)
+      return levels.has(Feature.ANSWERS_TELL_EFFECT) && !altered.isNothing(operations)
+          ? asEffective(takesAway && levels.has(Feature.ANSWERS_TELL_REVOCATION))
           : this;
     }
 

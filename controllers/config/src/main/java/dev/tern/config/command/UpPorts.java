@@ -14,7 +14,7 @@ import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
 import dev.tern.model.Resource;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
@@ -192,7 +192,7 @@ public final class UpPorts {
     IntSet after = new IntOpenHashSet(reported.size());
     List<Event> changes = new ArrayList<>();
     // From this level on, nothing but follow() can have taken a port down since the last report.
-    boolean trusts = levels.get().current() >= FeatureLevel.GUESTS;
+    boolean trusts = levels.get().has(Feature.TRUSTED_UP_PORTS);
     for (int seat : concerned) {
       if (trusts && before.contains(seat) && reported.contains(seat)) {
         after.add(seat);
@@ -211,7 +211,7 @@ public final class UpPorts {
     }
     put(switchKey, after);
     changes.forEach(this::add);
-    if (!changes.isEmpty() && levels.get().current() >= FeatureLevel.HISTORY) {
+    if (!changes.isEmpty() && levels.get().has(Feature.DATED_UP_REPORTS)) {
       reportedNow(switchKey);
     }
   }
@@ -221,7 +221,7 @@ public final class UpPorts {
   }
 
   private boolean mayBeUp(Port port) {
-    return port.enabled() || levels.get().current() < FeatureLevel.HISTORY;
+    return port.enabled() || !levels.get().has(Feature.DISABLED_PORTS_ARE_DOWN);
   }
 
   private static @Nullable Port holder(Store store, int switchKey, int seat) {
@@ -256,7 +256,7 @@ public final class UpPorts {
           int from = old.binding().switchKey();
           int to = now.binding().switchKey();
           name(draft.name.tenant(), draft.name.name(), to, true);
-          if (was && from != to && levels.get().current() >= FeatureLevel.SOUND) {
+          if (was && from != to && levels.get().has(Feature.EVENTS_OF_MIGRATIONS)) {
             add(new Event(from, old.tenant(), draft.name, false, true));
             add(new Event(to, old.tenant(), draft.name, true, true));
           }
@@ -346,7 +346,7 @@ public final class UpPorts {
 
   /** A backup knows nothing of the present. No cursor outlives it, so this needs no events. */
   public synchronized void afterRestore(Store store) {
-    if (levels.get().current() >= FeatureLevel.HISTORY) {
+    if (levels.get().has(Feature.RESTORED_PORTS_ARE_DOWN)) {
       bySwitch = SharedTable.ofObjects();
     }
     names.clear();

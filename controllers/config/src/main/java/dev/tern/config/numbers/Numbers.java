@@ -6,7 +6,7 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -110,7 +110,8 @@ public final class Numbers {
   public void release(Resource deleted, long group, int level) {
     keys(deleted.kind()).release(deleted.key(), group);
     FreedAhead.Ring ring = ringOf(deleted.kind());
-    if (level >= FeatureLevel.REGION && ring.isAhead(deleted.key(), lastKey(deleted.kind()))) {
+    if (Feature.FREED_NUMBERS_PASSED_OVER.at(level)
+        && ring.isAhead(deleted.key(), lastKey(deleted.kind()))) {
       freedKeys.add(ring.base(), deleted.key());
     }
     if (deleted instanceof Subnet) {

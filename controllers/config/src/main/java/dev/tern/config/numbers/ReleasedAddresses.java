@@ -13,6 +13,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.node.Digests;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -58,7 +59,8 @@ public final class ReleasedAddresses implements Section {
    */
   private static int standIn(Cidr prefix, int level) {
     long high = prefix.first().high();
-    long shift = level < FeatureLevel.STEADY ? 0 : Digests.HASH.hashLongToLong(high >>> 28);
+    long shift =
+        Feature.SPREAD_PREFIX_STAND_INS.at(level) ? Digests.HASH.hashLongToLong(high >>> 28) : 0;
     return STAND_INS.base() | ((int) (high + shift) & ~STAND_INS.mask());
   }
 

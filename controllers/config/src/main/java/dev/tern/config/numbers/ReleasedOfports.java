@@ -5,6 +5,7 @@ import dev.tern.config.field.Refusal;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.table.SharedTable;
 import dev.tern.node.Digests;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -89,11 +90,11 @@ public final class ReleasedOfports {
 
   /** For how many changes an ofport rests at this level. */
   public static int rest(int level) {
-    return level < FeatureLevel.GUESTS ? SHORT_REST : LONG_REST;
+    return Feature.LONG_OFPORT_REST.at(level) ? LONG_REST : SHORT_REST;
   }
 
   public static int mostResting(int level) {
-    return level < FeatureLevel.MENDED ? Integer.MAX_VALUE : MOST_RESTING;
+    return Feature.FOLDED_RELEASES.at(level) ? MOST_RESTING : Integer.MAX_VALUE;
   }
 
   public void release(long slot, int tenant, long group, long revision) {
@@ -214,7 +215,7 @@ public final class ReleasedOfports {
       }
     }
     // Every member counts the same here. One that has loaded an image holds later releases too.
-    if (passedOver.size() > MOST_HELD && level >= FeatureLevel.MENDED) {
+    if (passedOver.size() > MOST_HELD && Feature.FOLDED_RELEASES.at(level)) {
       folded.add(passedOver);
       passedOver.forEach(release -> held = held.with(edition, release.slot, null));
     }

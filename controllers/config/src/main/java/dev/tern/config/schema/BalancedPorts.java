@@ -9,7 +9,7 @@ import dev.tern.model.LoadBalancer.End;
 import dev.tern.model.LoadBalancer.Member;
 import dev.tern.model.Port;
 import dev.tern.model.Subnet;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -97,7 +97,7 @@ public final class BalancedPorts {
       List<Port.Binding> seats,
       boolean drains,
       LoadBalancer.@Nullable HealthCheck check) {
-    if (check == null || it.level() < FeatureLevel.SOUND) {
+    if (check == null || !Feature.COUNTED_MEMBER_JOINS.at(it.level())) {
       return 0;
     }
     if (old == null) {

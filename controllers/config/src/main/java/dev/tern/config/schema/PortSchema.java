@@ -24,6 +24,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.node.Digests;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
@@ -335,7 +336,7 @@ public final class PortSchema extends Schema<Port> {
    */
   private static void checkMac(Written it, long mac, Field<?> field) {
     if (Addresses.isForSharing(mac)
-        && it.level() >= FeatureLevel.MENDED
+        && Feature.RESERVED_SHARING_MACS.at(it.level())
         && !(it.isPutBack() && !mayShare(it, (int) mac))
         && !(it.before() instanceof Port old
             && (old.mac() == mac || old.pairs().stream().anyMatch(pair -> pair.mac() == mac)))) {
@@ -347,7 +348,7 @@ public final class PortSchema extends Schema<Port> {
 
   @Override
   void checkBeside(Port port, Written it) {
-    if (it.level() >= FeatureLevel.SOUND) {
+    if (Feature.SLOT_MACS_CHECKED.at(it.level())) {
       AddressPairs.checkMacsOfSlots(port, it);
     }
   }

@@ -9,6 +9,7 @@ import dev.tern.model.Kind;
 import dev.tern.model.OutsideAddress;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,7 +101,7 @@ public interface Written {
 
   /** Whether the saved form may have what {@link FeatureLevel#GUESTS} brought. */
   default boolean hasGuests() {
-    return level() >= FeatureLevel.GUESTS;
+    return Feature.GUEST_FIELDS.at(level());
   }
 
   /** A field that is required, allocated, or has a default. */

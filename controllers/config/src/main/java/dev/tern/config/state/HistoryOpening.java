@@ -2,6 +2,7 @@ package dev.tern.config.state;
 
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Grant;
+import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,12 +39,12 @@ public record HistoryOpening(long timeMillis, int level, List<Command> commands,
     int level =
         restored ? Math.max(state.levels.current(), FeatureLevel.MENDED) : state.levels.current();
     List<Command> commands = new ArrayList<>();
-    if (level < FeatureLevel.MENDED) {
+    if (!Feature.HELD_OUTSIDE_ADDRESSES.at(level)) {
       // No older release upgrades live, so every member knows the top. Only that holds outside
       // addresses back afterwards.
       commands.add(new Command.RaiseLevel(FeatureLevel.TOP));
     }
-    if (level < FeatureLevel.GUESTS) {
+    if (!Feature.TOKENS_END_WITH_HISTORY.at(level)) {
       for (Grant grant : state.tokens.all()) {
         commands.add(new Command.RevokeToken(grant.access().tenant(), grant.token().id()));
       }
@@ -58,7 +59,7 @@ public record HistoryOpening(long timeMillis, int level, List<Command> commands,
         nowMillis > reached - BEHIND_MILLIS
             ? Math.max(nowMillis, reached + MARGIN_MILLIS)
             : reached + STRIDE_MILLIS + random.nextLong(STRIDE_MILLIS);
-    return new HistoryOpening(timeMillis, level, commands, level >= FeatureLevel.HISTORY);
+    return new HistoryOpening(timeMillis, level, commands, Feature.SKIPPED_NUMBERS.at(level));
   }
 
   /**
@@ -70,6 +71,6 @@ public record HistoryOpening(long timeMillis, int level, List<Command> commands,
   }
 
   public static int numbersPerMilli(int level) {
-    return level < FeatureLevel.GUESTS ? 10 : 1_000;
+    return Feature.WIDE_SKIPS.at(level) ? 1_000 : 10;
   }
 }

@@ -18,7 +18,7 @@ import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import dev.tern.stream.Position;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -140,7 +140,7 @@ public final class State {
       }
       numbers.addresses.settle(group, byDatapath);
       numbers.ranges.settle(group, byDatapath);
-      if (lagging.isEmpty() || levels.current() >= FeatureLevel.STEADY) {
+      if (lagging.isEmpty() || levels.has(Feature.KEYS_SETTLE_BESIDE_LAGGARDS)) {
         long everywhere = byDatapath.values().stream().reduce(group, Math::min);
         numbers.settleKeys(everywhere);
         moves.settle(everywhere);
@@ -181,7 +181,7 @@ public final class State {
     store
         .after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "")
         .forEach(network -> numbers.ranges.listedBy((ExternalNetwork) network, store));
-    if (levels.current() >= FeatureLevel.SOUND) {
+    if (levels.has(Feature.ALL_RANGES_HELD_AFTER_LOSS)) {
       numbers.ranges.holdEverything(historyBegan);
     }
   }

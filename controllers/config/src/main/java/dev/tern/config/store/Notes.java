@@ -10,7 +10,7 @@ import dev.tern.config.schema.Schema;
 import dev.tern.config.table.Section;
 import dev.tern.config.table.SmallMap;
 import dev.tern.model.Kind;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -72,8 +72,8 @@ public record Notes(Kind kind, int key, Fields fields) {
       }
     }
     int most =
-        level < FeatureLevel.REGION ? Limits.OLDER_NOTES_PER_TENANT : Limits.NOTES_PER_TENANT;
-    for (int i = 0; level >= FeatureLevel.MENDED && i < growth.size(); i++) {
+        Feature.LARGE_TENANTS.at(level) ? Limits.NOTES_PER_TENANT : Limits.OLDER_NOTES_PER_TENANT;
+    for (int i = 0; Feature.NOTES_LIMIT.at(level) && i < growth.size(); i++) {
       int tenant = (int) growth.key(i);
       if (growth.value(i) > 0 && store.weightOfNotes(tenant) + growth.value(i) > most) {
         throw new Refusal(

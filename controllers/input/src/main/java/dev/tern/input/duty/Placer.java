@@ -9,7 +9,7 @@ import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.Controllers;
 import dev.tern.input.replica.Configuration;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import dev.tern.node.map.Attendance;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapDesk;
@@ -68,7 +68,7 @@ public final class Placer {
   public static Placer of(Attendances attendances, Configuration log) {
     return new Placer(
         attendances,
-        () -> log.ready() && log.levels().current() >= FeatureLevel.REGION,
+        () -> log.ready() && log.levels().has(Feature.LOGGED_SHARD_MAP),
         map -> log.submit(new Command.Remap(map)).thenApply(Result.Done.class::isInstance));
   }
 

@@ -5,7 +5,7 @@ import dev.tern.input.event.EventCursor.Debt;
 import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.GroupHistory.Entry;
 import dev.tern.input.history.SavedChange;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -71,7 +71,7 @@ final class OwedRuns {
   OwedRuns(EventCursor cursor, EventFeed.Source source, int level) {
     this.source = source;
 
-    takesTenants = level >= FeatureLevel.REGION;
+    takesTenants = Feature.TENANTS_IN_CURSORS.at(level);
     tenants = new OwedTenants(cursor, source);
     Iterator<ChangePlace> ends = cursor.owed(Debt.UNTIL).iterator();
     for (Awaited each : cursor.awaited()) {

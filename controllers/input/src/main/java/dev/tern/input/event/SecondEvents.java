@@ -8,7 +8,7 @@ import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.GroupHistory.Entry;
 import dev.tern.input.history.SavedChange;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -82,7 +82,7 @@ final class SecondEvents {
     listed = new TreeSet<>(cursor.owed(Debt.TOLD));
     runs = new OwedRuns(cursor, source, level);
     sweeps = new Sweeps(cursor, source);
-    maySweep = level >= FeatureLevel.SOUND;
+    maySweep = Feature.SWEEPS_BY_INSTALL_DATE.at(level);
     sweptUntil =
         runs.each().stream()
             .filter(Run::takesAll)

@@ -6,7 +6,7 @@ import dev.tern.confirm.Installs;
 import dev.tern.confirm.seats.HeardSwitches;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.replica.Configuration;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -47,7 +47,7 @@ public final class UnheardSwitches {
 
   /** Below this level a write may not repeat {@code up_stale}, so no read shows it. */
   private boolean mayTell() {
-    return configuration.levels().current() >= FeatureLevel.MENDED;
+    return configuration.levels().has(Feature.STALE_UP_FIELD);
   }
 
   /** Whether this member itself hears of every port that is up. */

@@ -3,7 +3,7 @@ package dev.tern.input.history;
 import dev.tern.config.command.Levels;
 import dev.tern.config.command.Result;
 import dev.tern.confirm.log.AwaitedChange;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,9 @@ public record ChangeScope(
   public static ChangeScope awaitedFor(
       Result.Accepted answer, Levels levels, GroupHistory history) {
     GroupHistory.Entry saved =
-        levels.at(answer.group() - 1) < FeatureLevel.SOUND ? history.find(answer.group()) : null;
+        Feature.ANSWERS_TELL_REVOCATION.at(levels.at(answer.group() - 1))
+            ? null
+            : history.find(answer.group());
     boolean marked =
         saved != null
             && saved.changes().stream()

@@ -17,7 +17,7 @@ import dev.tern.input.http.InputMetrics;
 import dev.tern.input.publish.GroupPublisher;
 import dev.tern.input.trail.AuditTrail;
 import dev.tern.model.Kind;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import dev.tern.node.Member;
 import dev.tern.node.map.MapDesk;
 import dev.tern.node.map.ShardMap;
@@ -150,7 +150,7 @@ public final class AppliedState implements StateMachine<Result> {
 
   @Override
   public boolean takesEarlierTimes() {
-    return machine.levels().current() >= FeatureLevel.GUESTS;
+    return machine.levels().has(Feature.ANSWERS_CLOCK_GOES_BACK);
   }
 
   @Override

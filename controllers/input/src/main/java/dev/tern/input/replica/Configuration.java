@@ -28,7 +28,7 @@ import dev.tern.input.http.Etags;
 import dev.tern.input.http.Workers;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import dev.tern.node.http.Conditions;
 import dev.tern.node.http.Request;
 import java.util.List;
@@ -236,7 +236,7 @@ public final class Configuration {
    * make it older.
    */
   public Command dated(Call call, Command command) {
-    if (call.idempotencyKey() == null || levels().current() < FeatureLevel.MENDED) {
+    if (call.idempotencyKey() == null || !levels().has(Feature.DATED_REQUESTS)) {
       return command;
     }
     long clock = machine.answersClock();

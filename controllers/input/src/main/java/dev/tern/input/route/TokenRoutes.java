@@ -19,7 +19,7 @@ import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
 import dev.tern.model.Resource;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import dev.tern.node.http.Response;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -95,7 +95,7 @@ public record TokenRoutes(Configuration configuration, Workers workers) {
     long salt = RANDOM.nextLong() | 1;
     Token token = Token.of(Token.secret(seed, salt));
     Command command =
-        role == Role.TENANT && configuration.levels().current() < FeatureLevel.GUESTS
+        role == Role.TENANT && !configuration.levels().has(Feature.TOKEN_ROLES)
             ? new Command.IssueToken(name, token)
             : new Command.GrantToken(role, name, token, request, salt);
     return submit(

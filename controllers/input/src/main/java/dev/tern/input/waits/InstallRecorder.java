@@ -12,7 +12,7 @@ import dev.tern.confirm.log.InstalledSpan;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.history.ChangeScope;
 import dev.tern.input.replica.Configuration;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import dev.tern.node.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,7 +86,7 @@ public final class InstallRecorder {
   }
 
   private boolean logTakesIt() {
-    return configuration.levels().current() >= FeatureLevel.REGION;
+    return configuration.levels().has(Feature.LOGGED_INSTALLS);
   }
 
   /** Whoever reads it takes it as proof that no switch holds rules of a lost history. */

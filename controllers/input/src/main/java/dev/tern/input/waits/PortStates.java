@@ -17,7 +17,7 @@ import dev.tern.input.replica.Configuration;
 import dev.tern.input.waits.InstallWaits.Standing;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -117,7 +117,7 @@ public final class PortStates {
 
   /** An older member would not take {@code up} back in a write. */
   private boolean hasUp(View view) {
-    return isPort(view) && configuration.levels().current() >= FeatureLevel.IDENTITY;
+    return isPort(view) && configuration.levels().has(Feature.UP_FIELD);
   }
 
   /** Brings resources up to date that were {@link #show shown} and printed, with these ports. */

@@ -16,7 +16,7 @@ import dev.tern.input.http.InputMetrics;
 import dev.tern.input.http.Responses;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
-import dev.tern.node.FeatureLevel;
+import dev.tern.node.Feature;
 import dev.tern.node.http.Conditions;
 import dev.tern.node.http.Request;
 import java.util.concurrent.CompletableFuture;
@@ -84,7 +84,7 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
 
   /** Whether the log can judge {@code spare_running} in the same step as it saves. */
   static boolean logSpares(Configuration configuration) {
-    return configuration.levels().current() >= FeatureLevel.MENDED;
+    return configuration.levels().has(Feature.LOGGED_SPARING);
   }
 
   static Command command(Call call, Change change) {
