@@ -22,16 +22,6 @@ attach() {
 
 attach_as_first() { pages=first PATH=$WORK/first/bin:$PATH attach "$1"; }
 
-# Chassis controllers of 0.3.0 need that release's guard and database listener.
-attach_now() {
-  if [[ ${older_tier:-} && ! -e first/bin/tern-agent ]]; then
-    attach_as_first "$1"
-    upgrade_agent "$1"
-  else
-    attach "$1"
-  fi
-}
-
 deploy() {
   local kills='' n
   as_operator operations 'tern init' 1 's#^tern#first/bin/tern#'
@@ -143,7 +133,7 @@ begin_upgrade() {
   on ctl1 'echo TERN_HOME=/opt/tern >>/etc/tern/input-0.env; systemctl restart tern-input@input-0'
   works 'going back'
   upgrade_input input-0
-  installed=$archive older_tier=yes
+  installed=$archive
 }
 
 upgrade() {
@@ -153,7 +143,7 @@ upgrade() {
   for each in $(hosts); do unpack_beside "$each"; done
   resize
   upgrade_agent
-  installed=$archive older_tier=''
+  installed=$archive
   within says "$(nodes .inputs | head -1)" "\"feature_level\":$(sed -nE 's/.*, to ([0-9]+) now\..*/\1/p' release/docs/operations.md)"
   as_operator operations 'token issue'
   works upgrade
