@@ -57,7 +57,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unwitnessed-restart-needs-a-controller](unwitnessed-restart-needs-a-controller.md): After an `ovs-ctl restart` that no agent saw, guests wait for a controller
 - [virtio-gets-no-tcp-in-user-space](virtio-gets-no-tcp-in-user-space.md): On the user-space datapath, a virtio NIC with its default offloads gets no TCP
 - [virtual-ip-in-a-crowded-range-is-dark](virtual-ip-in-a-crowded-range-is-dark.md): Under Neutron, a virtual IP in a pair's range can still get no packets
-- [visitor-sees-owners-other-names](visitor-sees-owners-other-names.md): Under Neutron, a guest on a shared network can look up the names on its owner's other networks
 
 ## Limits
 
@@ -744,6 +743,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [virtual-ip-at-the-gateway-is-dark](virtual-ip-at-the-gateway-is-dark.md): Neutron took a virtual IP at the gateway's address, which got no packets
 - [virtual-ip-in-a-range-is-dark](virtual-ip-in-a-range-is-dark.md): Under Neutron, a virtual IP that lay only in a pair's range got no packets
 - [visit-to-a-wrong-table-unconfirms-changes](visit-to-a-wrong-table-unconfirms-changes.md): A tenant's older changes read as not installed while it had a port on a table that was wrong before it came
+- [visitor-sees-owners-other-names](visitor-sees-owners-other-names.md): Under Neutron, a guest on a shared network could look up the names on its owner's other networks
 - [vlan-leaves-untagged](vlan-leaves-untagged.md): Under Neutron, a VLAN network's frames left a plain uplink untagged
 - [vlan-tags-reach-the-uplink](vlan-tags-reach-the-uplink.md): A guest's tagged frames reached other guests and any VLAN of the uplink
 - [vrrp-with-a-virtual-mac-has-two-masters](vrrp-with-a-virtual-mac-has-two-masters.md): keepalived with `use_vmac` had two masters

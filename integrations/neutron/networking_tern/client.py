@@ -27,6 +27,7 @@ class Refused(Exception):
     def __init__(self, status: int, problem: Fields) -> None:
         super().__init__(': '.join(filter(None, (problem.get('field'), problem.get('cause', problem.get('detail'))))))
         self.status = status
+        self.field: str | None = problem.get('field')
         # A limit of the whole tenant is laid at the door of its first resource, whichever has caused it.
         self.op: int | None = None if problem.get('type') == 'urn:tern:problem:too-large' else problem.get('op')
 

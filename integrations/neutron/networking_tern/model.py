@@ -20,6 +20,9 @@ PAIR_RANGES = 'pair_ranges'
 QOS_POLICY = 'qos_policy'
 TENANT = 'tenant'
 
+# A port's field that Tern refuses below feature level 9.
+NETWORK_NAMES_ONLY = 'network_names_only'
+
 # Its value is the id of the Neutron database that owns the resource.
 OWNER_LABEL = 'neutron/cloud'
 # An external network has no tenant. This names the project whose changes carry it.

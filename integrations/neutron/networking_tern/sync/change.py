@@ -7,12 +7,16 @@ import collections
 import contextlib
 import uuid
 
+from oslo_log import log
+
 from networking_tern import client, model
 from networking_tern.client import Refused, Tern
 from networking_tern.db import snapshot
 from networking_tern.model import Fields, Key
 from networking_tern.sync import comparison
 from networking_tern.sync.plan import Plan
+
+LOG = log.getLogger(__name__)
 
 FENCE_LABEL = 'neutron/fence'
 # For more resources of a kind than this, its list is quicker than a request for each.
@@ -52,6 +56,10 @@ class Change:
             except Refused as refusal:
                 if refusal.status == 412 or (refusal.op == 0 and refusal.status == 404):
                     raise Overtaken() from None
+                if refusal.field == model.NETWORK_NAMES_ONLY and self.plan.leave_out(refusal.field):
+                    # That is worth no outage during an upgrade. A sweep sets the field after it.
+                    LOG.warning('Visitors of project %s still see all its names: %s', self._project, refusal)
+                    continue
                 if not operations:
                     raise
                 if refusal.op:

@@ -67,6 +67,16 @@ class Plan:
         self.refusals.setdefault(key, reason)
         self._advance(key)
 
+    def leave_out(self, field: str) -> bool:
+        """Plans as if no resource wanted that field. Tells whether any did."""
+        wanting = [key for key, pair in self.pairs.items() if pair.wanted and pair.wanted.pop(field, None)]
+        for key in wanting:
+            self._chosen.pop(key, None)
+            if not self.pairs[key].agrees:
+                self._options[key] = _steps(key.kind, self.pairs[key])
+                self._advance(key)
+        return bool(wanting)
+
     def operations(self) -> dict[Key, Fields]:
         while lacking := self._lacking():
             for key, missing in lacking.items():

@@ -6,7 +6,7 @@ from oslo_config import cfg
 
 from networking_tern import config
 from networking_tern.db.snapshot import Row, Snapshot
-from networking_tern.model import Fields, require
+from networking_tern.model import NETWORK_NAMES_ONLY, Fields, require
 from networking_tern.translate import addresses
 
 _ID = re.compile('[A-Za-z0-9_][A-Za-z0-9_.:-]{0,127}')
@@ -30,9 +30,11 @@ def of_port(db: Snapshot, row: Row, ip: str) -> Fields:
     is_instance = row.device_owner.startswith('compute:') and all(
         _ID.fullmatch(text or '') for text in (row.device_id, row.project_id))
     name = _hostname(db, row.id, ip)
+    # The tenant has all networks of this one's owner, and another project must not learn the names on the others.
+    is_visitor = row.project_id != db.row('networks', id=row.network_id).project_id
     # Such a name is from before the domain was changed, and is worth no outage.
     return {'hostname': None if '.' in (name or '') else name, 'instance_id': row.device_id if is_instance else None,
-            'project_id': row.project_id if is_instance else None}
+            'project_id': row.project_id if is_instance else None, **({NETWORK_NAMES_ONLY: True} if is_visitor else {})}
 
 
 def check_name(db: Snapshot, port: str) -> None:

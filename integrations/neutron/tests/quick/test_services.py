@@ -1,15 +1,17 @@
 """What a guest is told of itself and of its neighbours."""
 import json
-import unittest
+from unittest import mock
 
 from oslo_config import cfg
 
+from networking_tern.client import Refused
 from networking_tern.db import snapshot
+from networking_tern.sync import delivery
 from networking_tern.translate import networks, ports
 from tests.cloud.api import Project, Rejected, ip_of
 from tests.cloud.machines import Guest
 from tests.cloud.processes import until
-from tests.cloud.stack import CloudTest
+from tests.cloud.stack import CloudTest, await_delivery, with_room
 
 SERVICE_IP = '192.0.2.254'
 
@@ -33,11 +35,31 @@ class ServiceTest(CloudTest):
         visitor, neighbour, _ = self.visitor_and_owners_guests()
         until(lambda: self.resolves(visitor, neighbour), 'the neighbour has a name')
 
-    @unittest.expectedFailure  # journal/bugs/visitor-sees-owners-other-names.md
     def test_a_visitor_sees_no_name_of_the_owners_other_networks(self):
         visitor, neighbour, private = self.visitor_and_owners_guests()
         until(lambda: self.resolves(visitor, neighbour), 'the neighbour has a name')
+        until(lambda: self.resolves(neighbour, private), "the owner's own guest sees that name")
         self.assertFalse(self.resolves(visitor, private))
+
+    def test_a_visitor_gets_its_port_below_feature_level_9_and_the_field_after_it(self):
+        shared, driver = self.project.subnet(), self.stack.driver_client()
+        await_delivery()
+
+        def at_level_8(ops):
+            for index, op in enumerate(ops):
+                if 'network_names_only' in op:
+                    raise Refused(409, {'op': index, 'field': 'network_names_only'})
+            return driver.change(ops)
+
+        with self.stack.driver_locked_out():
+            port = Project().port(shared)
+            old = mock.Mock(wraps=driver, change=at_level_8)
+            with_room(lambda: delivery.deliver(old, self.project.id))
+            held = self.tern.get(self.project, 'ports', port)
+            self.assertEqual((True, None), (held['enabled'], held.get('network_names_only')))
+        await_delivery()
+        self.neutron.command('repair')
+        until(lambda: self.tern.get(self.project, 'ports', port).get('network_names_only'), 'the field is set')
 
     def visitor_and_owners_guests(self):
         owner, other = self.project, Project()

@@ -63,6 +63,14 @@ class PlanTest(unittest.TestCase):
         plan.refuse(PORT, 'too many rules')
         self.assertEqual({}, plan.operations())
 
+    def test_a_field_that_is_left_out_costs_no_port_anything_else(self):
+        new = Key('port', 'new')
+        plan = plan_of({PORT: Pair({'ip': 'a', 'later': True}, {'ip': 'a'}),
+                        new: Pair({'ip': 'b', 'later': True}, None)})
+        self.assertEqual([True, False], [plan.leave_out('later'), plan.leave_out('later')])
+        self.assertEqual(([new], {}), (list(plan.operations()), plan.refusals))
+        self.assertNotIn('later', plan.operations()[new])
+
     def test_a_router_whose_address_is_refused_still_routes(self):
         routes = [{'destination': 'a', 'nexthop': 'b'}]
         plan = plan_of({ROUTER: Pair({'routes': routes, 'external_network': 'out', 'external_ip': 'held'}, None)})

@@ -7,6 +7,7 @@ import dev.tern.config.field.ResourceName;
 import dev.tern.model.AddressPair;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
+import dev.tern.node.FeatureLevel;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,23 @@ class GuestsTest {
         .contains("where a port could have it");
     assertThat(driver.refuse("patch subnet acme/web {service_ip: '127.0.0.53'}"))
         .contains("loopback");
+  }
+
+  @Test
+  void aPortKeepsToItsNetworksNamesThroughAReloadAndAnotherInstance() {
+    driver.accept("patch port acme/vm {network_names_only: true, instance_id: 'first'}");
+    driver.accept("patch port acme/vm {instance_id: 'second'}");
+    driver.reload();
+    assertThat(driver.field("port acme/vm", "network_names_only")).isEqualTo("true");
+    driver.accept("patch port acme/vm {network_names_only: false}");
+    assertThat(driver.field("port acme/vm", "network_names_only")).isEmpty();
+  }
+
+  @Test
+  void keepingToANetworksNamesWaitsForItsLevel() {
+    Driver old = Driver.atLevel(FeatureLevel.SOUND).addTenants();
+    assertThat(old.refuse("put port acme/vm {subnet: 'web', network_names_only: true}"))
+        .contains("needs feature level 9");
   }
 
   @Test

@@ -47,6 +47,7 @@ public record Port(
   private static final int IP6_TAG = 14;
   private static final int FORERUNNERS_TAG = 15;
   private static final int TENURE_TAG = 16;
+  private static final int NETWORK_NAMES_TAG = 17;
 
   /**
    * A rule's priority orders tenures, and so only those of one round. Stored logs depend on this.
@@ -216,7 +217,8 @@ public record Port(
         ? this
         : with(
             new Options(
-                new Instance(its.hostname(), its.id(), its.project(), count),
+                new Instance(
+                    its.hostname(), its.id(), its.project(), its.networkNamesOnly(), count),
                 limits(),
                 ip6(),
                 tenure()));
@@ -334,6 +336,9 @@ public record Port(
     if (tenure() != 0) {
       out.writeByte(TENURE_TAG).writeInt(tenure());
     }
+    if (instance().networkNamesOnly()) {
+      out.writeByte(NETWORK_NAMES_TAG);
+    }
   }
 
   static Port read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -379,6 +384,8 @@ public record Port(
                   instance(), limits(), IpAddress.read(IpAddress.Family.IPV6, in), tenure()));
       case FORERUNNERS_TAG -> withForerunners(in.readInt());
       case TENURE_TAG -> withTenure(in.readInt());
+      case NETWORK_NAMES_TAG ->
+          with(new Options(instance().withNetworkNamesOnly(), limits(), ip6(), tenure()));
       default -> null;
     };
   }

@@ -123,7 +123,8 @@ final class GuestServices {
             here.zone(),
             port.ip(),
             instance.id(),
-            instance.project());
+            instance.project(),
+            port.instance().networkNamesOnly());
     return Table.FROM_SERVICES
         .rule(
             0,

@@ -11,9 +11,16 @@ import io.netty.buffer.ByteBuf;
  *
  * @param instance the compute service's id, or empty if the guest has no metadata
  * @param project may be empty
+ * @param networkNamesOnly whether the names on its tenant's other networks are hidden from it
  */
 public record ServedPort(
-    int tenant, int network, int zone, int ip, String instance, String project) {
+    int tenant,
+    int network,
+    int zone,
+    int ip,
+    String instance,
+    String project,
+    boolean networkNamesOnly) {
   /** Has the rules that lead back. */
   public static final int TABLE = 9;
 
@@ -49,6 +56,9 @@ public record ServedPort(
               out.writeInt(tenant).writeInt(network).writeShort(zone).writeInt(ip);
               Wire.writeString(out, instance);
               Wire.writeString(out, project);
+              if (networkNamesOnly) {
+                out.writeBoolean(true);
+              }
             }));
   }
 
@@ -59,6 +69,7 @@ public record ServedPort(
         note.readUnsignedShort(),
         note.readInt(),
         Wire.readString(note),
-        Wire.readString(note));
+        Wire.readString(note),
+        note.isReadable() && note.readBoolean());
   }
 }

@@ -83,7 +83,9 @@ class StoredFormatTest {
     "7, data",
     "7, backup",
     "8, data",
-    "8, backup"
+    "8, backup",
+    "9, data",
+    "9, backup"
   })
   void stillGivesTheSameResources(int format, String source, @TempDir Path dir) throws IOException {
     Path stored = RESOURCES.resolve("format-" + format);
@@ -278,7 +280,8 @@ class StoredFormatTest {
             .add(expected(5))
             .add(expected(6))
             .add(expected(7))
-            .add(expected(8));
+            .add(expected(8))
+            .add(expected(9));
     assertThat(stored.findValuesAsString("kind"))
         .containsAll(Stream.of(Kind.values()).map(Kind::toString).toList());
     List<String> fields =

@@ -59,7 +59,7 @@ class ExportRoundTripTest {
                           {"direction": "egress", "remote_cidr": "fd00:N::/64"}]}]""",
           Kind.PORT,
           """
-          [{"locked": true}, {"iface_id": "00N"}]""");
+          [{"locked": true}, {"iface_id": "00N"}, {"network_names_only": true}]""");
 
   private static final String NOTES =
       """

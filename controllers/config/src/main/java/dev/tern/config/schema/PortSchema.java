@@ -193,6 +193,18 @@ public final class PortSchema extends Schema<Port> {
           .operatorsOnly()
           .noColumn()
           .about("The compute service's id for the owner of that instance.");
+  static final Field<Boolean> NETWORK_NAMES_ONLY =
+      FIELDS
+          .value(
+              23,
+              "network_names_only",
+              ValueType.FLAG,
+              port -> port.instance().networkNamesOnly() ? true : null)
+          .is(Dependants.NONE, Allocation.GIVEN, Loss.byBecoming(true))
+          .since(FeatureLevel.STEADY)
+          .noColumn()
+          .about(
+              "Its guest can look up only the names on its own network, and not all its tenant's. Absent while it is off.");
 
   /** Open vSwitch has 32 bits for a rate in bytes, and for the time that a burst lasts. */
   private static final ValueType<Integer> KBPS = ValueType.number(8, 32_000_000);
@@ -305,7 +317,8 @@ public final class PortSchema extends Schema<Port> {
             new Instance(
                 it.fields().getOr(HOSTNAME, ""),
                 it.fields().getOr(INSTANCE_ID, ""),
-                it.fields().getOr(PROJECT_ID, "")),
+                it.fields().getOr(PROJECT_ID, ""),
+                it.fields().getOr(NETWORK_NAMES_ONLY, false)),
             limits(it.fields().getOr(LIMITS, Fields.EMPTY)),
             it.fields().get(IP6),
             /* tenure= */ 0));

@@ -73,15 +73,17 @@ final class SwitchBook {
         .orElseThrow(() -> new IOException("no port has that alias"));
   }
 
-  /** The names of a port's tenant. {@code charge} is told of work beyond an ordinary request's. */
+  /** The names that a port may see. {@code charge} is told of work beyond an ordinary request's. */
   NameServer.Names namesFor(ServedPort asker, IntConsumer charge) {
     int tenant = asker.tenant();
+    Match visible =
+        asker.networkNamesOnly() ? Match.ANY.with(Question.NETWORK, asker.network()) : Match.ANY;
     return new NameServer.Names() {
       @Override
       public List<Host> called(String name, boolean withIpv6) throws IOException {
         List<Rule> rules = new ArrayList<>();
         for (int table : List.of(NameNotes.HOSTS, NameNotes.ALIASES)) {
-          rules.addAll(named(name, find(table, NameNotes.cookie(tenant, name), WHOLE, Match.ANY)));
+          rules.addAll(named(name, find(table, NameNotes.cookie(tenant, name), WHOLE, visible)));
           if (!withIpv6 || rules.isEmpty()) { // Every port has an IPv4 address.
             break;
           }
@@ -96,8 +98,8 @@ final class SwitchBook {
         boolean ipv6 = ip instanceof Inet6Address;
         Match address =
             ipv6
-                ? Match.ANY.with(NameNotes.HIGH, in.getLong()).with(NameNotes.LOW, in.getLong())
-                : Match.ANY.with(Question.ADDRESS, Integer.toUnsignedLong(in.getInt()));
+                ? visible.with(NameNotes.HIGH, in.getLong()).with(NameNotes.LOW, in.getLong())
+                : visible.with(Question.ADDRESS, Integer.toUnsignedLong(in.getInt()));
         int table = ipv6 ? NameNotes.ALIASES : NameNotes.HOSTS;
         return hosts(find(table, NameNotes.cookie(tenant), NameNotes.TENANT, address));
       }
@@ -105,7 +107,7 @@ final class SwitchBook {
       @Override
       public boolean hasDomain(String name) throws IOException {
         long cookie = NameNotes.cookie(tenant, name);
-        return !named(name, read(NameNotes.DOMAINS, cookie, WHOLE, Match.ANY, charge)).isEmpty();
+        return !named(name, read(NameNotes.DOMAINS, cookie, WHOLE, visible, charge)).isEmpty();
       }
 
       @Override
@@ -120,7 +122,7 @@ final class SwitchBook {
       // A list that was cut short may lack the hosts on the asker's network, which come first.
       private List<Rule> find(int table, long cookie, long mask, Match match) throws IOException {
         List<Rule> any = read(table, cookie, mask, match, charge);
-        if (any.size() < MOST_RULES) {
+        if (any.size() < MOST_RULES || asker.networkNamesOnly()) {
           return any;
         }
         Match here = match.with(Question.NETWORK, asker.network());

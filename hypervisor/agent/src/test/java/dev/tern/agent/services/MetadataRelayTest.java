@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MetadataRelayTest {
   /** The instance and the secret are RFC 4231's second example. */
   private static final ServedPort PORT =
-      new ServedPort(1, 1, 1, 0x0a00_0102, "what do ya want for nothing?", "shop");
+      new ServedPort(1, 1, 1, 0x0a00_0102, "what do ya want for nothing?", "shop", false);
 
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);

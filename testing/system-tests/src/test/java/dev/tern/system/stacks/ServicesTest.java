@@ -203,6 +203,29 @@ class ServicesTest {
             "staticroutes=" + SERVICE + "/32 0.0.0.0 0.0.0.0/0 10.0.1.1");
   }
 
+  @Test
+  void aPortCanBeKeptToTheNamesOfItsOwnNetwork() {
+    Vm visitor = guest("red", "web", "10.0.1.2", "hv-0");
+    patchSubnet("red", "b", "'dns_domain':'back.internal','service_ip':'" + SERVICE + "'");
+    patchSubnet("red", "b", "'cidr6':'fd00:b::/64'");
+    site.port("red", "db", "10.0.2.7").patch("'switch':'hv-1','hostname':'db','ip6':'fd00:b::7'");
+    assertThat(dig(visitor, "+short db.back.internal")).isEqualTo("10.0.2.7");
+
+    visitor.port().patch("'network_names_only':true");
+    assertThat(dig(visitor, "+short web.shop.internal")).isEqualTo("10.0.1.2");
+    assertThat(dig(visitor, "+short -x 10.0.1.2")).isEqualTo("web.shop.internal.");
+    assertThat(dig(visitor, "gone.shop.internal")).contains("NXDOMAIN");
+    assertThat(dig(visitor, "-x 10.0.2.7")).contains("NXDOMAIN");
+    assertThat(dig(visitor, "-x fd00:b::7")).contains("NXDOMAIN");
+    assertThat(dig(visitor, "+short db.back.internal")).isEqualTo("203.0.113.99");
+    patchSubnet("red", "b", "'dns_domain':'shop.internal'");
+    assertThat(dig(visitor, "+tcp db.shop.internal")).contains("NXDOMAIN");
+    assertThat(dig(visitor, "db.shop.internal AAAA")).contains("NXDOMAIN");
+
+    visitor.port().patch("'network_names_only':false");
+    assertThat(dig(visitor, "+short db.shop.internal")).isEqualTo("10.0.2.7");
+  }
+
   /** Each of the instance's two ports has a stack of its own, so no route hides the other. */
   @Test
   void aGuestOnTwoSubnetsPrefersTheRouteThatLeadsToItsMetadata() {
