@@ -9,6 +9,23 @@ Status: open
 **Cause.** A connection's label has 16 bits for the holder, which are a hash of its key and its tenure. A port's next instance never meets its forerunner's in one round.
 Besides, a tenant with over 32,759 ports that have pairs is not taken into a new round, since one change in a few would then rewrite them all. There an old holder can still hide later ones.
 
-**Fix.** None was tried. The tenure alone would be unique within a round, but a restore gives tenures out again.
+Two new ports are alike if, say, their keys are 377 apart and their tenures 24. Real packets show it there.
 
-**Test.** None.
+**Two fixes that failed.** Both are in `experiments/tenure-alone.patch`, with the tests that they fail.
+
+| Tried | Gain | Loss |
+| --- | --- | --- |
+| Make the identity of the tenure alone | No two holders of one round are alike, and the heir gets no answer | A restore gives tenures out again. The first heir after it had the tenure of the first holder that was lost with it, so there a chance of one in 65,535 becomes the rule |
+| Take any tenant into a new round, if its holders fit | 35,519 holders stay in order | With 65,018 holders, 2,000 new ones rewrote 260,072 ports. Each time, peers forget the flows of all that tenant's pairs |
+
+The first could be completed if a restore drew a new round for every tenant, also for one that has had no tenure. It changes the rules, so each pair's flows would be forgotten once in the upgrade.
+
+| Rejected, by reasoning alone | Why |
+| --- | --- |
+| Skip a tenure whose identity a present holder has | The forerunner has been deleted by then |
+| Store the last holder of each pair | An answer may belong to any earlier one, and ranges overlap. The store would grow with each range that was ever used |
+| Store the identities that a tenant has used in this round, and skip them | It takes up to 8 KB for a tenant and a new section of the image, and rounds end a third sooner. It would work within a round |
+
+No fix can be whole with 16 bits: a flow has no greatest age, and one of 65,536 holders must repeat an identity.
+
+**Test.** `PairHeirsTest.anHeirGetsNoAnswersHoweverManyPortsCameBeforeIt` and `TenureRoundsTest.aTenantWithOverHalfARoundOfHoldersIsTakenIntoTheNextToo` are expected to fail.

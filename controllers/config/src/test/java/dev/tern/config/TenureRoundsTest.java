@@ -7,6 +7,8 @@ import dev.tern.config.command.Command;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Port;
 import dev.tern.node.FeatureLevel;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,15 +54,36 @@ class TenureRoundsTest {
     assertThat(driver.lastGroup.records()).hasSize(3);
   }
 
+  @Test
+  @KnownBug("heir-can-have-its-forerunners-identity")
+  void aTenantWithOverHalfARoundOfHoldersIsTakenIntoTheNextToo() {
+    Driver driver = atTheEndOfARound(FeatureLevel.TOP, TENURES_IN_A_ROUND / 2);
+
+    driver.accept(holder("acme/newest"));
+
+    List<Port> holders = ports(driver, "acme/elder", "acme/newest");
+    KnownBugs.demand(
+        () -> assertThat(holders).map(port -> port.tenure() % TENURES_IN_A_ROUND).isSorted());
+  }
+
   private static Driver atTheEndOfARound(int level) {
+    return atTheEndOfARound(level, 0);
+  }
+
+  /** At least so many of the ports that used it up stay. */
+  private static Driver atTheEndOfARound(int level, int staying) {
     Driver driver = Driver.atLevel(level).addTenants();
     driver.accept(
         "patch subnet acme/web {cidr: '10.0.0.0/16'}", holder("acme/oldest"), holder("bolt/other"));
     for (int left = TENURES_IN_A_ROUND - 3; left > 0; left -= PORTS_AT_ONCE) {
       List<String> names =
-          IntStream.range(0, Math.min(left, PORTS_AT_ONCE)).mapToObj(i -> "acme/p" + i).toList();
+          IntStream.range(Math.max(0, left - PORTS_AT_ONCE), left)
+              .mapToObj(i -> "acme/p" + i)
+              .toList();
       driver.accept(names.stream().map(TenureRoundsTest::holder).toArray(String[]::new));
-      driver.accept(names.stream().map(name -> "delete port " + name).toArray(String[]::new));
+      if (left - PORTS_AT_ONCE >= staying || staying == 0) {
+        driver.accept(names.stream().map(name -> "delete port " + name).toArray(String[]::new));
+      }
     }
     driver.accept(holder("acme/elder"));
     return driver;

@@ -62,14 +62,33 @@ class PairHeirsTest extends AtAGateway {
     assertThat(calls(vm, peers, 9)).noneMatch(talk -> talk.answers().passes());
   }
 
+  /** Identities meet where keys are 377 apart and tenures 24. */
+  @Test
+  @KnownBug("heir-can-have-its-forerunners-identity")
+  void anHeirGetsNoAnswersHoweverManyPortsCameBeforeIt() {
+    Vm peer = silent("routed", "10.0.2.3", "hv-2", ALL_IN);
+    Vm vm = holder("vm", "10.0.1.2", "hv-0", ALL_OUT);
+    routeTo("10.0.1.2");
+    call(vm, BEHIND, 9, peer).isOpen();
+    vm.port().delete();
+    useUpTenures(23);
+    comeAndGo(376 - 23, "");
+    Vm heir = holder("heir", "10.0.1.2", "hv-0", ALL_OUT);
+    call(heir, BEHIND, 29, peer).isOpen();
+    boolean answered = call(heir, BEHIND, 9, peer).answers().passes();
+    KnownBugs.demand(() -> assertThat(answered).isFalse());
+  }
+
   /** Each port that comes to a pair takes one. */
   private static void useUpTenures(int count) {
+    comeAndGo(count, ",'allowed_address_pairs':[{'ip':'10.7.0.0/24'}]");
+  }
+
+  private static void comeAndGo(int count, String fields) {
     site.install(
         "{'op':'put','kind':'subnet','tenant':'red','name':'wide','network':'b','cidr':'10.64.0.0/16'}");
     for (int left = count; left > 0; left -= PORTS_AT_ONCE) {
-      for (String op :
-          List.of(
-              "'put','subnet':'wide','allowed_address_pairs':[{'ip':'10.7.0.0/24'}]", "'delete'")) {
+      for (String op : List.of("'put','subnet':'wide'" + fields, "'delete'")) {
         site.install(
             IntStream.range(0, Math.min(left, PORTS_AT_ONCE))
                 .mapToObj(

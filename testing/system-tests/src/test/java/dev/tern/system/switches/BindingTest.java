@@ -7,8 +7,11 @@ import dev.tern.launcher.Authority;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.OpenVSwitch;
+import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Tls;
 import dev.tern.system.TestCluster;
 import dev.tern.universal.Seat;
@@ -23,12 +26,14 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -172,6 +177,50 @@ class BindingTest {
 
     signal("CONT", AGENT);
     awaitUp("waits");
+  }
+
+  /**
+   * Both replicas hear that the device went only when it is back, and the agent cannot mend. The
+   * bug stays hidden if the pause lasts so long that they dial the switch anew.
+   */
+  @ParameterizedTest
+  @KnownBug(value = "late-replica-strikes-out-a-replugged-port", sometimes = true)
+  @CsvSource({
+    "same, 710, 0a",
+    "other-mac, 711, 0b",
+    "other-number, 712, 0a",
+    "other-port, 713, 0a"
+  })
+  void replicasThatHearLateSpareADeviceThatIsPluggedInAgain(String how, int number, String mac) {
+    String device = "again-" + how;
+    String next = how.equals("other-port") ? device + "-heir" : device;
+    String witness = "after-" + how;
+    Stream.of(device, next, witness).distinct().forEach(BindingTest::bind);
+    String settings = "external_ids:iface-id=%s ofport_request=%d mac=\"fe:00:00:00:00:%s\"";
+    plug(device, settings.formatted(device, number, "0a"));
+    awaitUp(device);
+    plugIn(witness);
+    String arp = arpOf(next);
+    int witnessAt = number(witness);
+
+    cluster.chaos().inflict(Fault.PAUSE, cluster.local().nodes(Role.CHASSIS));
+    vsctl("del-port " + device);
+    await("the agent has missed it", () -> !mapped(number));
+    plug(device, settings.formatted(next, how.equals("other-number") ? 720 : number, mac));
+    await("the agent has mapped it again", () -> answers(arp, device));
+    signal("STOP", AGENT);
+    vsctl("del-port " + witness);
+    cluster.chaos().mend(cluster.local().nodes(Role.CHASSIS));
+    await("a replica has caught up", () -> !mapped(witnessAt));
+    String output = "table=241,out_port=" + number(device);
+    boolean sends = answers(arp, device);
+    boolean receives = ovs.ofctl("dump-flows", "br-int", output).contains("actions=");
+    vsctl("del-port " + device);
+    KnownBugs.demand(() -> assertThat(List.of(sends, receives)).containsOnly(true));
+  }
+
+  private static boolean mapped(int number) {
+    return ovs.ofctl("dump-flows", "br-int", "table=240,in_port=" + number).contains("actions=");
   }
 
   @ParameterizedTest
