@@ -488,6 +488,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [ready-leader-hides-outage](ready-leader-hides-outage.md): A leader stays ready while hung disks leave no majority that can save
 - [reboot-while-agent-restarts-stays-dark](reboot-while-agent-restarts-stays-dark.md): A guest that rebooted while the agent was away stayed dark
 - [rebooted-member-hides-doubt](rebooted-member-hides-doubt.md): A rebooted member said that it was catching up, while the log was in doubt
+- [rebooted-members-ask-no-witness](rebooted-members-ask-no-witness.md): After a reboot, the input controllers waited for a witness that they never dialed
 - [rebooted-old-machine-ousts-replacement](rebooted-old-machine-ousts-replacement.md): A replaced machine that booted again stopped a cluster that had a majority
 - [rebuilt-rules-stall-other-tenants](rebuilt-rules-stall-other-tenants.md): Changes that altered few rules or none held up other tenants for 50 s
 - [record-keeps-a-tenants-limits](record-keeps-a-tenants-limits.md): The record's model kept the limits of a port that a tenant put back

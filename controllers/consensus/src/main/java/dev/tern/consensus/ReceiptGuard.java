@@ -105,7 +105,6 @@ final class ReceiptGuard {
     this.applier = applier;
     this.peers = peers;
 
-    dialed = addresses();
     witnesses =
         new WitnessLinks(
             witnessesLoop,
@@ -124,6 +123,8 @@ final class ReceiptGuard {
     cluster.inputs().forEach(member -> known.add(member.name()));
     justBegun = folder.promises().log().index() <= 1;
     needsWitness = !justBegun && !folder.vouched();
+    // Postponed hearings wait for a witness's answer, so the first review must dial them.
+    dialed = needsWitness ? List.of() : addresses();
   }
 
   /** Those of the cluster file and any that call count too, since an old disk has an old map. */

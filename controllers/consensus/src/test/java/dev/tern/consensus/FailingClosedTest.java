@@ -100,6 +100,19 @@ class FailingClosedTest {
   }
 
   @Test
+  void afterARebootTheyAskTheKnownWitnessesThoughNoOtherCalls() throws IOException {
+    members.stop("a", "b", "c");
+    for (String name : FIRST) {
+      members.loseNote(name);
+    }
+    members.callers = null;
+    members.start("a", "b", "c");
+    Pause.sleep(Duration.ofSeconds(1)); // They link meanwhile, and so postpone their hearings.
+    members.callers = List.of();
+    assertThat(members.read("a")).containsExactly("before");
+  }
+
+  @Test
   void aLeaderServesForAWitness() throws IOException {
     members.stopWitness("logical");
     members.stop("c");
