@@ -690,6 +690,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [switch-registered-again-is-overlooked](switch-registered-again-is-overlooked.md): A change was called installed while its switch was being registered again
 - [switch-restart-darkens-shared-address](switch-restart-darkens-shared-address.md): A restart of the master's switch left a shared address dark
 - [switch-status-forgets-waiting-change](switch-status-forgets-waiting-change.md): After the chassis controllers had restarted, a switch's status named the wrong changes and tenants
+- [switch-that-leaves-at-once-has-no-date](switch-that-leaves-at-once-has-no-date.md): A switch that went away just after it became known had no date
 - [syn-against-a-turned-entry-is-lost](syn-against-a-turned-entry-is-lost.md): On the kernel datapath, a crashed client cannot reconnect from its port through a floating IP whose gateway heard the server first
 - [syn-against-an-entry-is-misjudged](syn-against-an-entry-is-misjudged.md): A SYN against a half-open entry was judged as if it went the other way
 - [system-tests-race-in-their-set-up](system-tests-race-in-their-set-up.md): Three system tests could fail by a race in their own set-up

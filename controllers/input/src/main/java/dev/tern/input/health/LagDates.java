@@ -27,14 +27,14 @@ public final class LagDates {
   private final Map<Integer, Dated> bySwitch = new ConcurrentHashMap<>();
 
   private final Map<Integer, Instant> noticed = new ConcurrentHashMap<>();
-  private volatile @Nullable Seen last;
+  private @Nullable Seen last;
 
   LagDates(GroupHistory history) {
     this.history = history;
   }
 
-  /** Call now and then. */
-  void follow(InstallStatus status) {
+  /** Call now and then, and with each status that is shown: what was called sound gets a date. */
+  public synchronized void follow(InstallStatus status) {
     bySwitch.keySet().removeIf(key -> isSound(status, key));
     noticed.keySet().removeIf(key -> isSound(status, key));
     Instant now = Instant.now();

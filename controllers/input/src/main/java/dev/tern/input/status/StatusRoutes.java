@@ -225,6 +225,7 @@ public record StatusRoutes(
         nodes.add(node(each, layer.toString(), spread, reports, from));
       }
     }
+    monitor.lagDates().follow(heard);
     var switches = new SwitchListing(heard, configuration, monitor.lagDates());
     boolean stranded = newerTierHasFailed(heard);
     boolean lacksShard = stranded || !spread.installs(_ -> true);
