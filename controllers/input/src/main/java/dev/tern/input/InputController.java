@@ -29,6 +29,7 @@ import dev.tern.input.health.Controllers;
 import dev.tern.input.health.MapView;
 import dev.tern.input.health.Monitor;
 import dev.tern.input.health.NodeProbes;
+import dev.tern.input.health.PeerStatus;
 import dev.tern.input.health.Settler;
 import dev.tern.input.health.Timeline;
 import dev.tern.input.health.UnheardSwitches;
@@ -285,10 +286,10 @@ public final class InputController implements AutoCloseable {
       var admin =
           new AdminRoutes(
               monitor::ready,
-              () ->
-                  Attendances.tell(desk, roll.answer(monitor.own()))
-                      .putPOJO(ChassisInquiry.FIELD, installs.absences.heardHere())
-                      .put(ClusterHealth.WRONG_TABLES, installs.anySpoiled()),
+              () -> {
+                Monitor.Own own = monitor.own();
+                return PeerStatus.of(own, desk, installs).writeTo(roll.answer(own));
+              },
               host::stuckLoop);
       Tls tls = host.tls();
       HttpServer server =

@@ -289,7 +289,7 @@ public final class Api implements RequestHandler {
         .exceptionallyCompose(
             _ ->
                 health
-                    .anotherIsReady(other -> other.path("group").asLong(0) > configuration.group())
+                    .anotherIsReady(other -> other.group() > configuration.group())
                     .thenAccept(
                         ahead -> {
                           if (ahead) {

@@ -6,9 +6,9 @@ import dev.tern.config.command.Command;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.Monitor;
+import dev.tern.input.health.PeerStatus;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Member;
-import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.map.Attendance;
 import dev.tern.node.map.ShardMap;
 import java.util.List;
@@ -21,7 +21,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Raises the {@link FeatureLevel} of an upgraded cluster, by a command in the log. An older input
@@ -61,7 +60,7 @@ public final class LevelRollout {
           Stream.concat(members.stream(), health.controllers().lower().stream().map(Member::name))
               .filter(name -> !name.equals(own.leader()))
               .toList();
-      Map<String, JsonNode> answers = new ConcurrentHashMap<>();
+      Map<String, PeerStatus> answers = new ConcurrentHashMap<>();
       underWay =
           CompletableFuture.allOf(
                   others.stream()
@@ -75,14 +74,13 @@ public final class LevelRollout {
     }
   }
 
-  private List<String> unable(List<String> asked, Map<String, JsonNode> answers) {
+  private List<String> unable(List<String> asked, Map<String, PeerStatus> answers) {
     long now = health.nanoTime();
     asked.forEach(name -> silentSince.putIfAbsent(name, now));
     silentSince.keySet().removeAll(answers.keySet());
     Predicate<String> knowsTop =
         name ->
-            answers.containsKey(name)
-                && answers.get(name).path(AdminRoutes.TOP_LEVEL).asInt(0) >= FeatureLevel.TOP;
+            answers.containsKey(name) && answers.get(name).topFeatureLevel() >= FeatureLevel.TOP;
     ShardMap map = health.controllers().map();
     boolean tierIsNew = map.inEachLayer(knowsTop);
     Predicate<String> lost =

@@ -3,11 +3,11 @@ package dev.tern.input.duty;
 import dev.tern.confirm.Installs;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.health.ClusterHealth;
+import dev.tern.input.health.PeerStatus;
 import dev.tern.input.replica.AppliedState;
 import dev.tern.input.replica.Configuration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Asks the other members, once after a start, what every switch has confirmed. A member with a new
@@ -41,11 +41,10 @@ public final class PeersProgress {
   }
 
   /** A peer that is deaf may have missed a switch that has come back with lost rules. */
-  private boolean learn(JsonNode peer, long cluster, long began) {
-    boolean counts =
-        peer.path("trusted_history").asLong(-1) == began && !peer.path("deaf").asBoolean(true);
+  private boolean learn(PeerStatus peer, long cluster, long began) {
+    boolean counts = peer.trustedHistory() == began && !peer.deaf();
     if (counts) {
-      installs.recall(cluster, peer.path("installed").asLong(0));
+      installs.recall(cluster, peer.installed());
       installs.historyConfirmed(began);
     }
     return counts;

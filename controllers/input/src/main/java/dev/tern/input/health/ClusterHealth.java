@@ -15,7 +15,6 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -27,12 +26,6 @@ import tools.jackson.databind.JsonNode;
 public final class ClusterHealth {
   /** Half of the time in which a change must be installed. */
   private static final long STRANDED_NANOS = 5_000_000_000L;
-
-  /** The member of {@code /status} that names the chassis controllers which are heard. */
-  public static final String HEARS_CHASSIS = "hears_chassis";
-
-  /** The member of {@code /status} that says whether some switch is known to have lost rules. */
-  public static final String WRONG_TABLES = "wrong_tables";
 
   private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -50,7 +43,7 @@ public final class ClusterHealth {
   private final AtomicBoolean askingLeader = new AtomicBoolean();
   private volatile @Nullable LeadersWord leadersWord;
   private final Controllers controllers;
-  private final Function<Member, CompletableFuture<Optional<JsonNode>>> probe;
+  private final Function<Member, CompletableFuture<Optional<PeerStatus>>> probe;
   private final LongSupplier clockNanos;
 
   private volatile int voters;
@@ -74,7 +67,7 @@ public final class ClusterHealth {
       Function<Member, CompletableFuture<Optional<JsonNode>>> probe,
       LongSupplier clockNanos) {
     this.controllers = controllers;
-    this.probe = probe;
+    this.probe = member -> probe.apply(member).thenApply(said -> said.flatMap(PeerStatus::read));
     this.clockNanos = clockNanos;
     tickedNanos = clockNanos.getAsLong();
     reviewedNanos = tickedNanos;
@@ -110,10 +103,10 @@ public final class ClusterHealth {
         deafAlone = false;
         othersKnowWrongTables = false;
       } else {
-        Predicate<JsonNode> hears = own -> !own.path("deaf").asBoolean(true);
+        Predicate<PeerStatus> hears = peer -> !peer.deaf();
         var _ = anotherIsReady(hears).thenAccept(yes -> deafAlone = yes);
         var _ =
-            anotherIsReady(hears.and(own -> own.path(WRONG_TABLES).asBoolean(false)))
+            anotherIsReady(hears.and(PeerStatus::wrongTables))
                 .thenAccept(yes -> othersKnowWrongTables = yes);
       }
     }
@@ -179,17 +172,17 @@ public final class ClusterHealth {
   }
 
   /** What a controller says of itself, or nothing if it is silent or unknown. */
-  public CompletableFuture<Optional<JsonNode>> statusOf(String name) {
+  public CompletableFuture<Optional<PeerStatus>> statusOf(String name) {
     return controllers.named(name).map(probe).orElse(completedFuture(Optional.empty()));
   }
 
   /** Whether another input controller is ready, and passes the test. A dead one delays no yes. */
-  public CompletableFuture<Boolean> anotherIsReady(Predicate<JsonNode> test) {
+  public CompletableFuture<Boolean> anotherIsReady(Predicate<PeerStatus> test) {
     return othersAreReady(controllers.inputs(), 1, test);
   }
 
   private CompletableFuture<Boolean> othersAreReady(
-      List<Member> among, int needed, Predicate<JsonNode> test) {
+      List<Member> among, int needed, Predicate<PeerStatus> test) {
     var yes = new CompletableFuture<Boolean>();
     var found = new AtomicInteger();
     CompletableFuture<?>[] answers =
@@ -200,7 +193,7 @@ public final class ClusterHealth {
                 asked ->
                     asked.thenAccept(
                         own ->
-                            own.filter(it -> it.path("ready").asBoolean(false))
+                            own.filter(PeerStatus::ready)
                                 .filter(test)
                                 .filter(_ -> found.incrementAndGet() == needed)
                                 .ifPresent(_ -> yes.complete(true))))
@@ -254,11 +247,10 @@ public final class ClusterHealth {
     }
   }
 
-  private static Predicate<Set<String>> leftBy(JsonNode leader) {
-    boolean unable = leader.path("deaf").asBoolean(false) || !leader.path("ready").asBoolean(true);
-    JsonNode heard = leader.path(HEARS_CHASSIS);
-    Set<String> names = heard.valueStream().map(JsonNode::asString).collect(Collectors.toSet());
-    return witnesses -> unable || (heard.isArray() && !names.containsAll(witnesses));
+  private static Predicate<Set<String>> leftBy(PeerStatus leader) {
+    return witnesses ->
+        !leader.unreachable()
+            && (leader.deaf() || !leader.ready() || !leader.hearsChassis().containsAll(witnesses));
   }
 
   /** A member that is slow or cut off itself finds everybody silent. */

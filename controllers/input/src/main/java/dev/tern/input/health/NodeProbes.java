@@ -33,6 +33,8 @@ import tools.jackson.databind.node.ObjectNode;
  * probe that is under way. Thread-safe.
  */
 public final class NodeProbes implements AutoCloseable {
+  static final String UNREACHABLE = "unreachable";
+
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
   /** A process's first TLS handshakes run on cold code. */
@@ -100,7 +102,7 @@ public final class NodeProbes implements AutoCloseable {
 
   /** Stands in for the status of a node that gave none, for a known reason. */
   public static JsonNode unreachable(String why) {
-    return Json.MAPPER.createObjectNode().put("state", "unreachable").put("detail", why);
+    return Json.MAPPER.createObjectNode().put("state", UNREACHABLE).put("detail", why);
   }
 
   private JsonNode withWarning(Member member, HttpResponse<byte[]> response) {

@@ -73,9 +73,7 @@ public final class UnheardSwitches {
     boolean lacksSome =
         !heard.whole() && !configuration.upPorts().switches().stream().allMatch(heard::includes);
     hearsAll = ready && !lacksSome;
-    return (hearsAll
-            ? completedFuture(true)
-            : health.anotherIsReady(own -> own.path("hears_ports").asBoolean(false)))
+    return (hearsAll ? completedFuture(true) : health.anotherIsReady(PeerStatus::hearsPorts))
         .thenAccept(
             kept -> {
               partial = kept ? null : heard;

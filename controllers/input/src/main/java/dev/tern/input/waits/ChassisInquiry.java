@@ -2,6 +2,7 @@ package dev.tern.input.waits;
 
 import dev.tern.confirm.tier.AbsenceJudge;
 import dev.tern.input.health.ClusterHealth;
+import dev.tern.input.health.PeerStatus;
 import dev.tern.node.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,15 +15,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Reads from the other members' {@code /status} which chassis controllers they hear. A zone that is
  * cut off takes a member with it, so one that has just been silent is not waited for again.
  */
 public final class ChassisInquiry implements AbsenceJudge.Inquiry {
-  public static final String FIELD = ClusterHealth.HEARS_CHASSIS;
-
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final ClusterHealth health;
@@ -46,7 +44,7 @@ public final class ChassisInquiry implements AbsenceJudge.Inquiry {
   @Override
   public void ask(Consumer<Optional<Set<String>>> answer) {
     List<String> voters = members.get();
-    var asked = new ArrayList<CompletableFuture<Optional<JsonNode>>>();
+    var asked = new ArrayList<CompletableFuture<Optional<PeerStatus>>>();
     var awaited = new ArrayList<CompletableFuture<?>>();
     for (String name : voters) {
       if (!name.equals(health.controllers().self())) {
@@ -65,25 +63,18 @@ public final class ChassisInquiry implements AbsenceJudge.Inquiry {
             .thenAccept(said -> answer.accept(heardBy(said, voters.size())));
   }
 
-  private CompletableFuture<Optional<JsonNode>> statusOf(String name) {
-    CompletableFuture<Optional<JsonNode>> status = health.statusOf(name).copy();
+  private CompletableFuture<Optional<PeerStatus>> statusOf(String name) {
+    CompletableFuture<Optional<PeerStatus>> status = health.statusOf(name).copy();
     loop.schedule(PATIENCE_NANOS, () -> status.complete(Optional.empty()));
     return status.whenComplete(
         (said, _) -> silentAt.compute(name, (_, _) -> said.isEmpty() ? health.nanoTime() : null));
   }
 
-  private static Optional<Set<String>> heardBy(List<JsonNode> others, int voters) {
-    long sure =
-        1
-            + others.stream()
-                .filter(it -> it.has(FIELD) && it.path("ready").asBoolean(false))
-                .count();
+  private static Optional<Set<String>> heardBy(List<PeerStatus> others, int voters) {
+    long sure = 1 + others.stream().filter(PeerStatus::ready).count();
     return voters == 0 || 2 * sure <= voters
         ? Optional.empty()
         : Optional.of(
-            others.stream()
-                .flatMap(it -> it.path(FIELD).valueStream())
-                .map(JsonNode::asString)
-                .collect(Collectors.toSet()));
+            others.stream().flatMap(it -> it.hearsChassis().stream()).collect(Collectors.toSet()));
   }
 }

@@ -93,8 +93,8 @@ class PlacerTest {
   }
 
   private JsonNode status(Member input) {
-    return Attendances.tell(
-        desks.get(input.name()), Json.MAPPER.createObjectNode().put("ready", true));
+    return Json.MAPPER.valueToTree(
+        Map.of("ready", true, "attendance", desks.get(input.name()).attendances()));
   }
 
   private boolean log(ShardMap map) {

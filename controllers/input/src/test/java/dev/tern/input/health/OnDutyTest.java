@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 /** Whether input-0 acts. Each member answers after 100 ms, or is silent if it has no status. */
 class OnDutyTest {
   private static final Map<String, Object> WELL =
-      Map.of("ready", true, "deaf", false, ClusterHealth.HEARS_CHASSIS, List.of("chassis-0"));
+      Map.of("ready", true, "deaf", false, "hears_chassis", List.of("chassis-0"));
 
   private final SimWorld world = new SimWorld(1);
   private final Map<String, Map<String, Object>> statuses =
@@ -71,14 +71,21 @@ class OnDutyTest {
   @Test
   void aFollowerStepsInForALeaderThatCannotWrite() {
     assertThat(actsWithin(ofSeconds(5))).isFalse();
-    statuses.put(leader, Map.of("ready", false, "deaf", false));
+    statuses.put(
+        leader, Map.of("ready", false, "deaf", false, "hears_chassis", List.of("chassis-0")));
     assertThat(actsWithin(ofMillis(300))).isTrue();
   }
 
   @Test
   void andForOneThatMissesAWitness() {
-    statuses.put(leader, Map.of("ready", true, ClusterHealth.HEARS_CHASSIS, List.of()));
+    statuses.put(leader, Map.of("ready", true, "hears_chassis", List.of()));
     assertThat(actsWithin(ofSeconds(2))).isTrue();
+  }
+
+  @Test
+  void butNotForOneThatCannotBeAskedForItsCertificate() {
+    statuses.put(leader, Map.of("state", NodeProbes.UNREACHABLE));
+    assertThat(actsWithin(ofSeconds(5))).isFalse();
   }
 
   @Test

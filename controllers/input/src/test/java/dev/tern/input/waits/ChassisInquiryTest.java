@@ -52,7 +52,7 @@ class ChassisInquiryTest {
   private CompletableFuture<Optional<JsonNode>> probe(Member peer) {
     Duration delay = delays.get(peer.name());
     JsonNode status =
-        Json.MAPPER.valueToTree(Map.of("ready", true, ChassisInquiry.FIELD, List.of(peer.name())));
+        Json.MAPPER.valueToTree(Map.of("ready", true, "hears_chassis", List.of(peer.name())));
     var answer = new CompletableFuture<Optional<JsonNode>>();
     world.after(
         delay, () -> answer.complete(Optional.of(status).filter(_ -> !delay.equals(SILENT))));
