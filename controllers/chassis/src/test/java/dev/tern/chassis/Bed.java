@@ -89,13 +89,13 @@ final class Bed {
     installs =
         new Installs(
             world.host("input-0").newLoop("confirm"),
-            file.endpoint(file.inputs().getFirst(), Member.Service.CONFIRMATIONS),
             () -> new AppliedLog(CLUSTER, group(), List.copyOf(successions.values())),
             answer -> {
               if (leaderAnswers) {
                 answer.accept(new CommitPoint(CLUSTER, group()));
               }
             });
+    installs.start(file.endpoint(file.inputs().getFirst(), Member.Service.CONFIRMATIONS));
     map = ShardMap.of(file);
     plans.add(cloud.plan());
     startLogical(file, RULES);

@@ -70,6 +70,7 @@ public final class Installs {
 
   private final Loop loop;
   private final Supplier<AppliedLog> log;
+  private final CommitPoint.Source commitPoints;
   private final Waits waits = new Waits();
   private final Tiers tiers = waits.tiers;
   private final Overview overview = new Overview(tiers);
@@ -99,17 +100,21 @@ public final class Installs {
   private volatile List<Endpoint> voters = List.of();
 
   /**
-   * Starts listening for chassis controllers.
+   * Nothing runs until {@link #start}.
    *
    * @param log read often, on the loop
    */
-  public Installs(
-      Loop loop, Endpoint local, Supplier<AppliedLog> log, CommitPoint.Source commitPoints) {
+  public Installs(Loop loop, Supplier<AppliedLog> log, CommitPoint.Source commitPoints) {
     this.loop = loop;
     this.log = log;
+    this.commitPoints = commitPoints;
     this.seats = new SeatReports(loop);
     this.divergences = new Divergences(loop, commitPoints, () -> historyBegan.getAsLong());
     this.adoptions = new AdoptionQuestions(loop::nanoTime);
+  }
+
+  /** Listens for chassis controllers. Call once, after all sources and listeners are set. */
+  public void start(Endpoint local) {
     loop.execute(
         () -> {
           Links.serve(

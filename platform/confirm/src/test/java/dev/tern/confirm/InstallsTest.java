@@ -56,8 +56,13 @@ class InstallsTest {
   private final SimWorld world = new SimWorld(1);
   private final List<Consumer<CommitPoint>> questions = new ArrayList<>();
   private AppliedLog log = new AppliedLog(CLUSTER, 9, List.of());
-  private final Installs installs =
-      new Installs(world.host("input").newLoop("confirm"), INPUT, () -> log, questions::add);
+  private final Installs installs = startAt(INPUT);
+
+  private Installs startAt(Endpoint local) {
+    var made = new Installs(world.host(local.host()).newLoop("confirm"), () -> log, questions::add);
+    made.start(local);
+    return made;
+  }
 
   /** A chassis replica that says what the test tells it to. */
   private final class Replica implements InputLinks.Reporter {
@@ -444,8 +449,7 @@ class InstallsTest {
     var replica = new Replica(0, 1).at(9, Map.of());
     installs.announce(List.of());
     replica.at(9, Map.of());
-    var back =
-        new Installs(world.host("added").newLoop("confirm"), added, () -> log, questions::add);
+    var back = startAt(added);
     world.run(ofMillis(2500));
     assertThat(back.installedThrough()).isEqualTo(9);
   }

@@ -54,11 +54,8 @@ final class SimulatedInput {
             () -> !cutFromLeader);
     publisher.restart();
     installs =
-        new Installs(
-            sharing.apply(host.newLoop("installs")),
-            cluster.endpoint(self, Service.CONFIRMATIONS),
-            machine::appliedLog,
-            this::askLeader);
+        new Installs(sharing.apply(host.newLoop("installs")), machine::appliedLog, this::askLeader);
+    installs.start(cluster.endpoint(self, Service.CONFIRMATIONS));
     follow();
   }
 

@@ -69,6 +69,11 @@ public final class ClusterHealth {
     this.controllers = controllers;
     this.probe = member -> probe.apply(member).thenApply(said -> said.flatMap(PeerStatus::read));
     this.clockNanos = clockNanos;
+    start();
+  }
+
+  /** Call just before the ticks begin, so that the time until then counts as no standstill. */
+  void start() {
     tickedNanos = clockNanos.getAsLong();
     reviewedNanos = tickedNanos;
     outNanos = tickedNanos;

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,22 +79,18 @@ public final class Monitor {
   private final Settler settler;
   private final ClusterHealth cluster;
   private final BooleanSupplier hearsPorts;
+  private final Installs installs;
+  private final InstalledMark mark;
   private volatile SwitchHealth health = SwitchHealth.UNKNOWN;
   private volatile ForeignSwitches foreign = ForeignSwitches.UNKNOWN;
   private final LagDates lagDates;
 
   private volatile long pulseNanos;
   private volatile boolean pulseUnderWay;
-  private volatile LongSupplier installed = () -> 0;
-  private volatile LongSupplier recalled = () -> 0;
-  private volatile LongSupplier trustedHistory = () -> Installs.NO_HISTORY;
   private volatile boolean deaf = true;
   private volatile boolean orphans;
   private volatile @Nullable Spell spell;
   private long ticks;
-
-  /** A node that has just started is not ready while it may yet learn that the log went back. */
-  private volatile BooleanSupplier awaitsVerdict = () -> false;
 
   public Monitor(
       ReplicatedLog<Result> log,
@@ -104,7 +99,9 @@ public final class Monitor {
       Admission admission,
       Settler settler,
       ClusterHealth cluster,
-      BooleanSupplier hearsPorts) {
+      BooleanSupplier hearsPorts,
+      Installs installs,
+      InstalledMark mark) {
     this.log = log;
     this.configuration = configuration;
     this.state = state;
@@ -113,16 +110,14 @@ public final class Monitor {
     this.cluster = cluster;
     pulseNanos = cluster.nanoTime();
     this.hearsPorts = hearsPorts;
-
+    this.installs = installs;
+    this.mark = mark;
     lagDates = new LagDates(state.history());
   }
 
-  public void addTo(Duties duties, Installs installs, InstalledMark mark, Executor worker) {
+  public void addTo(Duties duties, Executor worker) {
     InputMetrics.ready = this::ready;
-    awaitsVerdict = installs::awaitsFirstVerdict;
-    installed = installs::installedOnAll;
-    trustedHistory = installs::trustedHistory;
-    recalled = () -> mark.recalled(state.cluster());
+    cluster.start();
     duties.every(
         Deadlines.TICK,
         () -> {
@@ -137,9 +132,7 @@ public final class Monitor {
           }
         });
     duties.every(MILLISECONDS.toNanos(250), () -> pulse(duties.loop()));
-    duties.every(
-        MILLISECONDS.toNanos(250),
-        () -> installs.lackingAnything(keys -> narrowLacks(keys, installs)));
+    duties.every(MILLISECONDS.toNanos(250), () -> installs.lackingAnything(this::narrowLacks));
     duties.every(
         SECONDS.toNanos(1),
         () ->
@@ -175,7 +168,7 @@ public final class Monitor {
 
   /** As they were at most a second ago. A switch confirms nothing while it holds foreign rules. */
   public ForeignSwitches foreign() {
-    long confirmed = Math.max(installed.getAsLong(), recalled.getAsLong());
+    long confirmed = Math.max(installs.installedOnAll(), mark.recalled(state.cluster()));
     return confirmed > configuration.historyBegan() ? foreign.confirmedThrough(confirmed) : foreign;
   }
 
@@ -184,15 +177,16 @@ public final class Monitor {
     return foreign().noneThrough(state.switchesChanged());
   }
 
-  private void narrowLacks(List<Integer> keys, Installs installs) {
+  private void narrowLacks(List<Integer> keys) {
     if (!keys.isEmpty()) {
       configuration.peek(machine -> machine.departures(keys)).thenAccept(installs::departed);
     }
   }
 
+  /** A node that has just started is not ready while it may yet learn that the log went back. */
   public boolean ready() {
     return log.ready()
-        && !awaitsVerdict.getAsBoolean()
+        && !installs.awaitsFirstVerdict()
         && cluster.nanoTime() - pulseNanos < STUCK_NANOS;
   }
 
@@ -214,7 +208,7 @@ public final class Monitor {
     return new Own(
         ready,
         state.group(),
-        installed.getAsLong(),
+        installs.installedOnAll(),
         raft.role(),
         raft.leader(),
         raft.term(),
@@ -223,7 +217,7 @@ public final class Monitor {
         configuration.rulesPerChange(),
         deaf || cluster.outOfTouch(),
         hearsPorts.getAsBoolean(),
-        trustedHistory.getAsLong(),
+        installs.trustedHistory(),
         due(),
         log.voters().stream().map(Member::name).toList());
   }
@@ -249,7 +243,7 @@ public final class Monitor {
   }
 
   /** Tells on the installs loop whether every chassis shard has a loaded replica. */
-  public void allServed(Installs installs, Consumer<Boolean> answer) {
+  public void allServed(Consumer<Boolean> answer) {
     installs.progress(
         (_, reporters) -> answer.accept(new ChassisProgress(reporters).unservedShards(1) == 0));
   }
@@ -277,7 +271,7 @@ public final class Monitor {
         Math.max(age, progress.newerRelease().ageNanos(state.history(), now)) / 1e9);
     InputMetrics.UNSERVED.set(Math.max(unserved, orphans ? 1 : 0));
     InputMetrics.COMMITTED.set((double) state.group());
-    InputMetrics.INSTALLED.set((double) installed.getAsLong());
+    InputMetrics.INSTALLED.set((double) installs.installedOnAll());
     InputMetrics.SWITCHES.set(state.switches());
   }
 

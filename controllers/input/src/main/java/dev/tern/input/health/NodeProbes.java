@@ -48,18 +48,24 @@ public final class NodeProbes implements AutoCloseable {
 
   private final ClusterFile cluster;
   private final Supplier<Stream<Resource>> switches;
+  private final @Nullable Tls tls;
   private final Instant authorityExpires;
-  private final CompletableFuture<HttpClient> http;
+  private final CompletableFuture<HttpClient> http = new CompletableFuture<>();
   private final Map<String, CompletableFuture<Optional<JsonNode>>> latest = new HashMap<>();
 
   public NodeProbes(ClusterFile cluster, @Nullable Tls tls, Supplier<Stream<Resource>> switches) {
     this.switches = switches;
     this.cluster = cluster;
     this.authorityExpires = tls == null ? Instant.MAX : tls.authorityExpires();
-    this.http = CompletableFuture.supplyAsync(() -> client(tls));
+    this.tls = tls;
   }
 
-  private static HttpClient client(@Nullable Tls tls) {
+  /** Makes the HTTP client in the background, which is slow on cold code. Probes wait for it. */
+  public void start() {
+    var _ = http.completeAsync(this::client);
+  }
+
+  private HttpClient client() {
     var builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)

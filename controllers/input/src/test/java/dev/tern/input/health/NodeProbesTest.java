@@ -24,6 +24,7 @@ class NodeProbesTest {
   void aNodeDoesNotAnswerForAFormerOneAtItsAddress(@TempDir Path dir) throws IOException {
     try (var inputs = new Inputs(dir, 1, Map.of());
         var probes = new NodeProbes(inputs.cluster(), null, Stream::empty)) {
+      probes.start();
       Member present = inputs.cluster().inputs().getFirst();
       assertThat(
               Waiting.until(Duration.ofSeconds(60), () -> probes.ask(present).join().isPresent()))
@@ -39,6 +40,7 @@ class NodeProbesTest {
   void aConnectionThatTookTooLongForOneProbeServesTheNext(@TempDir Path dir) throws IOException {
     try (var inputs = new Inputs(dir, 1, Map.of());
         var probes = new NodeProbes(inputs.cluster(), null, Stream::empty)) {
+      probes.start();
       var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
       Set<InetSocketAddress> clients = ConcurrentHashMap.newKeySet();
       server.setExecutor(Thread::startVirtualThread);

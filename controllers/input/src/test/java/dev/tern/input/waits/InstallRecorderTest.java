@@ -43,9 +43,11 @@ class InstallRecorderTest {
     Result.Accepted change = driver.accept("put tenant acme");
     ConfigMachine machine = driver.machine;
     Loop loop = world.host("input").newLoop("installs");
+    var installs = new Installs(loop, machine::appliedLog, _ -> {});
+    installs.start(new Endpoint("input", 1, false));
     var recorder =
         new InstallRecorder(
-            new Installs(loop, new Endpoint("input", 1, false), machine::appliedLog, _ -> {}),
+            installs,
             new Configuration(machine, logThatSavesNothing()),
             loop,
             _ -> new CompletableFuture<>());

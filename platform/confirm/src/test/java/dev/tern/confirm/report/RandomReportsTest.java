@@ -159,9 +159,9 @@ class RandomReportsTest {
     var installs =
         new Installs(
             world.host("input").newLoop("installs"),
-            INPUT,
             () -> new AppliedLog(CLUSTER, group, List.of()),
             _ -> {});
+    installs.start(INPUT);
     Map<AwaitedChange, CompletableFuture<Pending>> waits = new LinkedHashMap<>();
     int installed = 0;
     for (int step = 0; step < 600; step++) {
