@@ -59,8 +59,8 @@ public final class KeptLogs
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes about)
               throws IOException {
-            // The segments of the replicated log have such names too.
-            if (file.toString().endsWith(".log") && !file.getParent().endsWith("log")) {
+            // The replicated log and the browser have binary files that are named by number.
+            if (file.getFileName().toString().matches(".*\\D.*\\.log")) {
               Path copy = kept.resolve(TEMPORARY.relativize(file));
               Files.createDirectories(copy.getParent());
               Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING);
