@@ -106,9 +106,9 @@ final class RaftCalls {
       if (!gate.mayCampaign(logOf(vote))) {
         fail(callback, "the restart gate is not open");
       } else if (vote.getPreVote()) {
-        askPreVote(link, vote, timeoutMillis, ifCleared(link, callback));
+        askPreVote(link, vote, timeoutMillis, ifCleared(link, vote, callback));
       } else {
-        askVote(link, vote, timeoutMillis, ifCleared(link, callback));
+        askVote(link, vote, timeoutMillis, ifCleared(link, vote, callback));
       }
     } else if (request instanceof AppendEntriesRequest append) {
       if (mayLead(link, append.getTerm(), callback)) {
@@ -149,15 +149,25 @@ final class RaftCalls {
   }
 
   /** A refusal is passed on in any case, since a member may learn the term from nothing else. */
-  private InvokeCallback ifCleared(PeerLink voter, InvokeCallback count) {
+  private InvokeCallback ifCleared(PeerLink voter, RequestVoteRequest vote, InvokeCallback count) {
     return (reply, error) -> {
       receiptGuard.review();
-      if (!granted(reply) || receiptGuard.clears(voter)) {
+      if (!granted(reply) || (receiptGuard.clears(voter) && !outranked(vote))) {
         count.complete(reply, error);
       } else {
         fail(count, "this member is not cleared to lead");
       }
     };
+  }
+
+  /**
+   * Whether a member in reach has a better log than this candidate. If this machine was rolled
+   * back, it may once have saved that log's entries. It then needed new links, whose hellos tell of
+   * them, so nobody is asked or waited for. What an earlier era lost has been given up.
+   */
+  private boolean outranked(RequestVoteRequest vote) {
+    LogEnd best = peers.bestLogInReach();
+    return !logOf(vote).reaches(best) && Eras.of(best.term()) >= Eras.of(vote.getTerm());
   }
 
   private void askPreVote(PeerLink to, RequestVoteRequest vote, long millis, InvokeCallback done) {
@@ -282,7 +292,7 @@ final class RaftCalls {
 
   private boolean admits(Message request) {
     return switch (request) {
-      case RequestVoteRequest vote -> gate.mayVote(vote.getTerm(), logOf(vote));
+      case RequestVoteRequest vote -> gate.mayVote(vote.getTerm(), logOf(vote)) && !outranked(vote);
       case AppendEntriesRequest append ->
           (append.getEntriesCount() > 0 ? takesLogOf(append.getTerm()) : gate.mayFollow())
               && matching.admits(append);

@@ -213,6 +213,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           gateRunner.gate.start();
           peers.start(cluster, gateRunner.lives);
           peers.noteVoters(gateRunner.members(), false);
+          peers.noteLog(folder.promises().log());
           peers.raise(folder.doubt());
           receiptGuard.start();
           loop.every(settings.tickNanos(), this::tick);

@@ -128,7 +128,6 @@ class WitnessedTest {
 
   /** It runs before the others do, but is the last to stand. */
   @Test
-  @KnownBug(value = "reachable-member-is-outvoted-by-a-rollback", sometimes = true)
   void withNoWitnessTheMemberWithTheChangeIsEnough() throws IOException {
     rollBackWithMemory();
     members.hideWitness();
@@ -136,7 +135,19 @@ class WitnessedTest {
     members.start("a");
     members.tune(Map.of("election_timeout_ms", 300L));
     members.start("b", "c");
+    assertThat(members.read("b")).contains("saved");
+  }
+
+  /** It has rebooted, and so leads nobody without a witness. */
+  @Test
+  @KnownBug(value = "reachable-member-is-outvoted-by-a-rollback", sometimes = true)
+  void aBetterLogThatCannotWinBlocksNoElectionForGood() throws IOException {
+    rollBackWithMemory();
+    members.hideWitness();
+    members.loseNote("a");
+    members.start("a", "b", "c");
     var read = members.read("b");
+    assertThat(read).startsWith("before");
     KnownBugs.demand(() -> assertThat(read).contains("saved"));
   }
 

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
+import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.MemberLives;
 import dev.tern.node.Identity;
 import dev.tern.node.Link;
@@ -34,6 +35,9 @@ public final class PeerLink implements LinkHandler {
   private static final long CONGESTION_LINGERS_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long VOTING_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Time enough to win an election. A peer that cannot must not block the others for good. */
+  private static final long PRECEDENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final String RIVAL =
       "the peer has met a second process under a name that is in use";
@@ -72,6 +76,9 @@ public final class PeerLink implements LinkHandler {
 
   /** Empty until the peer has said hello. */
   private String name = "";
+
+  private LogEnd logAtHello = LogEnd.EMPTY;
+  private long helloNanos;
 
   private boolean hasSay;
   private long vouchedAtTick;
@@ -131,6 +138,11 @@ public final class PeerLink implements LinkHandler {
 
   public boolean mayBeVoting() {
     return votingUntilNanos - peers.loop.nanoTime() > 0;
+  }
+
+  /** Where the peer's log ended when the link was made, if that was lately and it was a voter. */
+  LogEnd recentLog() {
+    return peers.loop.nanoTime() - helloNanos < PRECEDENCE_NANOS ? logAtHello : LogEnd.EMPTY;
   }
 
   /** False while much is queued. Frames that can be done without are then skipped. */
@@ -378,6 +390,8 @@ public final class PeerLink implements LinkHandler {
     name = hello.name();
     process = hello.process();
     side |= hello.side();
+    logAtHello = hello.log();
+    helloNanos = peers.loop.nanoTime();
     if (!peers.sameCluster(this, hello.cluster())) {
       return;
     }

@@ -245,6 +245,23 @@ public final class Peers {
     logAsVoter = own.voters().contains(self.name()) ? end : LogEnd.EMPTY;
   }
 
+  /** The best log that a voter which is heard, and may stand, has shown on a new link. */
+  public LogEnd bestLogInReach() {
+    return links().stream()
+        .filter(link -> isVoter(link.name()) && hears(link.name()) && mayStand(link.name()))
+        .map(PeerLink::recentLog)
+        .reduce(LogEnd.EMPTY, LogEnd::max);
+  }
+
+  /** Without a leader, a shut gate opens only once it has heard everyone. */
+  private boolean mayStand(String voter) {
+    Roster said = claimedBy(voter);
+    return said == null
+        || (said.voters().contains(voter)
+            && said.lack().isEmpty()
+            && (!said.lacksProof() || own.voters().stream().allMatch(this::hears)));
+  }
+
   /** Takes this member's {@link Roster#lack}, to tell the others. */
   public void noteLack(String evidence) {
     lack = evidence;
