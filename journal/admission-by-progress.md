@@ -81,7 +81,7 @@ Each was taken out alone, and the 100 cases of `AdmissionTest` and `OrdinaryLoad
 
 ## Tests
 
-All 100 cases of `AdmissionTest` and `OrdinaryLoadTest` pass, or are known bugs as before. The module passes the linters. Nothing has run on real processes yet.
+All 100 cases of `AdmissionTest` and `OrdinaryLoadTest` pass, or are known bugs as before. On `acdbd090` with the first two patches, all tests of the input module passed once, as did `BenchTest` and `ObservationTest`. The linters passed a few commits earlier. **`OverloadTest` and the fault tests have not run.**
 
 New, and seen to fail on the old code: `soIsALightFlood` and `aChangeThatWasRefusedUnparsedKeepsItsAge`. `theLimitNamesTheSlowStage` is new too.
 
