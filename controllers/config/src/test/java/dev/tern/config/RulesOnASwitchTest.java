@@ -60,6 +60,25 @@ class RulesOnASwitchTest {
         .isEqualTo(before);
   }
 
+  /** The frozen estimate of these groups is just the limit. */
+  @Test
+  void theRuleThatLoadsAPrefixCountsFromLevel9() {
+    String[] groups = each(400, i -> group("g" + i, i == 0 ? 995 : 1000));
+    assertThat(driver.refuse(groups)).startsWith("413").contains("too many rules");
+
+    driver = Driver.atLevel(FeatureLevel.SOUND).addTenants();
+    driver.accept(groups);
+    driver.apply(new Command.RaiseLevel(FeatureLevel.STEADY));
+    driver.accept("patch security_group acme/g1 {description: 'edited'}");
+    driver.accept(group("g1", 999));
+    assertThat(driver.refuse(group("g1", 1000))).startsWith("413");
+  }
+
+  private static String group(String name, int rules) {
+    return "put security_group acme/%s {rules: %s}"
+        .formatted(name, list(rules, _ -> "{direction: 'ingress', remote_cidr: '192.0.2.0/24'}"));
+  }
+
   private void addBalancers(String set, @Nullable String on, int count) {
     String place = on == null ? "" : ", switch: '" + on + "'";
     driver.accept(

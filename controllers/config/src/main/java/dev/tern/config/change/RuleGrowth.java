@@ -30,10 +30,16 @@ final class RuleGrowth {
     return everywhere + own.get(switchKey) > 0 && !(moves && everywhere + local <= 0);
   }
 
+  boolean adds() {
+    return everywhere + local > 0;
+  }
+
   private void count(@Nullable Resource resource, int sign) {
     if (resource != null && resource.tenant() == tenant) {
       int filters = resource instanceof SecurityGroup group ? RuleEstimate.filters(group) : 0;
-      everywhere += (long) sign * (RuleEstimate.sharedRules(resource) + filters);
+      everywhere +=
+          (long) sign
+              * (RuleEstimate.sharedRules(resource) + filters + RuleEstimate.later(resource));
       local += (long) sign * RuleEstimate.localRulesAtRest(resource);
       RuleEstimate.ownRules(resource, (key, rules) -> own.addTo(key, (long) sign * rules));
     }

@@ -1,6 +1,7 @@
 package dev.tern.config.store;
 
 import dev.tern.config.table.SharedTable;
+import dev.tern.model.Cidr;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.FloatingIp;
 import dev.tern.model.IpAddress;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A running count of one tenant's rules, which {@code Limits} bound. It is frozen: stored logs must
  * replay to the same refusals, so it must not follow the pipeline. It leaves out one rule that a
- * group with ingress UDP ports has.
+ * group with ingress UDP ports has. The rules that came {@link #later} count from level 9 on.
  */
 public final class RuleEstimate {
   private static final int SHARED_PER_PORT = 2;
@@ -53,6 +54,7 @@ public final class RuleEstimate {
 
   private static final int SWITCHES = -1;
   private static final int RULES = -2;
+  private static final int LATER = -3;
 
   /**
    * By group and switch, the ports; and by group, its switches and its rules. One table takes fewer
@@ -83,6 +85,12 @@ public final class RuleEstimate {
 
   private long placedFilters;
 
+  /** The {@link #later} rules: of subnets, of groups, and of groups on each of their switches. */
+  private long laterShared;
+
+  private long laterFilters;
+  private long laterPlaced;
+
   /**
    * The subnets that serve metadata or names. While there is one, each seat may have a rule more.
    */
@@ -110,6 +118,9 @@ public final class RuleEstimate {
     ipv6Subnets = other.ipv6Subnets;
     filters = other.filters;
     placedFilters = other.placedFilters;
+    laterShared = other.laterShared;
+    laterFilters = other.laterFilters;
+    laterPlaced = other.laterPlaced;
   }
 
   /** The estimate for one tenant's resources. */
@@ -155,6 +166,40 @@ public final class RuleEstimate {
   /** What it could need on all its switches together. */
   public long inAll() {
     return shared * switches + local() + placedFilters;
+  }
+
+  /** What comes on top of {@link #perSwitch} and of {@link #toJoin}. */
+  public long laterPerSwitch() {
+    return laterShared + laterFilters;
+  }
+
+  /** On top of {@link #inAll}. */
+  public long laterInAll() {
+    return laterShared * switches + laterPlaced;
+  }
+
+  /** On top of {@link #placedFilters}. */
+  public long laterPlacedFilters() {
+    return laterPlaced;
+  }
+
+  /** The rules that a resource has gained since the other counts were frozen. */
+  public static int later(Resource resource) {
+    return switch (resource) {
+      case Subnet subnet -> subnet.routed() ? 1 : 0;
+      case SecurityGroup group -> namesAnIpv4Prefix(group) ? 1 : 0;
+      default -> 0;
+    };
+  }
+
+  private static boolean namesAnIpv4Prefix(SecurityGroup group) {
+    for (int i = 0; i < group.rules().size(); i++) {
+      Cidr remote = group.rules().get(i).remoteCidr();
+      if (remote != null && remote.prefix() > 0 && !remote.first().isV6()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long local() {
@@ -350,7 +395,13 @@ public final class RuleEstimate {
       add(group.key(), RULES, rules);
       filters += rules;
       placedFilters += (long) rules * switchesOf(group.key());
+      if (later(group) > 0) {
+        add(group.key(), LATER, sign);
+        laterFilters += sign;
+        laterPlaced += (long) sign * switchesOf(group.key());
+      }
     } else if (resource instanceof Subnet subnet) {
+      laterShared += (long) sign * later(subnet);
       servingSubnets += subnet.services().any() ? sign : 0;
       ipv6Subnets += subnet.cidr6() == null ? 0 : sign;
     }
@@ -382,6 +433,7 @@ public final class RuleEstimate {
       if (add(group, binding.switchKey(), sign)) {
         add(group, SWITCHES, sign);
         placedFilters += (long) sign * filtersOf(group);
+        laterPlaced += sign * counts.number(place(group, LATER));
       }
     }
   }
