@@ -220,9 +220,12 @@ class IncrementalCompilerTest {
    */
   private static void checkTheFrozenEstimate(List<Resource> resources, CompiledTenant rules) {
     Set<Integer> shortGroups = new HashSet<>();
+    Set<Integer> laterGroups = new HashSet<>();
     Map<Integer, Set<Integer>> enforced = new HashMap<>();
     for (Resource resource : resources) {
-      if (resource instanceof SecurityGroup group
+      if (resource instanceof SecurityGroup group && RuleEstimate.later(group) > 0) {
+        laterGroups.add(group.key());
+      } else if (resource instanceof SecurityGroup group
           && group.rules().stream().anyMatch(IncrementalCompilerTest::ingressUdpPorts)) {
         shortGroups.add(group.key());
       }
@@ -247,11 +250,12 @@ class IncrementalCompilerTest {
                                       .value(Register.GROUP.slice().field())
                               > 0)
                   .count())
-          .isEqualTo(leftOut);
-      assertThat(table.size() - leftOut).isLessThanOrEqualTo(estimate.perSwitch());
+          .isEqualTo(leftOut + enforced.get(key).stream().filter(laterGroups::contains).count());
+      assertThat(table.size() - leftOut)
+          .isLessThanOrEqualTo(estimate.perSwitch() + estimate.laterPerSwitch());
       inAll += table.size() - leftOut;
     }
-    assertThat(inAll).isLessThanOrEqualTo(estimate.inAll());
+    assertThat(inAll).isLessThanOrEqualTo(estimate.inAll() + estimate.laterInAll());
   }
 
   private static boolean ingressUdpPorts(SecurityGroup.Rule rule) {

@@ -30,7 +30,7 @@ class RulesVersionTest {
 
   /** A part of the output, and its digest. Blank lines let changes to neighbours merge. */
   enum Feature {
-    ADMISSION("f7af64840f5c2645", Table.ENTER, Table.ADMIT),
+    ADMISSION("6aa082a219b80c5f", Table.ENTER, Table.ADMIT),
 
     DHCP("6a330f345746151f", Table.LEASE, Table.DHCP, Table.MTU),
 
@@ -54,14 +54,14 @@ class RulesVersionTest {
     SHARED_ADDRESSES("3f800a6aabfc4a3c", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
-        "895cbf57d9b66bcd", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
+        "96e5d96bc2ac8055", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
     SIZES("23bff543ca4025f4", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
     QUESTIONS("1d2d4e057a6677f6", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "30d0e3eeab8d0d38",
+        "f178ee478bd8c85d",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -80,7 +80,7 @@ class RulesVersionTest {
     BALANCERS("621c89b2399bad68", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("6c55c45f1d7a1d92"),
+    CONNECTIONS("b2b8afa1b9be568c"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");

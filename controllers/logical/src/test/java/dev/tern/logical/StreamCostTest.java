@@ -66,7 +66,7 @@ class StreamCostTest {
     change(join(0, ""));
 
     assertThat(groupRules(change(join(0, "'g'"))))
-        .hasSize(RULES)
+        .hasSize(RULES + 1) // One loads the address for its prefixes.
         .usingElementComparator((one, other) -> one == other ? 0 : 1)
         .isEqualTo(first);
   }

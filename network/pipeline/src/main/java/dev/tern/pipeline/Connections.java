@@ -247,23 +247,34 @@ final class Connections {
     return List.of(
         Table.CONNECTION.rule(VALID.withCtState(REPLY, 0), DIFFERENT.set(1), orient),
         Table.CONNECTION.rule(VALID.withCtState(0, REPLY), orient),
-        Table.CONNECTION.rule(
-            1,
-            syn,
-            LEFT.copyFrom(IP_SRC),
-            RIGHT.copyFrom(MatchField.CT_NW_SRC),
-            Table.COMPARE.call(),
-            orient),
-        Table.CONNECTION.rule(
-            1,
-            Twins.twin(syn),
-            LEFT.copyFrom(Aliases.high(MatchField.IPV6_SRC)),
-            RIGHT.copyFrom(Aliases.high(MatchField.CT_IPV6_SRC)),
-            Table.COMPARE.call(),
-            LEFT.copyFrom(Aliases.low(MatchField.IPV6_SRC)),
-            RIGHT.copyFrom(Aliases.low(MatchField.CT_IPV6_SRC)),
-            Table.COMPARE.call(),
-            orient));
+        side(syn.and(INBOUND.is(0)), IP_SRC, MatchField.CT_NW_SRC),
+        side(syn.and(INBOUND.is(1)), IP_DST, MatchField.CT_NW_DST),
+        side6(syn.and(INBOUND.is(0)), MatchField.IPV6_SRC, MatchField.CT_IPV6_SRC),
+        side6(syn.and(INBOUND.is(1)), MatchField.IPV6_DST, MatchField.CT_IPV6_DST));
+  }
+
+  /** The port's own end tells as much as the other, and has fewer addresses. */
+  private static Rule side(Match syn, MatchField own, MatchField tracked) {
+    return Table.CONNECTION.rule(
+        1,
+        syn,
+        LEFT.copyFrom(own),
+        RIGHT.copyFrom(tracked),
+        Table.COMPARE.call(),
+        Table.ORIENT.call());
+  }
+
+  private static Rule side6(Match syn, MatchField own, MatchField tracked) {
+    return Table.CONNECTION.rule(
+        1,
+        Twins.twin(syn),
+        LEFT.copyFrom(Aliases.high(own)),
+        RIGHT.copyFrom(Aliases.high(tracked)),
+        Table.COMPARE.call(),
+        LEFT.copyFrom(Aliases.low(own)),
+        RIGHT.copyFrom(Aliases.low(tracked)),
+        Table.COMPARE.call(),
+        Table.ORIENT.call());
   }
 
   private static Rule orient(int inbound, int reply, int reversed) {
@@ -273,7 +284,7 @@ final class Connections {
         DIFFERENT.set(0),
         Register.FIRST_INBOUND.set(firstInbound),
         Register.INGRESS.set(firstInbound ^ reversed),
-        Register.ADDRESS.copyFrom(firstInbound == 1 ? MatchField.CT_NW_SRC : MatchField.CT_NW_DST),
+        Table.REMOTE_END.call(),
         Table.QUOTED.call(),
         Table.RECALL.call());
   }

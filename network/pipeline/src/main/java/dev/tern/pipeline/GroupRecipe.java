@@ -24,6 +24,10 @@ record GroupRecipe(SecurityGroup group) implements Recipe {
         rules.putIfAbsent(rule.encode(), entry);
       }
     }
+    for (IpAddress.Family family : IpAddress.Family.values()) {
+      SecurityGroups.loading(group, family)
+          .ifPresent(loading -> rules.put(loading.rule().encode(), loading.entry()));
+    }
     return rules;
   }
 

@@ -8,6 +8,7 @@ import static dev.tern.pipeline.core.Register.PROTOCOL;
 import static dev.tern.pipeline.core.Register.SERVICE_PORT;
 
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Bits;
 import dev.tern.openflow.CtState;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
@@ -23,6 +24,7 @@ import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.Twins;
 import dev.tern.universal.Question;
 import dev.tern.universal.Quote;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -62,6 +64,30 @@ final class IcmpErrors {
 
   static List<Rule> base() {
     return Stream.of(byTheNote(), contested(), byTheQuote()).flatMap(List::stream).toList();
+  }
+
+  /**
+   * The note has no address from outside: see {@link RemoteAddresses}. But a match sees what an
+   * action cannot, so each visit of the table copies one more bit of the tracker's.
+   */
+  static List<Rule> fromOutside() {
+    Match leftOut = UNREADABLE.and(INBOUND.is(1)).and(ADDRESS.is(RemoteAddresses.NOT_LOADED));
+    List<Rule> rules = new ArrayList<>();
+    for (int reversed = 0; reversed <= 1; reversed++) {
+      var noted = new Bits(1L << (notedFor(reversed).offset() - Long.SIZE), 0);
+      rules.add(
+          Table.QUOTED_END.rule(
+              1, leftOut.with(MatchField.CT_LABEL, noted, noted), Table.QUOTED_BITS.call()));
+    }
+    for (int bit = 0; bit < Integer.SIZE; bit++) {
+      rules.add(
+          Table.QUOTED_BITS.rule(
+              bit,
+              UNREADABLE.with(MatchField.CT_NW_SRC.slice(bit, 1), 1).with(ADDRESS.bits(bit, 1), 0),
+              Action.set(ADDRESS.bits(bit, 1), 1),
+              Table.QUOTED_BITS.call()));
+    }
+    return rules;
   }
 
   private static List<Rule> byTheQuote() {

@@ -38,6 +38,8 @@ public final class Pipeline {
                   AddressBook.base(),
                   Gateways.base(),
                   Twins.AT_A_PORT.both(forBothFamilies()),
+                  RemoteAddresses.base(),
+                  IcmpErrors.fromOutside(),
                   PortRanges.base(),
                   Comparison.base(),
                   Asking.base(),

@@ -208,8 +208,7 @@ final class PublicPrefixes {
     return List.of(
         Table.ADMIT6.rule(
             LinkMessages.PRIORITY,
-            LinkMessages.NEIGHBOUR_ADVERTISEMENT.with(
-                MatchField.ETH_DST, WayOut.OUTSIDE_MACS, 0xffff_0000_0000L),
+            LinkMessages.NEIGHBOUR_ADVERTISEMENT.and(WayOut.TO_AN_OUTSIDE_MAC),
             ADDRESS.copyFrom(MatchField.ETH_DST.slice(0, Integer.SIZE)),
             Table.OUTSIDE.call()),
         Table.ENTRANCE.rule(

@@ -104,7 +104,8 @@ final class Routing {
             within(router, Register.ADDRESS.slice().field(), cidr),
             Register.NETWORK.set(subnet.network()),
             Table.REWRITE.call()),
-        AddressBook.gateway(subnet));
+        AddressBook.gateway(subnet),
+        Translations.inside(subnet));
   }
 
   /** Those that its IPv6 prefix needs besides. */

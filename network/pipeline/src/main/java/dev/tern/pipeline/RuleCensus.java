@@ -73,7 +73,7 @@ public final class RuleCensus {
   private static int compile(Protocol protocol, int portMin, int portMax) {
     var rule =
         new SecurityGroup.Rule(
-            Direction.INGRESS, protocol, portMin, portMax, RANGE, Resource.NO_KEY);
+            Direction.INGRESS, protocol, portMin, portMax, null, Resource.NO_KEY);
     return Pipeline.recipe(new SecurityGroup(KEY, KEY, "", 0, List.of(rule)))
         .enforcedRules()
         .size();

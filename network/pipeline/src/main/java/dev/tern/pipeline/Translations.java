@@ -7,6 +7,7 @@ import static dev.tern.pipeline.core.Register.LEAVING;
 import static dev.tern.pipeline.core.Register.NETWORK;
 import static dev.tern.pipeline.core.Tracking.note;
 
+import dev.tern.model.Subnet;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
 import dev.tern.openflow.Fragment;
@@ -371,7 +372,18 @@ final class Translations {
             commit(new Action.Nat(/* source= */ false, inside))),
         Table.INWARD.rule(
             IP.and(zone).with(MatchField.IP_DST, Packets.unsigned(inside)),
-            lookingUp(MatchField.IP_SRC, Table.SOURCE.call())));
+            NETWORK.set(0),
+            Table.INSIDE.call(),
+            Table.SOURCE.call()));
+  }
+
+  /** Loading every source to look it up would cache flows for each client. A match does not. */
+  static Rule inside(Subnet subnet) {
+    return Table.INSIDE.rule(
+        Packets.within(
+            IP.and(Register.ROUTER.is(subnet.router())), MatchField.IP_SRC, subnet.cidr()),
+        NETWORK.set(subnet.network()),
+        ADDRESS.copyFrom(MatchField.IP_SRC));
   }
 
   /**

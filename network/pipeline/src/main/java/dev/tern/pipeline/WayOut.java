@@ -41,6 +41,8 @@ import java.util.stream.Stream;
  */
 final class WayOut {
   static final long OUTSIDE_MACS = 0x0a74_0000_0000L;
+  static final Match TO_AN_OUTSIDE_MAC =
+      Match.ANY.with(MatchField.ETH_DST, OUTSIDE_MACS, 0xffff_0000_0000L);
 
   /** What never leaves: among it, the physical network's own metadata service. */
   private static final List<Cidr> LOCAL =

@@ -53,7 +53,10 @@ class RegisterLifetimesTest {
               "ALLOW PARTNER ARRIVE",
               "SIZED"),
           new Lifetime(
-              Register.MEASURED_IN, "SIZED ARRIVE", "FILTER", "ADDRESSES SHARED GROUP FILTER"),
+              Register.MEASURED_IN,
+              "SIZED ARRIVE",
+              "FILTER",
+              "ADDRESSES SHARED GROUP FILTER FORWARD"),
           new Lifetime(
               Register.SERVICE_PORT,
               "GATEWAY CONNECTION VERDICT ROLE CHECK SERVICE READ_FLOW ARRIVE LISTENER TARGET_PORT SERVED STAY",
@@ -69,13 +72,19 @@ class RegisterLifetimesTest {
           new Lifetime(
               Register.LABEL_MARK,
               "FROM_INTERFACE DELIVER LOCATE TO_SERVICES",
-              "ADMIT ADMIT6 LINK FLOATING RESUME TO_INTERFACE",
+              "ADMIT6 LINK FLOATING RESUME TO_INTERFACE",
               ""),
+          // These follow a match in OUTSIDE, which sets ROUTER. UNCLAIMED then calls nothing.
+          new Lifetime(
+              Register.LABEL_MARK,
+              "FROM_INTERFACE DELIVER LOCATE TO_SERVICES",
+              "ADMIT",
+              "FILTER ARRIVE REWRITE PREFIX DEPART MIRROR CHOSEN SERVED SHARER SIZED ROUTE ENTRANCE GROUP FORMER WAY_BACK"),
           new Lifetime(
               Register.LABEL_MARK,
               "FROM_INTERFACE DELIVER LOCATE",
               "DHCP OUTSIDE PREFIXES ENTRANCE",
-              "DEPART ENTRANCE FILTER FORWARD INWARD REWRITE ROUTE SHARER SIZED SOURCE TRACKED CHOSEN SERVED GROUP MIRROR CHECK TRANSLATED REMOTE FORMER ARRIVE WAY_BACK SAME_WAY"),
+              "PREFIX DEPART ENTRANCE FILTER FORWARD INWARD REWRITE ROUTE SHARER SIZED SOURCE TRACKED CHOSEN SERVED GROUP MIRROR CHECK TRANSLATED REMOTE FORMER ARRIVE WAY_BACK SAME_WAY"),
           new Lifetime(
               Register.LEFT,
               "ARP ASKER FORWARD SHARER TRACKED CONNECTION RECALL REMOTE ROLE COMPARE PEERS INWARD TRANSLATED REWRITE NARROWER NOTE SIZED CHOSEN OWN_ADDRESS ONWARD MIRROR SERVED FORMER ARRIVE OTHER_WAY SAME_WAY",
@@ -83,19 +92,19 @@ class RegisterLifetimesTest {
               ""),
           new Lifetime(
               Register.LEFT,
-              "FORWARD LOCATE SERVED ROUTE TARGET GROUP FILTER CONNECTION ORIENT QUOTED QUOTED_END ROLE DEPART ENTRANCE INWARD SOURCE ARRIVE WAY_BACK",
+              "FORWARD LOCATE SERVED ROUTE TARGET GROUP FILTER CONNECTION REMOTE_END QUOTED QUOTED_END ROLE DEPART ENTRANCE INWARD SOURCE ARRIVE WAY_BACK",
               "ALIAS SUBNET6",
               ""),
           // A quote passes through it, from the agent to the stack and on each reading.
           new Lifetime(Register.LEFT, "QUOTED CHECK", "RESUME QUOTED CHECK", ""),
 
           // An address is also looked up while no group is being tried, and then no allow rule
-          // matches.
+          // matches. A group with no prefix loads nothing, and none of its rules reads it.
           new Lifetime(
               Register.LEFT,
-              "GROUP CHECK",
+              "GROUP CHECK PREFIX",
               "ALLOW",
-              "ENTRANCE FILTER LOCATE PEERS ROLE SHARER SIZED TRACKED CHOSEN SERVED INWARD SOURCE REWRITE DELIVER TRANSLATED MIRROR REMOTE ROUTE FORMER ARRIVE WAY_BACK SAME_WAY"));
+              "ARP FORWARD ENTRANCE FILTER LOCATE PEERS ROLE SHARER SIZED TRACKED CHOSEN SERVED INWARD SOURCE REWRITE DELIVER TRANSLATED MIRROR REMOTE ROUTE FORMER ARRIVE WAY_BACK SAME_WAY"));
 
   /** A MAC is the low part of an identity, and no value of its own. */
   private static final Set<Register> ONE_VALUE = Set.of(Register.IDENTITY, Register.MAC);

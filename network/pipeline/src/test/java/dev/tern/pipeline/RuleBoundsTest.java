@@ -80,7 +80,7 @@ class RuleBoundsTest {
           .forEach(rule -> rule.appendTo(text));
     }
     assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
-        .isEqualTo("3b4085b7aa9b34a6");
+        .isEqualTo("b76054bc2bb30807");
   }
 
   /** Stored logs were accepted and refused by these figures. */
@@ -90,6 +90,21 @@ class RuleBoundsTest {
 
     assertThat(estimate.perSwitch()).isEqualTo(52);
     assertThat(estimate.inAll()).isEqualTo(96);
+  }
+
+  @Test
+  void theEstimateCountsTheRulesThatCameLater() {
+    saved.accept(
+        """
+        [{'op':'patch','kind':'security_group','tenant':'t','name':'g',
+          'rules':[{'direction':'ingress','remote_cidr':'192.0.2.0/24'}]}]""");
+    RuleEstimate estimate = RuleEstimate.of(saved.resourcesOf("t"));
+    CompiledTenant tenant = PlainCompiler.compile(saved.resourcesOf("t"));
+
+    assertThat(estimate.laterPerSwitch()).isEqualTo(2);
+    assertThat(estimate.laterPlacedFilters()).isEqualTo(2);
+    assertThat(tenant.span().stream().mapToLong(at -> tenant.on(at).size()).sum())
+        .isEqualTo(estimate.inAll() + estimate.laterInAll());
   }
 
   @Test

@@ -255,7 +255,7 @@ final class Narrator {
                 .collect(Collectors.joining(", ")),
             service(packet, packet.get(Register.PROTOCOL), packet.get(Register.SERVICE_PORT)),
             packet.get(Register.INGRESS) == 1 ? "from" : "to",
-            address(packet));
+            packet.get(Register.INBOUND) == 1 ? packet.source() : packet.destination());
   }
 
   private static String describe(Packet packet) {
