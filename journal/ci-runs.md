@@ -43,7 +43,7 @@ Controllers start from the release's jars. That alone gave them no class archive
 `make-cache` now records one for each.
 
 The audit needs the most. On six cores that it shared with a build, on a busy machine, bullies waited up to 8 s for answers and one change took 10.2 s. It has 16.
-The first durations in `seconds.json` are partly guesses, from the number of tests in each class.
+`seconds.json` has the durations of a full run. Each run writes its own to `target/test-logs`.
 
 In a network with only loopback, Netty warned in every process that it found no MAC. So the sandbox has a link that leads nowhere.
 
@@ -67,3 +67,6 @@ Every full run of `.ci/run` since this design, on 32 cores.
 
 | Commit | Minutes | Passed, failed, skipped | Failure | Cause |
 | --- | --- | --- | --- | --- |
+| `deb2cc10`, with builds beside it at the lowest priority | 26 | 3,553, 7, 57 | `NewHistoryTest`, five cases | [Rebooted members dialed no witness](bugs/rebooted-members-ask-no-witness.md) |
+| | | | `StatusPageTruthTest`, also when repeated | [A switch that left at once had no date](bugs/switch-that-leaves-at-once-has-no-date.md) |
+| | | | `OverloadTest`, also when repeated | Its new form [met an open bug](bugs/overload-test-gets-no-overload.md), and was reverted |

@@ -5,6 +5,7 @@ Status: open
 **Found by** reasoning, when admission was written.
 
 **How it showed.** In the model, a flood meets layers that drop from 1,000 changes a second to 50.
+With real processes, a fresh cluster at 20,000 a second [broke the bound in three runs of three](overload-test-gets-no-overload.md) when its chassis layer was held to a tenth of the time.
 
 **Cause.** Under a flood the layers below hold what they write in 1.2 s, and light tenants add a quarter. A saved change cannot be refused any more.
 
