@@ -81,7 +81,7 @@ Each was taken out alone, and the 100 cases of `AdmissionTest` and `OrdinaryLoad
 
 ## Tests
 
-All 100 cases of `AdmissionTest` and `OrdinaryLoadTest` pass, or are known bugs as before. On `acdbd090` with the first two patches, all tests of the input module passed once, as did `BenchTest` and `ObservationTest`. The linters passed a few commits earlier. **`OverloadTest` and the fault tests have not run.**
+All 100 cases of `AdmissionTest` and `OrdinaryLoadTest` pass, or are known bugs as before. On `acdbd090` with the first two patches, all tests of the input module passed once, as did `BenchTest` and `ObservationTest`. The linters passed a few commits earlier, and `AdmissionTest` again on `96f90598`. **`OverloadTest` and the fault tests have not run, and nothing was timed on a real cluster.** So it is not known whether the backlogs or the cold start gain.
 
 New, and seen to fail on the old code: `soIsALightFlood` and `aChangeThatWasRefusedUnparsedKeepsItsAge`. `theLimitNamesTheSlowStage` is new too.
 
@@ -99,7 +99,8 @@ The third patch is a trial, which deletes `LateReading`. It replaces that class'
 
 1. `git am -3 experiments/admission/000[12]*.patch`, and delete those files.
 2. Have the changed tests checked. Run the whole suite, above all `OverloadTest`, the fault tests and the audit: no covered fault may cause a 429.
-3. Add a line to the changelog. In `docs/tuning.md`, say "after many refusals" for "during an overload". Bring "What is left" in [the bug's file](bugs/slowdown-onset-is-refused-late.md) up to date. Give the status's field and the two gauges a test on a running cluster.
+3. Time `./tern bench --scenario backlog --hold 1s --duration 25s` and `--rate 20000 --duration 20s --warm-up 0s` on a fresh 32-core virtual machine: without the patches, with two, and with all three. That decides on the third. `LateReading` is the first suspect for the refusals after a restart, since it refuses while there is room.
+4. Add a line to the changelog. In `docs/tuning.md`, say "after many refusals" for "during an overload". Bring "What is left" in [the bug's file](bugs/slowdown-onset-is-refused-late.md) up to date. Give the status's field and the two gauges a test on a running cluster.
 
 Not built:
 
