@@ -13,6 +13,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [plain-names](plain-names.md) | Classes named for their jobs, with each old name; the client and the launcher in `platform/` |
 | [old-releases](old-releases.md) | What served only running old releases, what stayed for their data, and a name for each feature |
 | [build-then-start](build-then-start.md) | An input controller starts in four stages; one type for a peer's status |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size beside its limit: calm, at 20,000 a second, and after a restart |
 | [floor](floor.md) | The least program that does the main job, and what each design choice gains in it |
 | [ten-times](ten-times.md) | The bottlenecks at 40,000 switches, in order; pacing the heap's growth, which lost |
 | [region](region.md) | 15,000 switches in three zones on separate machines: the questions, the figures and the misses |

@@ -70,3 +70,6 @@ Every full run of `.ci/run` since this design, on 32 cores.
 | `deb2cc10`, with builds beside it at the lowest priority | 26 | 3,553, 7, 57 | `NewHistoryTest`, five cases | [Rebooted members dialed no witness](bugs/rebooted-members-ask-no-witness.md) |
 | | | | `StatusPageTruthTest`, also when repeated | [A switch that left at once had no date](bugs/switch-that-leaves-at-once-has-no-date.md) |
 | | | | `OverloadTest`, also when repeated | Its new form [met an open bug](bugs/overload-test-gets-no-overload.md), and was reverted |
+| `45743163` | 24 | 3,606, 0, 64 | none | |
+
+Outside those runs, `UnreadOutputTest` failed once on starved cores, with empty output. By reading, the JDK may drain the pipe when the process exits, before the test has read it. That is not shown, and not mended.
