@@ -43,6 +43,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
+- [restarted-replicas-forget-who-lost-rules](restarted-replicas-forget-who-lost-rules.md): A lost change reads as installed after its tenant has left the switch and both replicas have restarted
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
@@ -554,7 +555,6 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [restart-in-a-reading-seals-current-rules](restart-in-a-reading-seals-current-rules.md): A restart at an unlucky moment left the guests dark, though the saved rules were current
 - [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client could not connect to the outside from its old port after a failover
 - [restarted-input-reports-no-fatal-loss](restarted-input-reports-no-fatal-loss.md): A restarted input controller reports no fatal loss
-- [restarted-replicas-forget-who-lost-rules](restarted-replicas-forget-who-lost-rules.md): A lost change reads as installed after its tenant has left the switch and both replicas have restarted
 - [restarted-table-differed-once](restarted-table-differed-once.md): Once, a restarted switch's table differed from its earlier copy
 - [restarts-put-healing-off](restarts-put-healing-off.md): A few general restarts put healing off for minutes
 - [resting-numbers-fill-heap](resting-numbers-fill-heap.md): Moves of many ports ran the input controllers of a healthy cluster out of memory

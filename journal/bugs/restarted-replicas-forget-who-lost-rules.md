@@ -1,6 +1,6 @@
 # A lost change reads as installed after its tenant has left the switch and both replicas have restarted
 
-Status: fixed
+Status: open, and narrowed
 
 **Found by** the tester of the fixes of confirmations.
 
