@@ -43,7 +43,7 @@ Each step by itself, in new flows for each of 200 connections, on two hypervisor
 | source port, balanced | 0.76 | 0.77 | 0.76 |
 | source port, from a guest that lets in UDP by port | 1 | 1 | 1 |
 
-A switched packet consults 222 tables, as before, of which `COMPARE` is over half. Nothing was run on the kernel's datapath.
+A switched packet consults 222 tables, as before, of which `COMPARE` is over half. On the kernel's datapath `CachedFlowsTest`, `GatewayTest` and `PairHeirsTest` pass, but [one case of `IcmpTest` fails](bugs/kernel-loses-errors-for-a-remote-cidr.md). Nothing else was run there.
 
 ## Options that lost
 

@@ -23,6 +23,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [giant-tables-take-long-to-read](giant-tables-take-long-to-read.md): After all chassis controllers restart, a very large tenant's own changes can pass 10 s
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
 - [heir-can-have-its-forerunners-identity](heir-can-have-its-forerunners-identity.md): One heir of an address pair in 65,535 has its forerunner's identity
+- [kernel-loses-errors-for-a-remote-cidr](kernel-loses-errors-for-a-remote-cidr.md): On the kernel datapath, an ICMP error does not reach a server that lets an outside client in by `remote_cidr`
 - [kernel-loses-udp-lite](kernel-loses-udp-lite.md): On the kernel datapath, UDP-Lite passes no gateway
 - [late-replica-strikes-out-a-replugged-port](late-replica-strikes-out-a-replugged-port.md): A chassis controller on a lossy line can take a port out for a moment just after it is plugged in again
 - [later-router-strands-dhclient](later-router-strands-dhclient.md): A running dhclient guest never gets a router or a route that is added later
