@@ -4,11 +4,8 @@ import dev.tern.config.change.AddressUse;
 import dev.tern.config.change.DryRun;
 import dev.tern.config.change.GuestSight;
 import dev.tern.config.command.AnswerRooms;
-import dev.tern.config.command.AnswerSpace;
 import dev.tern.config.command.Answers;
-import dev.tern.config.command.Budget;
 import dev.tern.config.command.Caller;
-import dev.tern.config.command.Caller.Token;
 import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
 import dev.tern.config.command.Cost;
@@ -18,24 +15,19 @@ import dev.tern.config.command.Levels;
 import dev.tern.config.command.Logged;
 import dev.tern.config.command.Precondition;
 import dev.tern.config.command.Result;
-import dev.tern.config.command.TokenAct;
 import dev.tern.config.command.UpPorts;
-import dev.tern.config.field.Limits;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
-import dev.tern.config.numbers.Identities;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.View;
 import dev.tern.config.schema.Views;
-import dev.tern.config.state.BudgetSpending;
 import dev.tern.config.state.GroupTimes;
 import dev.tern.config.state.HistoryOpening;
 import dev.tern.config.state.HistoryStarts;
 import dev.tern.config.state.Image;
 import dev.tern.config.state.StaleSwitches;
 import dev.tern.config.state.State;
-import dev.tern.config.state.Tokens;
 import dev.tern.config.store.Catalog;
 import dev.tern.config.store.Store;
 import dev.tern.confirm.log.AppliedLog;
@@ -50,7 +42,6 @@ import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.map.ShardMap;
 import dev.tern.stream.Position;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.io.InputStream;
@@ -113,7 +104,7 @@ public final class ConfigMachine {
    */
   public synchronized @Nullable Group begin(int level) {
     OpenGroup group = new OpenGroup(state);
-    raise(group, level, true);
+    new LevelRise(state, group).to(level, true);
     Group closed = group.close();
     state.upPorts.afterRestore(state.store);
     showApplied();
@@ -132,26 +123,7 @@ public final class ConfigMachine {
     if (!state.levels.has(Feature.SKIPPED_NUMBERS)) {
       return false;
     }
-    int perMilli = HistoryOpening.numbersPerMilli(state.levels.current());
-    long first = Math.max(perMilli * timeMillis, Math.max(position().group(), state.revision) + 1);
-    if (state.levels.has(Feature.STORED_HISTORY_STARTS)) {
-      state.numbers.released().forEach(each -> each.skip(first - state.revision));
-      state.histories.add(new HistoryStarts.Start(first, position().group(), begun));
-    }
-    state.position = new Position(position().cluster(), first, position().chain());
-    state.revision = first;
-    state.historyBegan = first;
-    if (state.levels.has(Feature.HELD_RANGES)) {
-      state.suspectLostHistory();
-    } else if (state.levels.has(Feature.HELD_OUTSIDE_ADDRESSES)) {
-      state.numbers.addresses.releaseFromLostHistory(state.store, first);
-    }
-    if (state.levels.has(Feature.TOKENS_END_WITH_HISTORY)) {
-      state.tokens.revokeEverything();
-    }
-    if (!begun) {
-      state.numbers.startApart(new Identities(position().cluster() * (first | 1)), true);
-    }
+    NewHistory.start(state, timeMillis, begun);
     showApplied();
     return true;
   }
@@ -164,19 +136,6 @@ public final class ConfigMachine {
   public synchronized HistoryOpening openHistory(
       boolean restored, long nowMillis, long witnessed, RandomGenerator random) {
     return HistoryOpening.of(state, restored, nowMillis, witnessed, random);
-  }
-
-  private void raise(OpenGroup group, int level, boolean fresh) {
-    group.raise(level, fresh);
-    // A switch that was emptied must not come back as one to adopt, whatever a restore's level.
-    if (state.levels.has(Feature.ADOPTIONS_END_AT_RESTORE)
-        && state.tombstones.anySettled()
-        && (fresh || state.historyBegan != 0)) {
-      group.keep();
-    }
-    if (state.rulesPerChange == null) {
-      state.rulesPerChange = Limits.RULES_PER_CHANGE;
-    }
   }
 
   /** Thread-safe. Loading a snapshot replaces it. */
@@ -305,7 +264,7 @@ public final class ConfigMachine {
     Access access;
     State copy;
     synchronized (this) {
-      access = authenticate(caller);
+      access = state.tokens.authenticate(caller);
       copy = state.toTryOn();
     }
     return DryRun.on(copy, access, ops, precondition, heard);
@@ -341,22 +300,7 @@ public final class ConfigMachine {
       long timeMillis, List<byte[]> commands, Consumer<@Nullable Cost> meter) {
     state.answers.tick(timeMillis, state.levels.current());
     OpenGroup group = new OpenGroup(state);
-    for (byte[] command : commands) {
-      if (command[0] == Command.RaiseLevel.TYPE) {
-        raise(group, ((Command.RaiseLevel) Command.decode(command)).to(), false);
-      }
-    }
-    List<Result> results = new ArrayList<>(commands.size());
-    for (Logged logged : new LookAhead(state).through(commands)) {
-      try {
-        results.add(apply(logged, group, timeMillis));
-      } catch (Refusal refusal) {
-        results.add(new Result.Refused(refusal.problem()));
-      } catch (BudgetSpending.Deferral deferral) {
-        results.add(new Result.Deferred(deferral.ticket));
-      }
-      meter.accept(group.takeCost());
-    }
+    List<Result> results = new Commands(state, group, timeMillis).apply(commands, meter);
     state.installed.reached(position().group());
     var applied = new Applied(results, group.close());
     if (applied.group() != null && state.levels.has(Feature.GROUP_TIMES)) {
@@ -379,7 +323,7 @@ public final class ConfigMachine {
 
     state.tombstones.replayed = true;
     OpenGroup group = new OpenGroup(state);
-    group.raise(level, false);
+    new LevelRise(state, group).rewrite(level, false);
     state.settle(position().group(), IntSet.of(), Map.of());
     if (changes.isEmpty()) {
       group.keep();
@@ -443,12 +387,12 @@ public final class ConfigMachine {
   }
 
   public View get(Caller caller, ResourceName name) {
-    return new Views(state.store).of(resource(caller, name), authenticate(caller));
+    return new Views(state.store).of(resource(caller, name), state.tokens.authenticate(caller));
   }
 
   /** The saved form, which holds placement: not for showing to a tenant. */
   public Resource resource(Caller caller, ResourceName name) {
-    Access access = authenticate(caller);
+    Access access = state.tokens.authenticate(caller);
     access.checkRead(name);
     Resource resource = state.store.find(name);
     if (resource == null) {
@@ -494,7 +438,7 @@ public final class ConfigMachine {
   public @Nullable Result keptAnswer(byte[] command) {
     var logged = new Logged(command);
     var submit = (Command.Submit) logged.command;
-    Answers.Key key = logged.key(authenticate(submit.caller()));
+    Answers.Key key = logged.key(state.tokens.authenticate(submit.caller()));
     synchronized (this) {
       return key == null ? null : state.answers.kept(key, submit.change().ops());
     }
@@ -532,126 +476,7 @@ public final class ConfigMachine {
     showApplied();
   }
 
-  private Result apply(Logged logged, OpenGroup group, long timeMillis) {
-    switch (logged.command) {
-      case Command.Submit(Caller caller, Change change) -> {
-        Access access = authenticate(caller);
-        Answers.Key key = logged.key(access);
-        return key == null
-            ? first(logged, access, change, group, AnswerSpace.ENOUGH)
-            : state.answers.answer(
-                access, key, change.ops(), room -> first(logged, access, change, group, room));
-      }
-      case Command.OnBehalf call -> {
-        return onBehalf(call, logged.cameAt, group, timeMillis);
-      }
-      case Command.Conditional _,
-          Command.Dated _,
-          Command.Sparing _,
-          Command.Refuse _,
-          Command.Resubmit _ ->
-          throw new IllegalArgumentException("a submit was not unwrapped");
-      case Command.Settle(long through, List<Integer> lagging, var confirmed) ->
-          state.settle(through, new IntOpenHashSet(lagging), confirmed);
-      case Command.IssueToken(String name, Token token) -> {
-        return call(new Command.GrantToken(Access.Role.TENANT, name, token, 0, 0), null, group, 0);
-      }
-      case Command.GrantToken _, Command.RevokeToken _, Command.Forget _, Command.Remap _ -> {
-        return call(logged.command, null, group, timeMillis);
-      }
-      case Command.Installed(long through, var spans) ->
-          state.installed.add(
-              through,
-              spans,
-              state.levels.has(Feature.SHARED_INSTALLED_SPANS) ? InstalledChanges.SHARED_SPANS : 0);
-      case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
-      case Command.LimitAnswers(String member, long bytes) -> state.rooms.set(member, bytes);
-      case Command.Allow(Budget budget) -> state.spending.follow(budget);
-      case Command.RaiseLevel _, Command.ReportUsage _ -> {}
-      case Command.ReportUp(var seats, long seen) ->
-          seats.forEach((key, taken) -> state.upPorts.report(state.store, key, taken, seen));
-    }
-    return new Result.Done();
-  }
-
-  /**
-   * These answers are short and only operators get them, so they are kept when the room is full.
-   */
-  private Result onBehalf(Command.OnBehalf request, long cameAt, OpenGroup group, long timeMillis) {
-    Access access = authenticate(request.caller());
-    if (request.idempotencyKey() == null) {
-      return call(request.call(), access, group, timeMillis);
-    }
-    return state.answers.answer(
-        access,
-        request.key(access, request.idempotencyKey()),
-        List.of(),
-        _ -> {
-          state.answers.checkAge(cameAt);
-          try {
-            return call(request.call(), access, group, timeMillis);
-          } catch (Refusal refusal) {
-            return new Result.Refused(refusal.problem().explained(""));
-          }
-        });
-  }
-
-  /** With a caller, an issue or a revocation joins the group, and so reaches the audit trail. */
-  private Result call(Command command, @Nullable Access by, OpenGroup group, long timeMillis) {
-    switch (command) {
-      case Command.GrantToken(var role, String name, Token token, long request, long salt) -> {
-        Access access =
-            role == Access.Role.TENANT
-                ? Tokens.ofTenant(tenant(name).key(), name, token)
-                : Access.named(role, name);
-        Grant grant = state.tokens.issue(new Grant(token, access, timeMillis, request, salt));
-        if (by != null && grant.token().equals(token)) {
-          group.add(TokenAct.of(by, true, grant));
-        }
-        return new Result.Granted(grant);
-      }
-      case Command.RevokeToken(String name, String id) -> {
-        Grant grant =
-            state.tokens.revoke(
-                name.isEmpty() ? Resource.SYSTEM_TENANT : tenant(name).key(), name, id);
-        if (by != null) {
-          group.add(TokenAct.of(by, false, grant));
-        }
-      }
-      case Command.Forget(String name) -> group.forget(name);
-      case Command.Remap(ShardMap map) -> state.map.replace(map);
-      default -> throw new IllegalArgumentException("not an operator's call");
-    }
-    return new Result.Done();
-  }
-
-  /** Tries a change that has no answer yet. */
-  private Result first(
-      Logged logged, Access access, Change change, OpenGroup group, AnswerSpace room) {
-    state.answers.checkAge(logged.cameAt);
-    if (!room.takesRefusal()
-        && (logged.refusal != null || !state.levels.has(Feature.REVOCATIONS_IN_A_FULL_ROOM))) {
-      throw Answers.full("");
-    }
-    logged.room = room;
-    return logged.refusal == null
-        ? group.submit(access, change, logged)
-        : new Result.Refused(logged.refusal);
-  }
-
-  private Resource tenant(String name) {
-    return resource(Caller.OPERATOR, ResourceName.ofTenant(name));
-  }
-
   public Store store() {
     return state.store;
-  }
-
-  Access authenticate(Caller caller) {
-    Access access = accessOf(caller);
-    if (access == null) {
-      throw Access.unknownToken();
-    }
-    return access;
   }
 }

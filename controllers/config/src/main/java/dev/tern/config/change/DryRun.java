@@ -3,6 +3,7 @@ package dev.tern.config.change;
 import dev.tern.config.command.Altered;
 import dev.tern.config.command.Precondition;
 import dev.tern.config.command.Result;
+import dev.tern.config.command.Spared;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
@@ -18,6 +19,7 @@ import dev.tern.model.Switch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +55,7 @@ public record DryRun(
       precondition.check(copy.store, copy.position.cluster(), access, ops.getFirst());
     }
     Transaction transaction = Transaction.begin(copy, access, ops, 0);
-    transaction.sight =
+    IntFunction<GuestSight> sights =
         key -> {
           GuestSight sight =
               before.find(Kind.SWITCH, key) instanceof Switch node
@@ -68,7 +70,8 @@ public record DryRun(
     transaction.report(effect);
     List<Resource> changed = new ArrayList<>();
     List<ResourceName> deleted = new ArrayList<>();
-    Altered altered = transaction.altered(ops);
+    ChangeOutcome outcome = transaction.outcome();
+    Altered altered = outcome.altered(ops);
     for (Altered.Step step : altered.others()) {
       Resource now = copy.store.find(step.target());
       if (now == null) {
@@ -79,12 +82,12 @@ public record DryRun(
     }
     var catalog = new Catalog(copy.position, before);
     return new DryRun(
-        transaction.answer().after(altered, ops.size(), transaction.cutsOff(), copy.levels),
+        outcome.answer().after(altered, ops.size(), outcome.cutsOff(), copy.levels),
         catalog,
         effect.records(),
         () -> changed.stream().map(each -> new Views(copy.store).of(each, access)).iterator(),
         deleted,
-        transaction.cutoffs(false),
-        transaction.cutoffs(true));
+        transaction.cutoffs(new Spared(false, false), sights),
+        transaction.cutoffs(new Spared(true, false), sights));
   }
 }

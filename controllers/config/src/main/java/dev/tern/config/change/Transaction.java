@@ -1,14 +1,10 @@
 package dev.tern.config.change;
 
-import dev.tern.config.command.Altered;
-import dev.tern.config.command.Altered.Step;
 import dev.tern.config.command.AnswerSpace;
-import dev.tern.config.command.Answers;
 import dev.tern.config.command.Cost;
 import dev.tern.config.command.Levels;
 import dev.tern.config.command.Result;
-import dev.tern.config.command.UpPorts;
-import dev.tern.config.field.Fields;
+import dev.tern.config.command.Spared;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.field.ResourceName;
@@ -20,15 +16,9 @@ import dev.tern.config.schema.Operation.Verb;
 import dev.tern.config.schema.Schema;
 import dev.tern.config.schema.SubnetSchema;
 import dev.tern.config.schema.SwitchSchema;
-import dev.tern.config.schema.View;
-import dev.tern.config.schema.Views;
 import dev.tern.config.schema.Written;
 import dev.tern.config.state.BudgetSpending;
-import dev.tern.config.state.Deletions;
-import dev.tern.config.state.InterfaceMarks;
 import dev.tern.config.state.State;
-import dev.tern.config.state.SwitchMoves;
-import dev.tern.config.state.Tombstones;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.NameRoom;
 import dev.tern.config.store.Notes;
@@ -48,12 +38,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,18 +54,14 @@ public final class Transaction {
   private static final List<Kind> IN_TUNNELS =
       Operation.KINDS.stream().filter(kind -> Schema.of(kind).keys == Schema.Keys.TUNNEL).toList();
 
+  private final State state;
   private final Store store;
   private final Numbers numbers;
-  private final Deletions deletions;
-  private final InterfaceMarks marks;
-  private final Tombstones tombstones;
-  private final SwitchMoves moves;
   private final Access access;
   private final long group;
   private final long revision;
   private final @Nullable Long mostRules;
   private final Levels levels;
-  private final UpPorts upPorts;
   private final BudgetSpending.Tab tab;
   private final Drafts drafts;
   private final PortAllocator ports;
@@ -101,34 +83,19 @@ public final class Transaction {
   /** Whether the store is halfway through a write, which {@link #rollBack} cannot undo. */
   private boolean writing;
 
-  /** It may cut off no running guest. */
-  public boolean mustSpare;
-
-  /** That does not hold for a port that it leaves disabled. */
-  public boolean sparesOnlyEnabled;
-
-  /** See {@code Command.Sparing.BLIND_TYPE}. */
-  public boolean sparesBlindly;
-
-  /**
-   * By a switch's key. The log does not know which guests go unseen, so only dry runs have this.
-   */
-  @Nullable IntFunction<GuestSight> sight;
+  /** Which running guests it may not cut off, or null if it need spare none. */
+  public @Nullable Spared sparing;
 
   public AnswerSpace room = AnswerSpace.ENOUGH;
 
   Transaction(State state, Access access, BudgetSpending.Tab tab) {
+    this.state = state;
     this.tab = tab;
     this.store = state.store;
     this.numbers = state.numbers;
-    this.deletions = state.deletions;
-    this.marks = state.marks;
-    this.tombstones = state.tombstones;
-    this.moves = state.moves;
     this.access = access;
     this.group = state.position.group() + 1;
     this.revision = state.revision + 1;
-    this.upPorts = state.upPorts;
     this.levels = state.levels;
     this.mostRules = state.rulesPerChange;
     this.drafts = new Drafts(state, access);
@@ -178,7 +145,7 @@ public final class Transaction {
         checkUnreferenced(draft);
       }
       if (levels.has(Feature.CHECKED_INTERFACE_MARKS)) {
-        marks.check(drafts.of(Kind.PORT));
+        state.marks.check(drafts.of(Kind.PORT));
       }
       for (Resource revised : revisions.settle(drafts.all())) {
         writing = true;
@@ -192,12 +159,11 @@ public final class Transaction {
       if (mostRules != null && !drafts.isFailover() && !isBoundedByItsTenant(ops, rewrites)) {
         SizeCheck.checkRewritten(rewrites.work(), mostRules, access);
       }
-      List<GuestCutoff> cutoffs = mustSpare ? cutoffs(sparesOnlyEnabled) : List.of();
-      if (!cutoffs.isEmpty()) {
-        throw new Refusal(GuestCutoff.problem(cutoffs));
+      if (sparing != null) {
+        new GuestCutoffs(state, drafts, sparing, null).refuseAny();
       }
       if (room.isLimited()) {
-        checkRoom(ops);
+        outcome().checkRoom(room, ops);
       }
       if (levels.has(Feature.WORK_BY_SWITCH)) {
         rewrites.countFew(revision, tab.watched());
@@ -286,7 +252,7 @@ public final class Transaction {
     ports.commit(drafts.of(Kind.PORT), group, revision);
     if (seatAllocator != null) {
       seatAllocator.commit(group, revision);
-      upPorts.follow(drafts.of(Kind.PORT));
+      state.upPorts.follow(drafts.of(Kind.PORT));
     }
     adoptDeleted(effects);
     for (Draft draft : drafts.all()) {
@@ -295,10 +261,10 @@ public final class Transaction {
       }
     }
     if (levels.has(Feature.RECORDS_OF_WHAT_LEFT)) {
-      deletions.add(drafts.all(), revision);
-      marks.commit(drafts.of(Kind.PORT));
+      state.deletions.add(drafts.all(), revision);
+      state.marks.commit(drafts.of(Kind.PORT));
       outsideAddresses.commit(group);
-      moves.add(drafts.of(Kind.SWITCH), store, group);
+      state.moves.add(drafts.of(Kind.SWITCH), store, group);
     }
     report(effects);
   }
@@ -313,7 +279,8 @@ public final class Transaction {
   void adoptDeleted(Effects effects) {
     for (Operation op : drafts.adoptions()) {
       for (Switch node :
-          tombstones.adopt(op.target().name(), SwitchSchema.onlyAdoptsFrom(op), revision, group)) {
+          state.tombstones.adopt(
+              op.target().name(), SwitchSchema.onlyAdoptsFrom(op), revision, group)) {
         effects.saved(node, null, false);
         added.add(node);
       }
@@ -345,193 +312,14 @@ public final class Transaction {
     void saved(Resource resource, byte @Nullable [] encoded, boolean created);
   }
 
-  /** The answer, while the store holds the change. */
-  public Result.Accepted answer() {
-    return answer(draft -> new Views(store).fields(Objects.requireNonNull(draft.after)));
+  /** Use it while the store holds the change. */
+  public ChangeOutcome outcome() {
+    return new ChangeOutcome(state, access, drafts, group, revision, removed, added);
   }
 
-  private Result.Accepted answer(Function<Draft, Fields> shown) {
-    List<View> views = new ArrayList<>(2);
-    for (Draft draft : drafts.all()) {
-      if (draft.after != null && draft.writtenBy >= 0) {
-        views.add(
-            new View(
-                draft.name,
-                draft.after.revision(),
-                access.visible(draft.name.kind(), shown.apply(draft).packed())));
-      }
-    }
-    return new Result.Accepted(
-        group,
-        views,
-        withRepeated(reached(false), moves::tenantsOf),
-        withRepeated(reached(true), key -> moves.formerDatapathsOf(key, store, tombstones)));
-  }
-
-  /** An unchanged write of a switch also reaches what its last move did. */
-  private List<Integer> withRepeated(List<Integer> keys, IntFunction<List<Integer>> ofMove) {
-    if (drafts.of(Kind.SWITCH).isEmpty()) {
-      return keys;
-    }
-    var all = new TreeSet<>(keys);
-    drafts.of(Kind.SWITCH).stream()
-        .filter(this::isIdle)
-        .forEach(draft -> all.addAll(ofMove.apply(draft.key)));
-    return List.copyOf(all);
-  }
-
-  /** Call while the store holds the change. */
-  public Altered altered(List<Operation> ops) {
-    List<Integer> idle = List.of();
-    List<Step> others = List.of();
-    List<Draft> ofOthers = List.of();
-    boolean wrote = false;
-    boolean anyIdle = false;
-    for (Draft draft : drafts.all()) {
-      boolean written = draft.after != null && draft.after.revision() == revision;
-      wrote |= written;
-      if (draft.writtenBy >= 0) {
-        anyIdle |= isIdle(draft);
-      } else if (written || draft.after == null) {
-        others = others.isEmpty() ? new ArrayList<>() : others;
-        others.add(new Step(written ? Verb.PATCH : Verb.DELETE, draft.name));
-        ofOthers = ofOthers.isEmpty() ? new ArrayList<>() : ofOthers;
-        ofOthers.add(draft);
-      }
-    }
-    if (carried != null && !carried.rewritten().isEmpty()) {
-      others =
-          carried.rewritten().stream().map(it -> new Step(Verb.PATCH, store.nameOf(it))).toList();
-      ofOthers = List.of();
-    }
-    if (anyIdle) {
-      idle =
-          IntStream.range(0, ops.size())
-              .filter(i -> isIdle(drafts.find(ops.get(i).target())))
-              .boxed()
-              .toList();
-    }
-    return PortPlaces.addTo(
-        new Altered(wrote ? revision : 0, idle, others), ops, drafts, ofOthers, store);
-  }
-
-  /** Call while the store holds the change. */
-  List<GuestCutoff> cutoffs(boolean onlyEnabled) {
-    List<GuestCutoff> found = new ArrayList<>();
-    for (Draft draft : drafts.of(Kind.PORT)) {
-      if (draft.before != null) {
-        judge(
-            draft.name.tenant(),
-            draft.before,
-            draft.replaced ? null : draft.after,
-            onlyEnabled,
-            found);
-      }
-    }
-    if (carried != null) {
-      carried.forEach(
-          (old, now) -> judge(store.name(Kind.TENANT, old.tenant()), old, now, onlyEnabled, found));
-    }
-    return found;
-  }
-
-  private void judge(
-      String tenant,
-      Resource old,
-      @Nullable Resource now,
-      boolean onlyEnabled,
-      List<GuestCutoff> found) {
-    var was = (Port) old;
-    String reason = GuestCutoff.reason(was, (Port) now, store, upPorts::isTaken, sparesBlindly);
-    if (reason == null && was.enabled() && sight != null) {
-      reason = assumedReason(was, (Port) now, sight);
-    }
-    if (reason != null && !(onlyEnabled && now instanceof Port port && !port.enabled())) {
-      found.add(new GuestCutoff(tenant, old.name(), reason));
-    }
-  }
-
-  private @Nullable String assumedReason(Port was, @Nullable Port now, IntFunction<GuestSight> of) {
-    for (GuestSight unseen : List.of(GuestSight.UNADOPTED, GuestSight.UNHEARD)) {
-      String reason =
-          GuestCutoff.reason(
-              was,
-              now,
-              store,
-              at -> upPorts.isTaken(at) || (at != null && of.apply(at.switchKey()) == unseen),
-              false);
-      if (reason != null) {
-        return reason + unseen.remark;
-      }
-    }
-    return null;
-  }
-
-  private boolean isIdle(@Nullable Draft draft) {
-    return draft != null && draft.after != null && draft.after.revision() != revision;
-  }
-
-  public boolean cutsOff() {
-    for (Draft draft : drafts.all()) {
-      if (!isIdle(draft) && Revocations.cutsOff(draft, store)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  public boolean mayCutOff(long historyBegan) {
-    return drafts.all().stream()
-        .anyMatch(
-            draft ->
-                isIdle(draft)
-                    ? Revocations.mayRepeatOne(draft)
-                    : Revocations.mayCutOff(draft, store, historyBegan));
-  }
-
-  /** Call before the notes are saved. */
-  private void checkRoom(List<Operation> ops) {
-    if (levels.has(Feature.ANSWER_ROOM_BY_SIZE)) {
-      room.check(
-          ops,
-          answer(
-              draft ->
-                  new Views(store).fields(Objects.requireNonNull(draft.after), Notes.of(draft))),
-          drafts.all().stream().anyMatch(draft -> Revocations.takesAway(draft, store))
-              || (room.takesRepeat() && mayRepeatARevocation(ops)));
-    } else if (!OlderRevocations.pass(
-        room,
-        levels.current(),
-        drafts.all().stream().filter(draft -> !isIdle(draft)).toList(),
-        () -> Answers.isShort(ops, answer()))) {
-      throw Answers.full("");
-    }
-  }
-
-  /** Nothing tells whether what a change finds already done once took access away. */
-  private boolean mayRepeatARevocation(List<Operation> ops) {
-    return drafts.all().stream().allMatch(this::isIdle)
-        && ops.stream().anyMatch(op -> op.verb() != Operation.Verb.PATCH || !op.fields().isEmpty());
-  }
-
-  /** The keys of the switches, or else the tenants, that the change touched: rising, each once. */
-  private List<Integer> reached(boolean switches) {
-    Set<Integer> keys = null;
-    int last = Resource.NO_KEY;
-    for (int i = 0; i < removed.size() + added.size(); i++) {
-      Resource resource = i < removed.size() ? removed.get(i) : added.get(i - removed.size());
-      int key = switches ? resource.key() : resource.tenant();
-      if (resource instanceof Switch == switches
-          && key != last
-          && !(resource instanceof ExternalNetwork)) {
-        if (last != Resource.NO_KEY) {
-          keys = keys == null ? new TreeSet<>(List.of(last)) : keys;
-          keys.add(key);
-        }
-        last = key;
-      }
-    }
-    return keys != null ? List.copyOf(keys) : last == Resource.NO_KEY ? List.of() : List.of(last);
+  /** The running guests that it cuts off, by what this member knows of each switch. */
+  List<GuestCutoff> cutoffs(Spared which, IntFunction<GuestSight> sight) {
+    return new GuestCutoffs(state, drafts, which, sight).find();
   }
 
   private void assignKey(Draft draft) {

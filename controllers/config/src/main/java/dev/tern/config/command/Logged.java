@@ -30,14 +30,8 @@ public final class Logged {
   /** The clock of its {@link Command.Dated}, or the end of time. */
   public final long cameAt;
 
-  /** Whether it came in a {@link Command.Sparing}. */
-  public final boolean sparing;
-
-  /** See {@link Command.Sparing#onlyEnabled}. */
-  public final boolean sparesOnlyEnabled;
-
-  /** See {@link Command.Sparing#BLIND_TYPE}. */
-  public final boolean sparesBlindly;
+  /** Null unless it came in a {@link Command.Sparing}. */
+  public final @Nullable Spared spared;
 
   /** What there is for its answer. */
   public AnswerSpace room = AnswerSpace.ENOUGH;
@@ -57,11 +51,12 @@ public final class Logged {
     cameAt =
         bytes[in.readerIndex()] == Command.Dated.TYPE ? in.skipBytes(1).readLong() : Long.MAX_VALUE;
     byte type = bytes[in.readerIndex()];
-    sparesBlindly =
+    boolean blindly =
         type == Command.Sparing.BLIND_TYPE || type == Command.Sparing.BLIND_ENABLED_TYPE;
-    sparesOnlyEnabled =
+    boolean onlyEnabled =
         type == Command.Sparing.ENABLED_TYPE || type == Command.Sparing.BLIND_ENABLED_TYPE;
-    sparing = sparesBlindly || sparesOnlyEnabled || type == Command.Sparing.TYPE;
+    boolean sparing = blindly || onlyEnabled || type == Command.Sparing.TYPE;
+    spared = sparing ? new Spared(onlyEnabled, blindly) : null;
     int from = in.skipBytes(sparing ? 1 : 0).readerIndex();
     precondition =
         bytes[from] == Command.Conditional.TYPE ? Precondition.read(in.skipBytes(1)) : null;

@@ -33,6 +33,15 @@ public final class Tokens {
     return caller instanceof Token token ? byHash.get(token) : Access.OPERATOR;
   }
 
+  /** The same, or it throws the refusal for a token that is not known. */
+  public Access authenticate(Caller caller) {
+    Access access = find(caller);
+    if (access == null) {
+      throw Access.unknownToken();
+    }
+    return access;
+  }
+
   /** Oldest first. */
   public List<Grant> of(int holder) {
     return byHolder.getOrDefault(holder, List.of());
