@@ -47,6 +47,22 @@ outlast its election, for ever. A machine that resumes as leader holds no electi
 Rule 5 first counted only open gates. Old copies of unequal length then said for good that they were catching up, which the manual's run found.
 The draft also told every witness every 10 ms, which would be 16,000 messages a second among 160, and is now 400 and 4,800 at the ticks.
 
+## What they cost
+
+Each read and each 200 waits for a **consultation**: a witness takes the newest receipt, and then shows its own. At 2,000 changes a second that took 1.1 of 10.7 cores.
+Nearly every entry caused one at each member, with two witnesses, two packets to each, and a file that was opened for each write.
+
+- A member asks only the witness that answered first, until the next tick. Two more are asked for each 5 ms without an answer.
+- The receipt and the question go in one packet, and the file stays open between syncs.
+- After a consultation that several answers shared, the next waits 2 ms for each further answer, and 8 at most. A read, or a change that waits until it is installed, ends that rest.
+
+Each answer still has a consultation that began after it, so the guarantee is the same. Only plain acknowledgements under load come later.
+
+FIGURES
+
+The rest first went by the last consultation alone. Arrivals are uneven, so it kept falling to nothing, and the three threads went only from 0.81 to 0.51 cores. It now shrinks by a quarter at most, unless nobody came.
+A fixed rest was not built: it would slow a client that sends one request after another. Nor was a rest between the file's writes, which would let a killed witness lose a receipt.
+
 ## Why it is safe, and stops nothing
 
 Raft elects only a log that has every committed entry of earlier terms. So a true receipt never refutes a candidate that plain Raft could rightly elect, unless a later term has already

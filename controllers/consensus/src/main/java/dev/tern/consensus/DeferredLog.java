@@ -67,8 +67,8 @@ public final class DeferredLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
-  public CompletableFuture<Void> witnessBarrier() {
-    return request(ReplicatedLog::witnessBarrier);
+  public CompletableFuture<Void> witnessBarrier(boolean urgent) {
+    return request(it -> it.witnessBarrier(urgent));
   }
 
   /** Tasks that come before the start wait for it, and then run in any order. */

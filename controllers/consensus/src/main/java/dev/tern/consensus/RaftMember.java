@@ -329,7 +329,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   private CompletableFuture<Void> witnessMembers() {
     return JRaftInternals.membersIndex(node) < applier.applied().index()
-        ? witnessBarrier()
+        ? witnessBarrier(true)
         : RejectedException.future(Kind.UNAVAILABLE, "no batch follows the change of members yet");
   }
 
@@ -465,13 +465,13 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   public CompletableFuture<Void> readBarrier() {
     String reason = availability.refusal();
     return reason == null
-        ? witnessBarrier().thenCompose(_ -> barriers.add())
+        ? witnessBarrier(true).thenCompose(_ -> barriers.add())
         : RejectedException.future(Kind.UNAVAILABLE, reason);
   }
 
   @Override
-  public CompletableFuture<Void> witnessBarrier() {
-    return receiptGuard.barriers.add();
+  public CompletableFuture<Void> witnessBarrier(boolean urgent) {
+    return receiptGuard.barriers.add(urgent);
   }
 
   @Override

@@ -70,8 +70,10 @@ public interface ReplicatedLog<R> extends AutoCloseable {
   /**
    * Completes once a lower controller has a receipt for all that this member has applied, or none
    * can be reached. It fails if the log lacks a saved change. Await it before acknowledging one.
+   *
+   * @param urgent if not, it may wait a few milliseconds under load, so that others can share it
    */
-  CompletableFuture<Void> witnessBarrier();
+  CompletableFuture<Void> witnessBarrier(boolean urgent);
 
   /**
    * Runs tasks in order, between entries, as if on the apply thread: never at the same time as the

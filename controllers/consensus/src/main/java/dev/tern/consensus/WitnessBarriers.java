@@ -1,17 +1,17 @@
 package dev.tern.consensus;
 
 import dev.tern.consensus.Rejection.Kind;
+import dev.tern.node.Loop;
 import dev.tern.node.receipt.Receipt;
+import dev.tern.node.receipt.SharedConsultations;
 import dev.tern.node.receipt.WitnessLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds answers back until a witness has this member's newest receipt, and the log has every entry
@@ -24,41 +24,30 @@ final class WitnessBarriers {
   /** A follower may just be behind. */
   private record Behind(List<Receipt> lacked, long sinceNanos, CompletableFuture<Void> passed) {}
 
-  private final WitnessLinks witnesses;
+  private final SharedConsultations consultations;
   private final Executor witnessesLoop;
-  private final Executor loop;
   private final Supplier<List<Receipt>> lacked;
   private final Predicate<List<Receipt>> hasAll;
   private final List<Behind> behind = new ArrayList<>();
-  private final AtomicReference<@Nullable CompletableFuture<Void>> next = new AtomicReference<>();
 
   /** The last two are asked on the member's loop, which also gets what witnesses show. */
   WitnessBarriers(
       WitnessLinks witnesses,
-      Executor witnessesLoop,
+      Loop witnessesLoop,
       Executor loop,
       Supplier<List<Receipt>> lacked,
       Predicate<List<Receipt>> hasAll) {
-    this.witnesses = witnesses;
+    consultations =
+        new SharedConsultations(
+            witnessesLoop, witnesses, passed -> loop.execute(() -> consulted(passed)));
     this.witnessesLoop = witnessesLoop;
-    this.loop = loop;
     this.lacked = lacked;
     this.hasAll = hasAll;
   }
 
-  /** May be called from any thread. */
-  CompletableFuture<Void> add() {
-    var passed = new CompletableFuture<Void>();
-    CompletableFuture<Void> shared = next.compareAndExchange(null, passed);
-    if (shared != null) {
-      return shared;
-    }
-    witnessesLoop.execute(
-        () -> {
-          next.set(null);
-          witnesses.consult(() -> loop.execute(() -> consulted(passed)));
-        });
-    return passed;
+  /** May be called from any thread. One that is not urgent may wait for others to share it. */
+  CompletableFuture<Void> add(boolean urgent) {
+    return consultations.join(urgent);
   }
 
   private void consulted(CompletableFuture<Void> passed) {

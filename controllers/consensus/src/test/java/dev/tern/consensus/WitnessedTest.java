@@ -352,7 +352,7 @@ class WitnessedTest {
     List<CompletableFuture<Void>> answers = new ArrayList<>();
     for (String name : members.running.keySet()) {
       answers.add(members.log(name).readBarrier());
-      answers.add(members.log(name).witnessBarrier());
+      answers.add(members.log(name).witnessBarrier(false));
     }
     assertThat(answers).allMatch(answer -> answer.handle((_, failure) -> failure != null).join());
   }

@@ -254,12 +254,12 @@ public final class Configuration {
         command instanceof Command.OnBehalf
             || command instanceof Command.Dated
             || command instanceof Command.Refuse;
-    return ofACaller ? saved.thenCompose(this::witnessed) : saved;
+    return ofACaller ? saved.thenCompose(result -> witnessed(result, true)) : saved;
   }
 
   /** Gives a command's result once a caller may be told of it. */
-  public CompletableFuture<Result> witnessed(Result result) {
-    return log.witnessBarrier()
+  public CompletableFuture<Result> witnessed(Result result, boolean urgent) {
+    return log.witnessBarrier(urgent)
         .handle(
             (_, failure) -> {
               if (failure != null) {

@@ -58,7 +58,7 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
         .keptAnswer(call, key, bytes, workers.bulk(call))
         .thenCompose(
             kept ->
-                kept.map(configuration::witnessed)
+                kept.map(it -> configuration.witnessed(it, true))
                     .map(it -> it.thenApplyAsync(same -> same, workers.bulk(call)))
                     .orElseGet(() -> log(call, bytes, save)));
   }
@@ -79,7 +79,7 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
                 request.ageNanos() > (request.over().isDone() ? Deadlines.WAIT : OLDEST_NANOS)
                     ? CompletableFuture.failedFuture(ApiException.waitedTooLong())
                     : save.apply(ticket))
-        .thenCompose(configuration::witnessed);
+        .thenCompose(result -> configuration.witnessed(result, request.parameter("wait") != null));
   }
 
   /** Whether the log can judge {@code spare_running} in the same step as it saves. */

@@ -18,6 +18,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,9 @@ final class ReceiptFile {
 
   /** Read only after their givers had left later ones, which may be of another log. */
   private final Receipts overtaken = new Receipts();
+
+  /** Open from a write until the sync. */
+  private @Nullable FileChannel open;
 
   private boolean syncQueued;
   private boolean loaded;
@@ -107,18 +111,23 @@ final class ReceiptFile {
       read();
     }
     byte[] bytes = Wire.toBytes(out -> kept.all().forEach(each -> each.writeWhole(out)));
-    try (var file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      file.write(ByteBuffer.wrap(bytes), (long) half * HALF_BYTES);
+    if (open == null) {
+      open = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
+    FileChannel file = open;
+    file.write(ByteBuffer.wrap(bytes), (long) half * HALF_BYTES);
     if (!syncQueued) {
       syncQueued = true;
-      var _ = thread.schedule(() -> attempt(this::sync), SYNC_MILLIS, TimeUnit.MILLISECONDS);
+      var _ = thread.schedule(() -> attempt(() -> sync(file)), SYNC_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
-  private void sync() throws IOException {
+  private void sync(FileChannel file) throws IOException {
     syncQueued = false;
-    Disk.sync(path);
+    open = null;
+    try (file) {
+      file.force(true);
+    }
     half = 1 - half;
     failing = false;
   }

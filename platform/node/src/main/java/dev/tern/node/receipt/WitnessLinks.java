@@ -26,6 +26,9 @@ public final class WitnessLinks {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
   private static final long GIVE_NANOS = MILLISECONDS.toNanos(10);
 
+  /** A consultation that has taken so long asks two more witnesses. */
+  private static final long ASK_MORE_NANOS = MILLISECONDS.toNanos(5);
+
   /** In ticks, so that a process that was itself paused does not take its witnesses for away. */
   private static final int PATIENCE_TICKS = 5;
 
@@ -37,6 +40,8 @@ public final class WitnessLinks {
 
   /** A former leader's card may arrive late. */
   private static final int TICKS_PER_CARD = 20;
+
+  private static final int FRAMES_BYTES = 256;
 
   /** Takes what witnesses show. */
   public interface Judge {
@@ -65,6 +70,11 @@ public final class WitnessLinks {
   private List<Runnable> inThisConsultation = List.of();
   private List<Runnable> inNextConsultation = new ArrayList<>();
   private long consultation;
+  private Loop.Handle askingMore = () -> {};
+
+  /** It answered first, and alone is asked until the tick. */
+  private @Nullable Call quickest;
+
   private int silentTicks = SILENCE_TICKS;
 
   public WitnessLinks(
@@ -110,9 +120,13 @@ public final class WitnessLinks {
     inThisConsultation = inNextConsultation;
     inNextConsultation = new ArrayList<>();
     consultation++;
+    askingMore.cancel();
     if (!inThisConsultation.isEmpty()) {
-      for (List<Call> layerFirst : List.of(calls, calls.reversed())) {
-        layerFirst.stream().filter(Call::free).findFirst().ifPresent(Call::consult);
+      askingMore = loop.every(ASK_MORE_NANOS, this::consultOneOfEachLayer);
+      if (quickest != null && quickest.free()) {
+        quickest.consult();
+      } else {
+        consultOneOfEachLayer();
       }
       if (silentTicks >= SILENCE_TICKS) {
         nextConsultation();
@@ -120,7 +134,14 @@ public final class WitnessLinks {
     }
   }
 
+  private void consultOneOfEachLayer() {
+    for (List<Call> layerFirst : List.of(calls, calls.reversed())) {
+      layerFirst.stream().filter(Call::free).findFirst().ifPresent(Call::consult);
+    }
+  }
+
   private void tickConsultation() {
+    quickest = null;
     boolean waiting = !inThisConsultation.isEmpty();
     if (silentTicks < SILENCE_TICKS && (waiting || answering() == 0)) {
       silentTicks++;
@@ -129,7 +150,7 @@ public final class WitnessLinks {
       nextConsultation();
     } else if (waiting && silentTicks == PATIENCE_TICKS) {
       hear(() -> {});
-    } else if (waiting) {
+    } else if (waiting && silentTicks > 1) {
       calls.forEach(Call::consult);
     }
   }
@@ -210,6 +231,7 @@ public final class WitnessLinks {
         loop.every(TICK_NANOS, this::tick);
       }
       calls.forEach(call -> call.dialing.cancel());
+      quickest = null;
       calls = witnesses.get().stream().map(Call::new).toList();
     }
   }
@@ -247,17 +269,24 @@ public final class WitnessLinks {
 
     void consult() {
       if (free() && !inThisConsultation.isEmpty()) {
-        WitnessLinks.this.give(Stream.of(this));
         askedIn = consultation;
-        ask();
+        ask(newest.get());
       }
     }
 
     void give(Receipt receipt) {
-      if (judged && link != null && link.writable() && !receipt.equals(given)) {
-        given = receipt;
-        Wire.send(link, ReceiptKeeper.KEEP, receipt::writeWhole);
+      if (link != null && lacks(receipt, link)) {
+        link.send(keep(receipt, link.buffer(FRAMES_BYTES)));
       }
+    }
+
+    private boolean lacks(Receipt receipt, Link open) {
+      return judged && open.writable() && !receipt.equals(given);
+    }
+
+    private ByteBuf keep(Receipt receipt, ByteBuf out) {
+      given = receipt;
+      return Wire.frame(out, ReceiptKeeper.KEEP, receipt::writeWhole);
     }
 
     boolean owesCard() {
@@ -265,9 +294,18 @@ public final class WitnessLinks {
     }
 
     void ask() {
+      ask(null);
+    }
+
+    /** The receipt and the question go in one packet. */
+    private void ask(@Nullable Receipt first) {
       if (link != null && !asking) {
         asking = true;
-        Wire.send(link, ReceiptKeeper.SHOW, this::addCard);
+        ByteBuf out = link.buffer(FRAMES_BYTES);
+        if (first != null && lacks(first, link)) {
+          keep(first, out);
+        }
+        link.send(Wire.frame(out, ReceiptKeeper.SHOW, this::addCard));
       }
     }
 
@@ -290,6 +328,7 @@ public final class WitnessLinks {
       answering = true;
       settled = true;
       if (inThisConsultation.isEmpty() || askedIn == consultation) {
+        quickest = inThisConsultation.isEmpty() ? quickest : this;
         silentTicks = 0;
         nextConsultation();
       } else {

@@ -23,15 +23,19 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WitnessLinksTest {
   private static final ClusterFile CLUSTER =
@@ -64,9 +68,12 @@ class WitnessLinksTest {
   private final class Input {
     final AtomicReference<Receipt> newest = new AtomicReference<>();
     final Set<Receipt> shown = new HashSet<>();
+    final List<CompletableFuture<Boolean>> waits = new ArrayList<>();
     final SimHost host;
     boolean judges = true;
+    int answers;
     final WitnessLinks links;
+    final SharedConsultations shared;
 
     Input(String name) {
       host = world.host(name);
@@ -74,17 +81,39 @@ class WitnessLinksTest {
           Stream.of("logical", "chassis")
               .map(each -> CLUSTER.endpoint(CLUSTER.member(each), Service.RECEIPTS))
               .toList();
+      Loop loop = host.newLoop("receipts");
       links =
           new WitnessLinks(
-              host.newLoop("receipts"),
+              loop,
               () -> witnesses,
               newest::get,
               (said, judged) -> {
+                answers++;
                 shown.addAll(said.receipts());
                 if (judges) {
                   judged.run();
                 }
               });
+      shared = new SharedConsultations(loop, links, joined -> joined.complete(null));
+    }
+
+    /** Has two answers join each millisecond, and notes whether a witness had its receipt. */
+    void acknowledge(int changes) {
+      for (int index = 1; index <= changes; index++) {
+        long saved = index;
+        newest.set(receipt("a", 1, index));
+        waits.add(
+            shared
+                .join(false)
+                .thenApply(_ -> shown.stream().anyMatch(kept -> kept.index() >= saved)));
+        world.run(Duration.ofMillis(index % 2 == 0 ? 1 : 0));
+      }
+    }
+
+    Duration timeToJoin(boolean urgent) {
+      long began = world.nanoTime();
+      assertThat(world.runUntil(shared.join(urgent)::isDone, SOON)).isTrue();
+      return Duration.ofNanos(world.nanoTime() - began);
     }
 
     void give(Receipt receipt) {
@@ -181,6 +210,40 @@ class WitnessLinksTest {
     giver.newest.set(receipt("a", 1, 1));
     assertThat(giver.consultsWithin(SOON)).isTrue();
     assertThat(giver.shown).containsExactly(receipt("a", 1, 1));
+  }
+
+  @Test
+  void aBusyMemberAsksOneWitnessSeldomAndEachAnswerStillHasItsReceipt() {
+    giver.acknowledge(2000);
+    world.run(SOON);
+    assertThat(giver.waits).allMatch(witnessed -> witnessed.getNow(false));
+    assertThat(giver.answers).isLessThan(160);
+  }
+
+  @Test
+  void neitherAnUrgentAnswerNorALoneClientWaitsForARest() {
+    world.maxDelay(Duration.ofNanos(200_000));
+    for (int round = 0; round < 10; round++) {
+      giver.acknowledge(200 + 2 * round);
+      assertThat(giver.timeToJoin(true)).isLessThan(Duration.ofMillis(2));
+      world.run(SOON);
+      for (int request = 0; request < 10; request++) {
+        assertThat(giver.timeToJoin(false)).isLessThan(Duration.ofMillis(1));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherWitnessIsAskedSoonWhenTheUsualOneFallsSilent(boolean logicalIsUsual) {
+    SimHost usual = logicalIsUsual ? logical : chassis;
+    SimHost other = logicalIsUsual ? chassis : logical;
+    other.pause();
+    assertThat(giver.consultsWithin(SOON)).isTrue();
+    other.resume();
+    world.run(Duration.ofMillis(5));
+    usual.pause();
+    assertThat(giver.consultsWithin(Duration.ofMillis(10))).isTrue();
   }
 
   @Test
