@@ -58,7 +58,12 @@ Nearly every entry caused one at each member, with two witnesses, two packets to
 
 Each answer still has a consultation that began after it, so the guarantee is the same. Only plain acknowledgements under load come later.
 
-FIGURES
+| 400 switches at 2,000 changes a second, on 12 cores of a busy machine | Cores of the receipts' threads | Acknowledgement less install, at p50 |
+| --- | --- | --- |
+| Before, twice | 0.81, 0.82 | -1.5, -1.4 ms |
+| After, once | 0.48 | 2.1 ms |
+
+A third of what is left is the leader's giving to four witnesses every 10 ms. That stays, since it covers the loss of the one that was consulted.
 
 The rest first went by the last consultation alone. Arrivals are uneven, so it kept falling to nothing, and the three threads went only from 0.81 to 0.51 cores. It now shrinks by a quarter at most, unless nobody came.
 A fixed rest was not built: it would slow a client that sends one request after another. Nor was a rest between the file's writes, which would let a killed witness lose a receipt.
