@@ -23,7 +23,7 @@ PAUSE_EVERY_MINUTES = 3
 WINDOW_MINUTES = 5
 MB = 1e6
 METRICS = {
-    "live heap MB": ('jvm_memory_pool_collection_used_bytes{pool="ZGC Old Generation"}', MB),
+    "live heap MB": ('jvm_memory_pool_collection_used_bytes{pool="G1 Old Gen"}', MB),
     "resident MB": ("process_resident_memory_bytes", MB),
     "direct buffers MB": ('jvm_buffer_pool_used_bytes{pool="direct"}', MB),
     "open files": ("process_open_fds", 1),

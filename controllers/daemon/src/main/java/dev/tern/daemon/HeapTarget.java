@@ -1,109 +1,92 @@
 package dev.tern.daemon;
 
-import com.sun.management.GarbageCollectorMXBean;
-import com.sun.management.GcInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
 import com.sun.management.VMOption.Origin;
 import dev.tern.node.Pause;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
 
 /**
- * Keeps a controller's heap in proportion to its state and its work. Left alone, ZGC fills whatever
- * heap it may have before it collects. This moves its soft limit, which only says when to collect:
- * a burst still takes memory up to the hard limit, and never waits because of this class.
+ * Keeps a controller's heap in proportion to its state and its work. Left alone, G1 grows the heap
+ * rather than collect its old generation. This begins those collections, and sets the size that
+ * each leaves. A burst still takes memory up to the hard limit, and never waits for this class.
  */
 public final class HeapTarget {
   private static final String SOFT_LIMIT = "SoftMaxHeapSize";
-  private static final Duration PERIOD = Duration.ofMillis(500);
+  private static final Duration PERIOD = Duration.ofMillis(200);
 
-  /** The weight of the newest period in the allocation rate, which so spans about ten seconds. */
-  private static final double SMOOTHING = 0.05;
-
-  /**
-   * A start loads everything at once. ZGC would collect without a break in a heap sized for less.
-   */
-  private static final double FIRST_BYTES_PER_SECOND = 400e6;
-
-  private static final long LEAST_BYTES = 320 << 20;
-  private static final double LEAST_SECONDS_BETWEEN_COLLECTIONS = 2;
-  private static final double MOST_SHARE_COLLECTING = 0.1;
-
-  /** On starved cores collections are slow however much room they get, so the room has a bound. */
-  private static final double MOST_GARBAGE_PER_LIVE_BYTE = 2;
-
-  private static final double GARBAGE_ALWAYS_ALLOWED = 700e6;
+  private final HotSpotDiagnosticMXBean jvm =
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+  private volatile long target = option(SOFT_LIMIT);
 
   private HeapTarget() {}
 
-  /** Steers until the process ends, unless the operator has chosen a soft limit or a collector. */
+  /** Steers until the process ends, unless the operator has chosen another collector. */
   public static void start() {
-    Thread.ofPlatform().daemon().name("heap-target").start(HeapTarget::steer);
+    Thread.ofPlatform().daemon().name("heap-target").start(() -> new HeapTarget().run());
   }
 
-  /** Room for the state to grow by half, and for the garbage made between two collections. */
-  private static long bytes(
-      long liveBytes, double allocatedPerSecond, double secondsPerCollection) {
-    double seconds =
-        Math.max(LEAST_SECONDS_BETWEEN_COLLECTIONS, secondsPerCollection / MOST_SHARE_COLLECTING);
-    double mostGarbage = Math.max(GARBAGE_ALWAYS_ALLOWED, MOST_GARBAGE_PER_LIVE_BYTE * liveBytes);
-    return Math.round(1.5 * liveBytes + Math.min(mostGarbage, seconds * allocatedPerSecond));
-  }
-
-  private static void steer() {
-    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+  private void run() {
     GaugeWithCallback.builder()
         .name("tern_heap_target_bytes")
         .help("The size within which the collector tries to keep the heap.")
-        .callback(gauge -> gauge.call(Double.parseDouble(jvm.getVMOption(SOFT_LIMIT).getValue())))
+        .callback(gauge -> gauge.call((double) target))
         .register();
-    Map<String, GarbageCollectorMXBean> collectors =
-        ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
-            .collect(Collectors.toMap(GarbageCollectorMXBean::getName, collector -> collector));
-    GarbageCollectorMXBean major = collectors.get("ZGC Major Cycles");
-    GarbageCollectorMXBean minor = collectors.get("ZGC Minor Cycles");
-    Origin origin = jvm.getVMOption(SOFT_LIMIT).getOrigin();
-    if (major == null || minor == null || origin != Origin.ERGONOMIC) {
-      return;
+    // Without that option, System.gc() would stop the process for the whole collection.
+    if (isOn("ExplicitGCInvokesConcurrent") && !isOn("DisableExplicitGC")) {
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getName().equals("G1 Old Gen"))
+          .findFirst()
+          .ifPresent(this::steer);
     }
-    long most = Long.parseLong(jvm.getVMOption(SOFT_LIMIT).getValue());
-    long least =
-        Math.min(
-            most, Math.max(LEAST_BYTES, Long.parseLong(jvm.getVMOption("MinHeapSize").getValue())));
+  }
+
+  private void steer(MemoryPoolMXBean oldGeneration) {
+    var plan = new HeapPlan(bounds());
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long allocated = 0;
-    double perSecond = FIRST_BYTES_PER_SECOND;
-    double secondsPerCollection = 0;
     while (true) {
-      long before = allocated;
-      allocated = threads.getTotalThreadAllocatedBytes();
-      double justNow = (allocated - before) * 1e3 / PERIOD.toMillis();
-      perSecond += SMOOTHING * (justNow - perSecond);
-      GcInfo whole = major.getLastGcInfo();
-      GcInfo young = minor.getLastGcInfo();
-      // Fresh memory slows a collection down, so one slow collection must not call for more of it.
-      secondsPerCollection +=
-          young == null ? 0 : SMOOTHING * (young.getDuration() / 1e3 - secondsPerCollection);
-      long target =
-          bytes(whole == null ? 0 : liveAfter(whole, perSecond), perSecond, secondsPerCollection);
-      jvm.setVMOption(SOFT_LIMIT, Long.toString(Math.clamp(target, least, most)));
+      long old = oldGeneration.getUsage().getUsed();
+      plan.observe(uptime(), old, threads.getTotalThreadAllocatedBytes());
+      target = plan.target();
+      if (plan.isCollectionDue(Runtime.getRuntime().totalMemory())) {
+        resizeAtNextCollection(old);
+        System.gc();
+        plan.collected(uptime(), oldGeneration.getUsage().getUsed());
+      }
       Pause.sleep(PERIOD);
     }
   }
 
-  /** What a collection left, less what was allocated while it ran. */
-  private static long liveAfter(GcInfo collection, double allocatedPerSecond) {
-    long meanwhile = Math.round(allocatedPerSecond * collection.getDuration() / 1e3);
-    return usedAfter(collection, "ZGC Old Generation")
-        + Math.max(0, usedAfter(collection, "ZGC Young Generation") - meanwhile);
+  private HeapPlan.Bounds bounds() {
+    long mostAim = option(SOFT_LIMIT);
+    boolean fixed = jvm.getVMOption(SOFT_LIMIT).getOrigin() != Origin.ERGONOMIC;
+    long leastAim = fixed ? mostAim : option("MinHeapSize");
+    return new HeapPlan.Bounds(leastAim, mostAim, option("MaxNewSize"), option("MaxHeapSize"));
   }
 
-  private static long usedAfter(GcInfo collection, String pool) {
-    return Objects.requireNonNull(collection.getMemoryUsageAfterGc().get(pool)).getUsed();
+  private static Duration uptime() {
+    return Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+  }
+
+  /** G1 takes no size, but keeps the free share of the heap between two bounds. */
+  private void resizeAtNextCollection(long usedBytes) {
+    jvm.setVMOption("MinHeapFreeRatio", "0"); // It may never be above the other.
+    jvm.setVMOption("MaxHeapFreeRatio", percentFree(usedBytes, target + target / 8));
+    jvm.setVMOption("MinHeapFreeRatio", percentFree(usedBytes, target));
+  }
+
+  private static String percentFree(long usedBytes, long heapBytes) {
+    return Integer.toString(Math.clamp(100 - 100 * usedBytes / heapBytes, 10, 95));
+  }
+
+  private long option(String name) {
+    return Long.parseLong(jvm.getVMOption(name).getValue());
+  }
+
+  private boolean isOn(String name) {
+    return Boolean.parseBoolean(jvm.getVMOption(name).getValue());
   }
 }

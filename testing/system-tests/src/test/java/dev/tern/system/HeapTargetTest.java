@@ -22,21 +22,27 @@ class HeapTargetTest {
             "--inputs=1",
             "--logical=1",
             "--chassis=1",
-            "--jvm=-XX:-UseSerialGC",
-            "--jvm=-XX:+UseZGC",
+            "--no-small",
             "--jvm=-Xmx2g",
+            "--jvm=input:-XX:InitialHeapSize=1g",
             "--jvm=logical:-Xms900m",
             "--jvm=chassis:-XX:SoftMaxHeapSize=1500m")) {
       assertThat(
               Waiting.until(
                   Duration.ofSeconds(60),
                   () ->
-                      target(cluster, "input-0") < 800 * MB
+                      target(cluster, "input-0") < 300 * MB
+                          && heap(cluster, "input-0") < 300 * MB
                           && target(cluster, "logical-0") == 900 * MB))
           .isTrue();
-      assertThat(target(cluster, "input-0")).isGreaterThanOrEqualTo(320 * MB);
+      assertThat(target(cluster, "input-0")).isGreaterThanOrEqualTo(16 * MB);
+      assertThat(heap(cluster, "logical-0")).isGreaterThanOrEqualTo(900 * MB);
       assertThat(target(cluster, "chassis-0")).isEqualTo(1500 * MB);
     }
+  }
+
+  private static long heap(TestCluster cluster, String node) {
+    return cluster.metric(cluster.select(node), "jvm_memory_committed_bytes{area=\"heap\"}");
   }
 
   private static long target(TestCluster cluster, String node) {

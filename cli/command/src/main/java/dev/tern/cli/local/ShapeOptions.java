@@ -69,8 +69,11 @@ final class ShapeOptions {
   @Option(names = "--shared-rules", description = SHARED_RULES)
   boolean sharedRules;
 
-  @Option(names = "--small", description = "JVM settings for few cores and a light load.")
-  boolean small;
+  @Option(
+      names = "--small",
+      negatable = true,
+      description = "JVM settings for few cores and a light load.")
+  @Nullable Boolean small;
 
   @Option(
       names = "--jvm",
@@ -114,7 +117,7 @@ final class ShapeOptions {
         partitionable || base.partitionable(),
         switchLogs == null ? base.switchLogs() : switchLogs.toAbsolutePath().normalize().toString(),
         sharedRules || base.sharedRules(),
-        small || base.small(),
+        Objects.requireNonNullElse(small, base.small()),
         jvm.isEmpty() ? base.jvmOptions() : jvmOptions(),
         new Tuning(allTuning));
   }
