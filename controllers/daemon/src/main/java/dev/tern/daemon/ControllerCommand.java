@@ -71,7 +71,7 @@ public abstract class ControllerCommand implements Callable<Integer> {
     LoggerFactory.getLogger("tern")
         .info("{} is listening on {}", name, Endpoint.spell(self.host(), self.port()));
     describeProcess();
-    ApplyPriority.raise();
+    Priorities.raise();
     for (long second = 0; ; second++) {
       if (second % Duration.ofDays(1).toSeconds() == 0) {
         CertificateExpiries.remind();

@@ -14,45 +14,51 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /**
- * Lets the thread that applies the log go before others, as far as the process's limits allow.
- * Every change passes through it, so the time that it waits for a core is lost to the whole
- * cluster. The kernel refuses this without {@code LimitNICE}, and the thread then stays as it is.
+ * Lets the threads for which all others wait go first, as far as the process's limits allow. The
+ * kernel refuses this without {@code LimitNICE}, and the threads then stay as they are.
  */
-final class ApplyPriority {
+final class Priorities {
   /** With fewer, a long replay would starve the thread that sends heartbeats. */
-  private static final int FEWEST_CORES = 4;
+  private static final int FEWEST_CORES_TO_APPLY_FIRST = 4;
 
   private static final int PRIO_PROCESS = 0;
   private static final int SCHED_RESET_ON_FORK = 0x40000000;
 
-  private ApplyPriority() {}
+  private Priorities() {}
 
-  /**
-   * Lowers its niceness by {@code tern.apply.priority}. Threads that it starts do not inherit it.
-   */
   static void raise() throws IOException {
-    int steps = Integer.getInteger("tern.apply.priority", 0);
-    if (steps == 0 || Runtime.getRuntime().availableProcessors() < FEWEST_CORES) {
+    // The process stands still while these run. Workers that start later inherit from the first.
+    raise("VM Thread|GC Thread.*", Integer.getInteger("tern.pause.priority", 0), 0);
+    // Every change passes through this one, so its wait for a core is lost to the whole cluster.
+    if (Runtime.getRuntime().availableProcessors() >= FEWEST_CORES_TO_APPLY_FIRST) {
+      raise("JRaft-FSMCaller.*", Integer.getInteger("tern.apply.priority", 0), SCHED_RESET_ON_FORK);
+    }
+  }
+
+  /** Makes the threads of these names so many steps less nice than the process. */
+  private static void raise(String names, int steps, int policyFlags) throws IOException {
+    if (steps == 0) {
       return;
     }
+    int niceness = call("getpriority", PRIO_PROCESS, 0) - steps;
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"));
         Arena arena = Arena.ofConfined()) {
       for (Path thread : threads) {
-        if (applies(thread)) {
+        if (nameOf(thread).matches(names)) {
           int id = Integer.parseInt(thread.getFileName().toString());
-          int policy = call("sched_getscheduler", id) | SCHED_RESET_ON_FORK;
+          int policy = call("sched_getscheduler", id) | policyFlags;
           call("sched_setscheduler", id, policy, arena.allocate(JAVA_INT));
-          call("setpriority", PRIO_PROCESS, id, call("getpriority", PRIO_PROCESS, id) - steps);
+          call("setpriority", PRIO_PROCESS, id, niceness);
         }
       }
     }
   }
 
-  private static boolean applies(Path thread) {
+  private static String nameOf(Path thread) {
     try {
-      return Files.readString(thread.resolve("comm")).startsWith("JRaft-FSMCaller");
+      return Files.readString(thread.resolve("comm")).strip();
     } catch (IOException ended) {
-      return false;
+      return "";
     }
   }
 
