@@ -36,7 +36,7 @@ class Cluster:
             raise RuntimeError(f"tern {' '.join(map(str, words))}: {done.stderr}")
 
     def up(self, switches, options):
-        self.tern("up", "--switches", switches, "--base-port", 0, "--partitionable",
+        self.tern("up", "--switches", switches, "--base-port", 0, "--partitionable", "--small=false",
                   "--switch-logs", self.memory / "switches", f"--jvm=input:-Dtern.notes={self.memory}/notes", *options)
         self.connect()
 

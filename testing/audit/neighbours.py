@@ -80,7 +80,7 @@ def main():
     folder = Path(tempfile.mkdtemp(prefix="tern-neighbours-"))
     cluster = Cluster(ROOT / "target/tern/bin/tern", folder, folder)
     try:
-        cluster.tern("up", "--switches", SWITCHES, "--base-port", 0, "--jvm=-Xmx1500m")
+        cluster.tern("up", "--switches", SWITCHES, "--base-port", 0, "--small=false", "--jvm=-Xmx1500m")
         cluster.connect()
         search = Search(cluster)
         every = list(cases(lambda path: search.call("GET", path).body))

@@ -1,5 +1,6 @@
 package dev.tern.daemon;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tern.chassis.ChassisController;
 import dev.tern.input.InputController;
 import dev.tern.logical.LogicalController;
@@ -25,6 +26,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,7 +74,10 @@ public abstract class ControllerCommand implements Callable<Integer> {
         .info("{} is listening on {}", name, Endpoint.spell(self.host(), self.port()));
     describeProcess();
     Priorities.raise();
+    var outgrowth = new Outgrowth(Boolean.getBoolean("tern.few.switches"));
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     for (long second = 0; ; second++) {
+      outgrowth.observe(second, Duration.ofNanos(system.getProcessCpuTime()));
       if (second % Duration.ofDays(1).toSeconds() == 0) {
         CertificateExpiries.remind();
       }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param zones how many the nodes and switches are dealt to, or 0 for none
  * @param switchLogs the folder for the switches' logs, or null for one in the cluster's folder
  * @param sharedRules whether simulated switches hold each rule once for all, and log it by number
- * @param small gives controllers the JVM profile that starts quickest, in place of the fastest
+ * @param small gives controllers the JVM profile that starts quickest, in place of the fastest. If
+ *     it is null, the profile follows the number of switches
  * @param jvmOptions options added to the profile's, by role
  * @param tuning the cluster file's tuning
  */
@@ -31,7 +32,7 @@ public record ClusterSpec(
     boolean partitionable,
     @Nullable String switchLogs,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sharedRules,
-    boolean small,
+    @Nullable Boolean small,
     Map<Role, List<String>> jvmOptions,
     Tuning tuning) {
   public ClusterSpec {

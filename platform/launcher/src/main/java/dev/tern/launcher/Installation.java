@@ -37,14 +37,14 @@ final class Installation {
     return System.getProperty("tern.classpath", home() + "/lib/controller.jar");
   }
 
-  /** The command line that runs a controller with one of the JVM profiles in {@code jvm/}. */
-  static List<String> tern(String profile, List<String> jvmOptions, List<String> arguments) {
+  /** The command line that runs a controller with these JVM profiles from {@code jvm/}. */
+  static List<String> tern(List<String> profiles, List<String> jvmOptions, List<String> arguments) {
     var command = new ArrayList<String>();
     command.add(System.getProperty("java.home") + "/bin/java");
     command.add("@" + home() + "/jvm/common.options");
-    command.add("@" + home() + "/jvm/" + profile + ".options");
+    profiles.forEach(profile -> command.add("@" + home() + "/jvm/" + profile + ".options"));
     command.add("-Djava.library.path=" + home() + "/lib/native");
-    Path cache = home().resolve("cache").resolve(profile + ".jsa");
+    Path cache = home().resolve("cache").resolve(profiles.getFirst() + ".jsa");
     if (Files.exists(cache)) {
       command.add("-XX:SharedArchiveFile=" + cache);
     }

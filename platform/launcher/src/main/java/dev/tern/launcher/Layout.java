@@ -155,7 +155,7 @@ record Layout(Path dir, ClusterSpec spec) {
         spec.jvmOptions().getOrDefault(node.role(), List.of()).stream()
             .map(option -> option.replace("{name}", node.name()))
             .toList();
-    command.addAll(Installation.tern(spec.small() ? "brief" : "controller", jvmOptions, arguments));
+    command.addAll(Installation.tern(JvmProfiles.of(spec), jvmOptions, arguments));
     return node.withCommand(command);
   }
 

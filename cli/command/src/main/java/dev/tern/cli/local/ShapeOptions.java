@@ -72,7 +72,8 @@ final class ShapeOptions {
   @Option(
       names = "--small",
       negatable = true,
-      description = "JVM settings for few cores and a light load.")
+      description =
+          "JVM settings for the quickest start, or with --no-small for a heavy load (default: by --switches).")
   @Nullable Boolean small;
 
   @Option(
@@ -97,7 +98,7 @@ final class ShapeOptions {
         partitionable,
         null,
         false,
-        false,
+        null,
         Map.of(),
         Tuning.DEFAULTS);
   }
@@ -117,7 +118,7 @@ final class ShapeOptions {
         partitionable || base.partitionable(),
         switchLogs == null ? base.switchLogs() : switchLogs.toAbsolutePath().normalize().toString(),
         sharedRules || base.sharedRules(),
-        Objects.requireNonNullElse(small, base.small()),
+        small == null ? base.small() : small,
         jvm.isEmpty() ? base.jvmOptions() : jvmOptions(),
         new Tuning(allTuning));
   }
