@@ -10,6 +10,7 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Fatal;
 import dev.tern.node.LogQueue;
 import dev.tern.node.Member;
+import dev.tern.node.Tunable;
 import dev.tern.node.Member.Service;
 import dev.tern.node.NettyHost;
 import dev.tern.node.OwnCertificate;
@@ -74,7 +75,7 @@ public abstract class ControllerCommand implements Callable<Integer> {
         .info("{} is listening on {}", name, Endpoint.spell(self.host(), self.port()));
     describeProcess();
     Priorities.raise();
-    var outgrowth = new Outgrowth(Boolean.getBoolean("tern.few.switches"));
+    var outgrowth = new Outgrowth(Tunable.forFewSwitches());
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     for (long second = 0; ; second++) {
       outgrowth.observe(second, Duration.ofNanos(system.getProcessCpuTime()));

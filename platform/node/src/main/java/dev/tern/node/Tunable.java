@@ -16,7 +16,7 @@ public enum Tunable {
   TENANT_OPEN_REQUESTS(512, 1, 1 << 20),
   LOG_WAIT_MS(500, 1, 8000),
   BACKLOG_FLOOR(128, 1, 1_000_000_000),
-  GROUP_HISTORY_BYTES(128 << 20, 1024, 1L << 36),
+  GROUP_HISTORY_BYTES((forFewSwitches() ? 16 : 128) << 20, 1024, 1L << 36),
   AUDIT_DAYS(90, 1, 36_500),
   AUDIT_BYTES(16L << 30, 1 << 16, 1L << 50),
 
@@ -28,7 +28,7 @@ public enum Tunable {
   SNAPSHOT_AFTER_BYTES(2 << 20, 1024, Integer.MAX_VALUE),
   LOG_SEGMENT_BYTES(8 << 20, 1024, 256 << 20),
 
-  STREAM_HISTORY_KB(32 << 10, 1, 1 << 26),
+  STREAM_HISTORY_KB((forFewSwitches() ? 4 : 32) << 10, 1, 1 << 26),
   STREAM_HISTORY_MIN_MS(10_000, 0, 3_600_000),
   STREAM_QUEUE_KB(64 << 10, 1, 1 << 26),
 
@@ -50,6 +50,11 @@ public enum Tunable {
     this.byDefault = byDefault;
     this.least = least;
     this.most = most;
+  }
+
+  /** Whether this process runs with {@code jvm/few-switches.options}. */
+  public static boolean forFewSwitches() {
+    return Boolean.getBoolean("tern.few.switches");
   }
 
   private static int cores() {
