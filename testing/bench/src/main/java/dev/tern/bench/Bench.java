@@ -99,7 +99,7 @@ public record Bench(
                   new Period(lost.timeUs(), events.get(1).timeUs()),
                   false));
     }
-    if (disturbance.scenario() == Scenario.BACKLOG) {
+    if (disturbance.scenario().hasOutage()) {
       check.outages = List.of(new Period(events.getFirst().timeUs(), events.get(1).timeUs()));
     }
     if (played.giant != null) {

@@ -41,8 +41,9 @@ public record Disturbance(
     Severity severity) {
   void play(LocalCluster cluster, Chaos chaos, Duration measured) {
     switch (scenario) {
-      case CALM, WIDE, HEAVY, RATE, RESTART_ALL, REFILL, FLOOD, GIANT -> {}
-      case BACKLOG -> hit(cluster, chaos, Fault.KILL, measured.minus(hold).dividedBy(4));
+      case CALM, WIDE, HEAVY, RATE, REFILL, FLOOD, GIANT -> {}
+      case BACKLOG, RESTART_ALL ->
+          hit(cluster, chaos, Fault.KILL, measured.minus(hold).dividedBy(4));
       case RANDOM ->
           new RandomFaults(seed, RandomFaults.allowedIn(cluster.spec()), hold.dividedBy(3))
               .run(cluster, chaos, measured.minus(hold));

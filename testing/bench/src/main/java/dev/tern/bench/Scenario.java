@@ -55,7 +55,7 @@ public enum Scenario {
   HEAVY(null),
   /** A very large tenant takes its {@link dev.tern.load.GiantStep}s. */
   GIANT(null),
-  /** After the load, all controllers restart at once. */
+  /** As {@link #BACKLOG}. After the load they restart again, and no rule may be written. */
   RESTART_ALL(null),
   /** After the load, all switches restart empty. */
   REFILL(null),
@@ -77,13 +77,18 @@ public enum Scenario {
     return fault != null && fault.mild();
   }
 
+  /** Whether controllers are down for a while under load, and are timed from their start. */
+  public boolean hasOutage() {
+    return this == BACKLOG || this == RESTART_ALL;
+  }
+
   List<String> defaultTargets() {
     return switch (this) {
       case LOWER, COLD, STUTTER -> List.of("logical", "chassis");
       case CUT_SWITCHES, DELAY -> List.of("chassis");
       case ZONE -> List.of("leader-zone");
       case PAIR -> List.of("logical-shard-0");
-      case ROLL, LOSE, BACKLOG -> List.of("controllers");
+      case ROLL, LOSE, BACKLOG, RESTART_ALL -> List.of("controllers");
       default -> List.of("leader", "logical", "chassis");
     };
   }

@@ -34,7 +34,7 @@ public record TierRecovery(String until, double seconds, long rulesWritten) {
       Startup.awaitInstalled(cluster, client, progress);
       double seconds = secondsSince(start);
       chaos.awaitReady(cluster.controllers());
-      return new TierRecovery("changes flowed again", seconds, rulesIn(logs));
+      return new TierRecovery("when idle, every table was read", seconds, rulesIn(logs));
     }
   }
 

@@ -48,8 +48,17 @@ class BenchTest {
   @Test
   void restartingEveryControllerOverTlsRewritesNoRule() {
     JsonNode report =
-        bench("--scenario=restart-all", "--duration=2s", "--tls", "--logical=2", "--chassis=2");
+        bench(
+            "--scenario=restart-all",
+            "--duration=2s",
+            "--tls",
+            "--retry-for=2m",
+            "--max-delay=2m",
+            "--logical=2",
+            "--chassis=2");
 
+    var check = Json.MAPPER.treeToValue(report, BenchReport.class).check();
+    assertThat(check.afterOutage().count()).isPositive();
     assertThat(report.at("/recovery/rules_written").asLong()).isZero();
   }
 

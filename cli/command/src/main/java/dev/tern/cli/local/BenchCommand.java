@@ -71,7 +71,7 @@ import picocli.CommandLine.Spec;
       "                  3,000 tenants, with revocations beside them",
       "  giant           a tenant of 100,000 ports on 1,000 switches takes --giant-steps; the",
       "                  default scale is 0.25, and chassis heaps are 2 GiB",
-      "  restart-all     after the load, all controllers restart: time, and rules rewritten",
+      "  restart-all     backlog for 1s; after the load they restart again: rules rewritten",
       "  refill          after the load, all switches restart empty: time to fill them",
       "  rate            calm runs at each of --rates, until p99 passes 100 ms"
     })
@@ -165,8 +165,11 @@ public final class BenchCommand implements Callable<Integer> {
     if (scenario == Scenario.PAIR && hold == null && fault == Fault.KILL) {
       hold = Duration.ZERO;
     }
-    if (scenario == Scenario.BACKLOG || scenario == Scenario.FLOOD) {
-      boolean outage = scenario == Scenario.BACKLOG;
+    if (scenario == Scenario.RESTART_ALL && hold == null) {
+      hold = Duration.ofSeconds(1);
+    }
+    if (scenario.hasOutage() || scenario == Scenario.FLOOD) {
+      boolean outage = scenario.hasOutage();
       hold = held();
       double rate = peak != 0 ? peak : (outage ? 1 : 20) * load.rate();
       load.peak = new LoadOptions.Peak(load.duration.dividedBy(4), hold, rate, outage);
