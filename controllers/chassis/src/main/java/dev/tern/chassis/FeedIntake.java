@@ -7,9 +7,13 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
 import dev.tern.node.Shards;
 import dev.tern.node.Tuning;
+import dev.tern.node.map.MapPost;
 import dev.tern.stream.BulkConsumer;
+import dev.tern.stream.Message;
 import dev.tern.stream.Position;
 import dev.tern.stream.StreamReceiver;
+import dev.tern.universal.ChassisRecord;
+import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +28,14 @@ final class FeedIntake implements BulkConsumer {
     /** Whether the feed may take another group with records. */
     boolean admits(FeedIntake intake);
 
-    /** Whether some switches have no driver until a feed has loaded. */
-    boolean urgent();
+    /** The shards whose switches have no driver until a feed has loaded. */
+    Shards unattended();
+
+    /** The switch will need a driver as soon as the feed has loaded. */
+    void expect(SwitchPut record);
+
+    /** See {@link MapPost#switchesAt}. */
+    long switchesAt();
 
     /** It has loaded, started over or moved on, and stands between two groups. */
     void paused(FeedIntake intake);
@@ -57,6 +67,8 @@ final class FeedIntake implements BulkConsumer {
   private boolean loaded;
 
   private @Nullable Fleets fleets;
+  private MissedUpdates missed = new MissedUpdates(0, Shards.NONE);
+  private boolean startedOver;
   private boolean sliceQueued;
   private long sliceQueuedAt;
   private long turnNanosLeft = TURN_NANOS;
@@ -115,6 +127,8 @@ final class FeedIntake implements BulkConsumer {
   /** From now on they hear what each group does. */
   void serve(Fleets listener) {
     fleets = listener;
+    listener.inherit(missed);
+    missed = new MissedUpdates(0, Shards.NONE);
   }
 
   @Override
@@ -124,11 +138,22 @@ final class FeedIntake implements BulkConsumer {
 
   @Override
   public boolean urgent() {
-    return owner.urgent();
+    return !owner.unattended().isEmpty();
+  }
+
+  /**
+   * From where the switches stand, or as near to it as the senders reach. That group may leave
+   * their history during the load, so a second try is from the present.
+   */
+  @Override
+  public long oldestAwaited(long from) {
+    long group = owner.switchesAt();
+    return urgent() && group != 0 && !startedOver ? Math.max(group, from) : Message.ANY_GROUP;
   }
 
   @Override
   public void reset() {
+    startedOver = true;
     forget();
     owner.paused(this);
   }
@@ -140,6 +165,18 @@ final class FeedIntake implements BulkConsumer {
   }
 
   @Override
+  public void glimpse(List<byte[]> records) {
+    Shards unattended = owner.unattended();
+    for (byte[] record : records) {
+      if (ChassisRecord.putsSwitch(record)
+          && ChassisRecord.decode(record) instanceof SwitchPut put
+          && unattended.own(put.key())) {
+        owner.expect(put);
+      }
+    }
+  }
+
+  @Override
   public void load(List<byte[]> records) {
     RuleStore filling = store;
     background.execute(() -> filling.load(records));
@@ -148,6 +185,7 @@ final class FeedIntake implements BulkConsumer {
   @Override
   public void loaded(Position at) {
     position = at;
+    missed = new MissedUpdates(at.group(), owner.unattended());
     RuleStore filling = store;
     // The comparison before a swap runs too seldom to be compiled, and holds up every switch.
     background.execute(() -> filling.differenceFrom(filling));
@@ -172,7 +210,7 @@ final class FeedIntake implements BulkConsumer {
         Stage.COMPUTE.observe(loop.nanoTime() - began);
       }
     } else if (!records.isEmpty()) {
-      store.apply(at, records, RuleStore.Listener.NOBODY);
+      store.apply(at, records, missed);
       turnNanosLeft -= loop.nanoTime() - began;
       if (turnNanosLeft <= 0) {
         awaitNextTurn(loop.nanoTime());
@@ -234,7 +272,7 @@ final class FeedIntake implements BulkConsumer {
         if (fleets != null) {
           fleets.work(SLICE_RECORDS);
         } else {
-          store.work(SLICE_RECORDS, RuleStore.Listener.NOBODY);
+          store.work(SLICE_RECORDS, missed);
         }
       } while (store.waiting().hasWork() && nanos > IDLE_NANOS && loop.nanoTime() - began < nanos);
       idle();

@@ -1,9 +1,12 @@
 package dev.tern.chassis;
 
+import dev.tern.chassis.session.Sessions;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
 import dev.tern.node.Shards;
 import dev.tern.node.Tuning;
+import dev.tern.node.map.MapPost;
+import dev.tern.universal.ChassisRecord.SwitchPut;
 import io.prometheus.metrics.core.metrics.Counter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
@@ -32,6 +35,9 @@ final class Feeds implements FeedIntake.Owner {
 
     /** The serving feed stands between two groups. */
     void idle();
+
+    /** See {@link MapPost#switchesAt}. */
+    long switchesAt();
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Feeds.class);
@@ -74,7 +80,7 @@ final class Feeds implements FeedIntake.Owner {
   private @Nullable Fleets fleets;
   private int ticksLeftBehind;
   private long progress;
-  private boolean urgent;
+  private Shards unattended = Shards.NONE;
   private volatile boolean starved;
 
   Feeds(Fleets.Context context, Loop background, Tuning tuning, Listener listener) {
@@ -233,8 +239,22 @@ final class Feeds implements FeedIntake.Owner {
   }
 
   @Override
-  public boolean urgent() {
-    return urgent;
+  public Shards unattended() {
+    return unattended;
+  }
+
+  @Override
+  public void expect(SwitchPut record) {
+    List<Sessions.Loops> drivers = context.driverLoops();
+    drivers
+        .get(Fleet.driverOf(record.key(), wanted.count(), drivers.size()))
+        .dials()
+        .dial(record.address());
+  }
+
+  @Override
+  public long switchesAt() {
+    return listener.switchesAt();
   }
 
   @Override
@@ -278,10 +298,10 @@ final class Feeds implements FeedIntake.Owner {
    * Starts and stops feeds, and holds a lull if one is due.
    *
    * @param wantsLull whether a replica waits for a moment at which no part is held
-   * @param urgent whether a replica that has yet to start has no twin at work
+   * @param unattended the shards whose replica has yet to start, and has no twin at work
    */
-  void tick(boolean wantsLull, boolean urgent) {
-    this.urgent = urgent;
+  void tick(boolean wantsLull, Shards unattended) {
+    this.unattended = unattended;
     ticksToShrink = Math.max(0, ticksToShrink - 1);
     ticksToChangeOver = Math.max(0, ticksToChangeOver - 1);
     dropIfForsaken();
@@ -291,7 +311,7 @@ final class Feeds implements FeedIntake.Owner {
     if (current == null || fleets == null || ripe == null) {
       endLull();
     } else {
-      intakePauses.tick(urgent, current.position().group(), ripe.position().group());
+      intakePauses.tick(!unattended.isEmpty(), current.position().group(), ripe.position().group());
       eachIntake(intake -> intake.receiver.queueDrain());
     }
     ticksLeftBehind =

@@ -54,7 +54,6 @@ final class Fleet {
   private final long cluster;
   private final IntSet missed = new IntOpenHashSet(0);
   private final List<Post> posts = new ArrayList<>();
-  private final int firstPost;
   private final Int2ObjectMap<DesiredTable> tables = new Int2ObjectLinkedOpenHashMap<>();
   private final InFlight inFlight = new InFlight();
 
@@ -64,7 +63,6 @@ final class Fleet {
   private long chain;
   private long held;
   private long forgotAt;
-  private boolean loading = true;
   private boolean closed;
   private boolean progressed = true;
 
@@ -82,7 +80,12 @@ final class Fleet {
 
   private final StarvedSwitches starvation = new StarvedSwitches();
 
-  Fleet(Context context, RuleStore store, List<Driver> drivers, Position loaded) {
+  Fleet(
+      Context context,
+      RuleStore store,
+      List<Driver> drivers,
+      Position loaded,
+      MissedUpdates earlier) {
     this.context = context;
     this.twin = context.twin;
     this.store = store;
@@ -91,10 +94,14 @@ final class Fleet {
     this.chain = loaded.chain();
     this.forgotAt = loaded.group();
     drivers.forEach(driver -> posts.add(new Post(driver)));
-    // So that small shards do not all start at the same driver.
-    firstPost = HashCommon.mix(context.shard.index()) >>> 16;
-    store.forEachSwitch(context.shard::owns, this::put);
-    loading = false;
+    store.forEachSwitch(
+        context.shard::owns,
+        (record, table) -> {
+          postOf(record.key())
+              .partition
+              .startCold(record, table, earlier.since, earlier.of(record.key()));
+          keep(record.key(), table);
+        });
   }
 
   /** Goes on from a store that has the same tables. The drivers keep only digests and edits. */
@@ -104,7 +111,12 @@ final class Fleet {
   }
 
   private Post postOf(int switchKey) {
-    return posts.get((firstPost + switchKey / context.shard.count()) % posts.size());
+    return posts.get(driverOf(switchKey, context.shard.count(), posts.size()));
+  }
+
+  /** Small shards do not all start at the same driver. */
+  static int driverOf(int switchKey, int shards, int drivers) {
+    return ((HashCommon.mix(Shard.of(switchKey, shards)) >>> 16) + switchKey / shards) % drivers;
   }
 
   void beginGroup(Position position) {
@@ -113,11 +125,14 @@ final class Fleet {
   }
 
   void put(SwitchPut record, DesiredTable table) {
-    Post post = postOf(record.key());
-    post.partition.put(record, table, head, loading);
-    post.partition.hurry();
-    if (tables.put(record.key(), table) == null) {
-      tellOfTwin(record.key());
+    postOf(record.key()).partition.put(record, table, head);
+    keep(record.key(), table);
+  }
+
+  private void keep(int switchKey, DesiredTable table) {
+    postOf(switchKey).partition.hurry();
+    if (tables.put(switchKey, table) == null) {
+      tellOfTwin(switchKey);
     }
   }
 

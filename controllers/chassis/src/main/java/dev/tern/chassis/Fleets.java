@@ -14,6 +14,7 @@ import dev.tern.confirm.uplink.InputLinks;
 import dev.tern.node.Digests;
 import dev.tern.node.Loop;
 import dev.tern.node.Shard;
+import dev.tern.node.Shards;
 import dev.tern.node.Tls;
 import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord.SwitchPut;
@@ -62,6 +63,10 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   private RuleStore store;
   private Position position;
+
+  /** Those of a store that has just come to serve, until it moves on. */
+  private @Nullable MissedUpdates missed;
+
   private int pinger;
   private long idleTicks;
   private boolean queuedWrites;
@@ -87,7 +92,11 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   /** Starts on a shard's switches, as after a restart. No part may be held. */
   Fleet add(Fleet.Context replica) {
-    var fleet = new Fleet(replica, store, drivers, position);
+    MissedUpdates earlier =
+        missed != null && missed.covers(replica.shard())
+            ? missed
+            : new MissedUpdates(head(), Shards.NONE);
+    var fleet = new Fleet(replica, store, drivers, position, earlier);
     all.add(fleet);
     byShard[replica.shard().index()] = fleet;
     fleet.tick(nodeSpeed, Long.MAX_VALUE, context.loop.nanoTime());
@@ -107,6 +116,11 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   void replaceStore(RuleStore next) {
     store = next;
     all.forEach(fleet -> fleet.replaceStore(next));
+  }
+
+  /** Fleets that are added before the next group begin with these updates. */
+  void inherit(@Nullable MissedUpdates updates) {
+    missed = updates;
   }
 
   /** The group through which no part is held. */
@@ -133,6 +147,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   private void compute(Runnable step) {
     queuedWrites = false;
+    missed = null;
     step.run();
     // A group that no driven switch must confirm is done, and waits may hang on just that news.
     if (!queuedWrites) {

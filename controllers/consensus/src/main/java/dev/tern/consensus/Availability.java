@@ -29,7 +29,14 @@ final class Availability {
   /** Busy cores or disks silence peers for longer than an election timeout. */
   private static final long SILENCE_PATIENCE_NANOS = 1_000_000_000L;
 
+  /** Members that stopped together have logs that end no further apart than this. */
+  private static final int ENTRIES_IN_FLIGHT = 64;
+
+  private static final String NO_LEADER = "the input controllers have no leader";
+
   private final String self;
+  private final LogEnd logAtStart;
+  private volatile boolean restartsWithAll;
   private final RestartGateRunner gateRunner;
   private final Peers peers;
   private final DataFolder folder;
@@ -65,6 +72,7 @@ final class Availability {
     this.catchUp = catchUp;
     this.handover = handover;
     this.folder = folder;
+    this.logAtStart = folder.promises().log();
     this.patienceTicks = ELECTION_PATIENCE_NANOS / settings.tickNanos();
     this.silenceTicks = SILENCE_PATIENCE_NANOS / settings.tickNanos();
     this.cutOff = self + " cannot reach a majority of the input controllers";
@@ -132,7 +140,20 @@ final class Availability {
       patientUntilTick = peers.ticks() + silenceTicks;
     }
     problem = found;
+    restartsWithAll =
+        !joined && (NO_LEADER.equals(found) || catchingUp.equals(found)) && noneIsFurther();
     refusal = waitsOut(found) ? null : found;
+  }
+
+  /** See {@link ReplicatedLog#restartsWithAll}. */
+  boolean restartsWithAll() {
+    return restartsWithAll;
+  }
+
+  private boolean noneIsFurther() {
+    LogEnd best = peers.bestLogInReach();
+    return best.term() == logAtStart.term()
+        && best.index() <= logAtStart.index() + ENTRIES_IN_FLIGHT;
   }
 
   /** A member that has been without peers and leader must catch up, which is part of the wait. */
@@ -187,9 +208,7 @@ final class Availability {
       return "the data folder of %s is empty: it waits to be added to a cluster, or for --found"
           .formatted(self);
     }
-    return joined && leaderlessTicks <= patienceTicks
-        ? null
-        : "the input controllers have no leader";
+    return joined && leaderlessTicks <= patienceTicks ? null : NO_LEADER;
   }
 
   private boolean mayBeVoting(String peer) {

@@ -83,6 +83,11 @@ public final class DeferredLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public boolean restartsWithAll() {
+    return ask(ReplicatedLog::restartsWithAll, false);
+  }
+
+  @Override
   public long trailsNanos() {
     return ask(ReplicatedLog::trailsNanos, 0L);
   }

@@ -485,6 +485,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public boolean restartsWithAll() {
+    return availability.restartsWithAll() && historyStarted() && !receiptGuard.refuted();
+  }
+
+  @Override
   public long trailsNanos() {
     return lag.nanos();
   }

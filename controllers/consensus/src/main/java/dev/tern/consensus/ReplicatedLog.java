@@ -84,6 +84,12 @@ public interface ReplicatedLog<R> extends AutoCloseable {
   /** Whether this member has passed the restart gate, has caught up and knows a leader. */
   boolean ready();
 
+  /**
+   * Whether it has just started, and lacks only an election or its replay to be {@link #ready}, as
+   * when all members start at once. No member in reach has a log that goes much further.
+   */
+  boolean restartsWithAll();
+
   /** How long after the leader this member applies an entry, up to a second. */
   long trailsNanos();
 

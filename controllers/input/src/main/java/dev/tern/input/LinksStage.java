@@ -63,6 +63,7 @@ final class LinksStage {
     marks =
         new PendingMarks(setup.data().resolve("marks"), installs::mark, Thread::startVirtualThread);
     setup.atClose().accept(marks::close);
+    desk.switchesAt(installs::switchesAt);
     installs.doubtWhile(log::inDoubt);
     installs.historyBeganAt(machine::historyBegan);
     installs.recallMarksFrom(stamp -> marks.mark(stamp.cluster(), stamp.group()));
@@ -81,14 +82,17 @@ final class LinksStage {
   /** Opens both ports, and gives what serves the logical controllers' one. */
   GroupPublisher start() {
     installs.start(setup.endpoint(Service.CONFIRMATIONS));
-    return new GroupPublisher(
-        groupsLoop,
-        setup.endpoint(Service.GROUPS),
-        setup.tuning(),
-        setup.machine(),
-        log.applyThread(),
-        task -> setup.workers().bulk().execute(() -> Fatal.guard(task)),
-        log::ready);
+    var publisher =
+        new GroupPublisher(
+            groupsLoop,
+            setup.endpoint(Service.GROUPS),
+            setup.tuning(),
+            setup.machine(),
+            log.applyThread(),
+            task -> setup.workers().bulk().execute(() -> Fatal.guard(task)),
+            () -> log.ready() || log.restartsWithAll());
+    publisher.switchesAt(installs::switchesAt);
+    return publisher;
   }
 
   private void fetchCommitPoint(Consumer<CommitPoint> answer) {

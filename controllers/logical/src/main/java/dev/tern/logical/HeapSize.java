@@ -43,7 +43,8 @@ final class HeapSize {
           case FloatingIp floating -> of(floating.outsideAddress());
           case Tenant _ -> 2 * RESOURCE;
           case Network _ -> 0;
-          case Switch _, ExternalNetwork _ -> throw new IllegalArgumentException("in no tenant");
+          case Switch _ -> 3 * RESOURCE;
+          case ExternalNetwork _ -> throw new IllegalArgumentException("in no tenant");
         };
   }
 

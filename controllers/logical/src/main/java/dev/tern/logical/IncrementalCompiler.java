@@ -10,6 +10,7 @@ import dev.tern.stream.Lane;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,15 @@ final class IncrementalCompiler {
   private final Int2ObjectSortedMap<TenantState> tenants = new Int2ObjectAVLTreeMap<>();
   private long promptCatchUps;
 
+  final UndoLog undo;
+
+  /** Makes one that has snapshots only of its present. */
   IncrementalCompiler(Shard self, int chassisShards, int promptRules) {
+    this(self, chassisShards, promptRules, new UndoLog(0));
+  }
+
+  IncrementalCompiler(Shard self, int chassisShards, int promptRules, UndoLog undo) {
+    this.undo = undo;
     this.promptRules = promptRules;
     this.self = self;
     this.nowhere = Shards.where(chassisShards, _ -> false);
@@ -73,6 +81,7 @@ final class IncrementalCompiler {
     SortedMap<Integer, List<ConfigRecord>> byTenant = new TreeMap<>();
     for (ConfigRecord record : records) {
       if (record.kind() == Kind.SWITCH) {
+        undo.add(system, record);
         out.add(record.key(), system.store(record));
       } else if (record.tenant() != Resource.SYSTEM_TENANT) {
         byTenant.computeIfAbsent(record.tenant(), _ -> new ArrayList<>()).add(record);
@@ -85,6 +94,7 @@ final class IncrementalCompiler {
     for (Map.Entry<Integer, List<ConfigRecord>> own : byTenant.entrySet()) {
       TenantState state = tenant(own.getKey());
       long replaced = state.replacedBytes();
+      undo.add(state, own.getValue());
       TenantUpdate.Parts parts = TenantUpdate.apply(state, own.getValue());
       promptOutdated += state.keptAliveBy(Lane.PROMPT, replaced);
       bulkOutdated.put(state.key(), state.keptAliveBy(Lane.BULK, replaced));
@@ -148,23 +158,31 @@ final class IncrementalCompiler {
     return records;
   }
 
-  /**
-   * The records that take a chassis node from nothing to the present state. This call only copies
-   * references to resources; rules are built as the iterator is read, and later groups do not show.
-   */
+  /** The records that take a chassis node from nothing to the present state. */
   Iterator<byte[]> snapshot(Shards switches) {
-    List<Supplier<Iterator<byte[]>>> parts = new ArrayList<>();
+    return slices(switches, Long.MAX_VALUE).recordsFor(switches);
+  }
+
+  /**
+   * The state after a group that the {@link #undo} log reaches. This call only copies references to
+   * resources, and later groups do not show.
+   */
+  SnapshotSlices slices(Shards chosen, long group) {
+    var written = undo.writtenAfter(group);
+    var slices = new SnapshotSlices(chosen, groups);
+    var switches = written.remove(Resource.SYSTEM_TENANT);
     if (self.owns(Resource.SYSTEM_TENANT)) {
-      Iterator<byte[]> records = system.snapshot(switches::own);
-      parts.add(() -> records);
+      slices.add(
+          system.snapshot(chosen::own, switches == null ? Long2ObjectMaps.emptyMap() : switches));
     }
     for (TenantState state : tenants.values()) {
-      if (state.span().shards().meet(switches)) {
-        TenantImage image = state.image();
-        parts.add(() -> image.snapshot(switches, groups));
+      var earlier = written.remove(state.key());
+      if (earlier != null || state.span().shards().meet(chosen)) {
+        slices.add(state.image(), earlier);
       }
     }
-    return new FlatIterator<>(parts.iterator(), Supplier::get);
+    written.forEach((gone, earlier) -> slices.add(new TenantImage(gone, new Resource[0]), earlier));
+    return slices;
   }
 
   int tenants() {

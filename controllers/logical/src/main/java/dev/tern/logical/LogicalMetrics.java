@@ -14,7 +14,8 @@ final class LogicalMetrics {
           "Times that a whole tenant was built for nodes that its span had just reached");
   static final Counter BULK_BUILDS =
       counter("bulk_builds", "Times that a group's large parts were built for the bulk lane");
-  static final Counter SNAPSHOTS = counter("snapshots", "Snapshots begun for chassis replicas");
+  static final Counter SNAPSHOTS =
+      counter("snapshots", "Snapshots begun, each for one chassis node or several");
 
   static final Histogram COMPILE_SECONDS =
       Histogram.builder()

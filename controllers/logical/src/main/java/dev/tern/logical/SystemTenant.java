@@ -7,28 +7,34 @@ import dev.tern.model.SwitchAddress;
 import dev.tern.node.Endpoint;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.universal.ChassisRecord;
-import java.util.Iterator;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Comparator;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The switches, which are passed on to their chassis nodes, and the base rules. Those never change,
  * so they travel only in snapshots, with which every chassis node begins.
  */
 final class SystemTenant {
-  private final SortedMap<Integer, byte[]> switches = new TreeMap<>();
+  private final SortedMap<Integer, Switch> switches = new TreeMap<>();
 
   /** Stores a record about a switch, and returns what its chassis nodes are to be told. */
   byte[] store(ConfigRecord record) {
     if (record instanceof ConfigRecord.Put(Resource resource)) {
-      byte[] put = describe((Switch) resource).encode();
-      switches.put(record.key(), put);
-      return put;
+      switches.put(record.key(), (Switch) resource);
+      return describe((Switch) resource).encode();
     }
     switches.remove(record.key());
     return new ChassisRecord.SwitchDrop(record.key()).encode();
+  }
+
+  @Nullable Switch get(int key) {
+    return switches.get(key);
   }
 
   private static ChassisRecord describe(Switch saved) {
@@ -46,13 +52,19 @@ final class SystemTenant {
     return new Endpoint(address.host(), address.port(), address.tls());
   }
 
-  Iterator<byte[]> snapshot(IntPredicate held) {
-    return Stream.concat(
-            Pipeline.BASE.stream().map(rule -> new ChassisRecord.RuleAdd(rule).encode()),
-            switches.entrySet().stream()
-                .filter(entry -> held.test(entry.getKey()))
-                .map(entry -> entry.getValue()))
-        .toList()
-        .iterator();
+  /**
+   * What writes its records as they are now. Any thread may run that.
+   *
+   * @param earlier see {@link UndoLog#undo}
+   */
+  Consumer<RoutedRecords> snapshot(IntPredicate held, Long2ObjectMap<@Nullable Resource> earlier) {
+    List<Switch> now = List.copyOf(switches.values());
+    return out -> {
+      Pipeline.BASE.forEach(rule -> out.add(new ChassisRecord.RuleAdd(rule)));
+      UndoLog.undo(now.stream(), earlier)
+          .filter(saved -> held.test(saved.key()))
+          .sorted(Comparator.comparingInt(Resource::key))
+          .forEach(saved -> out.add(describe((Switch) saved)));
+    };
   }
 }

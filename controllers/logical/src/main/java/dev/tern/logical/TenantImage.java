@@ -10,17 +10,19 @@ import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.UniversalRule;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tenant's resources at one moment, and the records that take a chassis node from knowing nothing
@@ -29,6 +31,7 @@ import java.util.stream.IntStream;
 final class TenantImage {
   private static final Comparator<Resource> REFERRED_TO_FIRST =
       Comparator.comparing(Resource::kind).thenComparingInt(Resource::key);
+
   private static final int OWN_BYTES = 512;
   private static final int REFERENCE_BYTES = 8;
 
@@ -40,88 +43,109 @@ final class TenantImage {
     this.resources = resources;
   }
 
+  int size() {
+    return resources.length;
+  }
+
   /** Without the resources. Those are counted as they are replaced. */
   long bytes() {
     return OWN_BYTES + (long) REFERENCE_BYTES * resources.length;
   }
 
+  /**
+   * @param earlier see {@link UndoLog#undo}
+   */
+  TenantImage undone(Long2ObjectMap<@Nullable Resource> earlier) {
+    return new TenantImage(
+        tenant, UndoLog.undo(Stream.of(resources), earlier).toArray(Resource[]::new));
+  }
+
   /** Writes the rules of the whole span, and what is particular to the switches of these shards. */
   void write(Shards chosen, CompiledGroups groups, RoutedRecords out) {
-    pieces(chosen, groups).forEachRemaining(out::addAll);
+    new Layout(chosen, groups).write(0, 1, out);
   }
 
-  /**
-   * One feed's records, built a resource at a time as they are read, so a large tenant causes no
-   * long pause.
-   */
-  Iterator<byte[]> snapshot(Shards feed, CompiledGroups groups) {
-    return new FlatIterator<>(pieces(feed, groups), piece -> piece.recordsFor(feed).iterator());
-  }
+  /** What a look at all resources shows. With that, any threads can write slices of the records. */
+  final class Layout {
+    /**
+     * A group's rules come with its first member.
+     *
+     * @param first the index of that resource
+     * @param shards those that enforce it
+     */
+    private record Enforced(int first, BitSet shards) {}
 
-  private Iterator<RoutedRecords> pieces(Shards chosen, CompiledGroups groups) {
-    Resource[] sorted = resources.clone();
-    Arrays.sort(sorted, REFERRED_TO_FIRST);
-    var reading = new Reading(chosen, groups, Facts.among(Arrays.asList(sorted)));
-    return IntStream.rangeClosed(0, sorted.length)
-        .mapToObj(i -> i < sorted.length ? reading.rulesOf(sorted[i]) : reading.memberships())
-        .iterator();
-  }
-
-  /** What one pass over the resources has seen so far. */
-  private final class Reading {
     private final Shards chosen;
     private final CompiledGroups groupRules;
+    private final Resource[] sorted = resources.clone();
     private final Facts facts;
     private final Map<Integer, SecurityGroup> groups = new HashMap<>();
-
-    /** The shards that enforce each group. Its audience grows with them until the pass ends. */
-    private final Map<Integer, BitSet> hosts = new HashMap<>();
-
+    private final Map<Integer, Enforced> enforced = new HashMap<>();
     private final Set<ChassisRecord> memberships = new LinkedHashSet<>();
+    private final BitSet reached = new BitSet();
 
-    Reading(Shards chosen, CompiledGroups groupRules, Facts facts) {
+    Layout(Shards chosen, CompiledGroups groupRules) {
       this.chosen = chosen;
       this.groupRules = groupRules;
-      this.facts = facts;
-    }
-
-    RoutedRecords rulesOf(Resource resource) {
-      var records = new RoutedRecords();
-      if (resource instanceof SecurityGroup group) {
-        groups.put(group.key(), group);
-      }
-      Recipe recipe = Pipeline.recipe(resource);
-      List<Recipe.Fact> read = facts.readBy(recipe);
-      add(recipe.spanRules(read), records);
-      for (Site site : recipe.sites()) {
-        if (chosen.own(site.switchKey())) {
-          add(recipe.localRules(site, read), records);
-          addMemberships(site, records);
+      Arrays.sort(sorted, REFERRED_TO_FIRST);
+      facts = Facts.among(Arrays.asList(sorted));
+      for (int index = 0; index < sorted.length; index++) {
+        if (sorted[index] instanceof SecurityGroup group) {
+          groups.put(group.key(), group);
+        }
+        for (Site site : Pipeline.recipe(sorted[index]).sites()) {
+          if (chosen.own(site.switchKey())) {
+            note(index, site);
+          }
         }
       }
-      return records;
     }
 
-    /** A group's rules come with its first member. */
-    private void addMemberships(Site site, RoutedRecords records) {
+    private void note(int index, Site site) {
       int home = site.switchKey();
+      int shard = Shard.of(home, chosen.count());
+      reached.set(shard);
       memberships.add(new ChassisRecord.SpanJoin(tenant, home));
       for (int group : site.enforced()) {
         memberships.add(new ChassisRecord.Enforce(tenant, home, group));
-        BitSet enforcing = hosts.computeIfAbsent(group, _ -> new BitSet());
-        if (enforcing.isEmpty()) {
-          records.add(
-              feed -> enforcing.intersects(feed.indexes()),
-              groupRules.of(Objects.requireNonNull(groups.get(group))));
-        }
-        enforcing.set(Shard.of(home, chosen.count()));
+        enforced.computeIfAbsent(group, _ -> new Enforced(index, new BitSet())).shards.set(shard);
       }
     }
 
-    RoutedRecords memberships() {
-      var records = new RoutedRecords();
-      memberships.forEach(records::add);
-      return records;
+    /** Those of the chosen shards in which the span has a switch. */
+    Shards reached() {
+      return new Shards(chosen.count(), reached);
+    }
+
+    /** Writes one of so many slices. */
+    void write(int slice, int slices, RoutedRecords out) {
+      int end = (int) ((slice + 1L) * sorted.length / slices);
+      for (int index = (int) ((long) slice * sorted.length / slices); index < end; index++) {
+        writeRules(index, out);
+      }
+      if (slice == slices - 1) {
+        memberships.forEach(out::add);
+      }
+    }
+
+    private void writeRules(int index, RoutedRecords out) {
+      Recipe recipe = Pipeline.recipe(sorted[index]);
+      List<Recipe.Fact> read = facts.readBy(recipe);
+      add(recipe.spanRules(read), out);
+      var written = new IntArraySet(0);
+      for (Site site : recipe.sites()) {
+        if (chosen.own(site.switchKey())) {
+          add(recipe.localRules(site, read), out);
+          for (int group : site.enforced()) {
+            Enforced where = Objects.requireNonNull(enforced.get(group));
+            if (where.first == index && written.add(group)) {
+              out.add(
+                  feed -> where.shards.intersects(feed.indexes()),
+                  groupRules.of(Objects.requireNonNull(groups.get(group))));
+            }
+          }
+        }
+      }
     }
 
     private static void add(List<UniversalRule> rules, RoutedRecords records) {

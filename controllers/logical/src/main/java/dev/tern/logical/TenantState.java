@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,6 +174,10 @@ final class TenantState implements Facts {
    */
   long rules() {
     return rules + resources.size();
+  }
+
+  void forEach(Consumer<Resource> action) {
+    resources.values().forEach(action);
   }
 
   /** Copies references and nothing more, so it is quick. */

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -109,6 +110,32 @@ class IncrementalCompilerTest {
         }
       }
     }
+  }
+
+  /** The past is built once for all shards, and with a small budget only some of it is kept. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aSnapshotOfThePastHasTheRecordsThatThePresentHadThen(int seed) {
+    var run = new Run(2 + seed % 4, seed);
+    var undo = new UndoLog(seed % 2 == 0 ? Long.MAX_VALUE : 8000);
+    var compiler = new IncrementalCompiler(WHOLE, run.shards, run.promptRules, undo);
+    Shards feed = run.feeds.getFirst();
+    var then = new TreeMap<Long, List<ByteBuffer>>();
+    for (List<JsonNode> batch : batches(changes(seed), new Random(seed), 4)) {
+      Group group = run.saved.offer(batch).group();
+      if (group != null) {
+        undo.begin(group.position().group());
+        var _ = compiler.apply(group.records());
+        then.put(group.position().group(), bytes(compiler.snapshot(feed)));
+      }
+    }
+    assertThat(undo.oldest() == 0).isEqualTo(seed % 2 == 0);
+    Shards all = Shards.where(run.shards, _ -> true);
+    then.tailMap(undo.oldest())
+        .forEach(
+            (group, records) ->
+                assertThat(bytes(compiler.slices(all, group).recordsFor(feed)).stream().sorted())
+                    .isEqualTo(records.stream().sorted().toList()));
   }
 
   /**

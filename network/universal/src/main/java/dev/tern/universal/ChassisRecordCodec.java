@@ -86,6 +86,10 @@ final class ChassisRecordCodec {
     }
   }
 
+  static boolean putsSwitch(byte[] record) {
+    return record.length > 0 && record[0] == PUT_SWITCH;
+  }
+
   static ChassisRecord decode(byte[] record) {
     ByteBuf in = Unpooled.wrappedBuffer(record);
     int type = in.readByte();

@@ -95,6 +95,7 @@ public final class Installs {
   private boolean anyReturned;
   private volatile long installedThrough;
   private volatile long installedOnAll;
+  private volatile long switchesAt;
   private volatile boolean anySpoiled;
   private volatile long lastApplied;
   private volatile List<Endpoint> voters = List.of();
@@ -295,6 +296,14 @@ public final class Installs {
    */
   public long installedThrough() {
     return installedThrough;
+  }
+
+  /**
+   * The group through which all switches but the lagging ones have confirmed everything, or 0. It
+   * stands still while a shard has no replica. Any thread may ask.
+   */
+  public long switchesAt() {
+    return Math.max(switchesAt, log.get().installed().through());
   }
 
   /** Whether some table is known to be wrong. Any thread may ask. */
@@ -537,6 +546,7 @@ public final class Installs {
     anySpoiled = tiers.anySpoiled();
     installedThrough = anySpoiled ? 0 : confirmed;
     installedOnAll = Math.max(installedOnAll, confirmed);
+    switchesAt = Math.max(switchesAt, waits.frontiers.promptThrough());
     installedOnLive = Math.max(installedOnLive, waits.frontiers.installedOnLive());
   }
 

@@ -19,6 +19,12 @@ public interface GroupConsumer {
    */
   void load(List<byte[]> records);
 
+  /**
+   * Some records of a snapshot that is on its way. They are not verified, and may never be loaded,
+   * so they are good only for getting ready.
+   */
+  default void glimpse(List<byte[]> records) {}
+
   /** Every stream stands at this position. */
   void loaded(Position position);
 
@@ -42,6 +48,15 @@ public interface GroupConsumer {
   /** The address that the cluster file gives for this sender, if any. */
   default @Nullable Endpoint listedAddress(String name) {
     return null;
+  }
+
+  /**
+   * The newest group that it would load, since something below it stands there.
+   *
+   * @param from the oldest that the senders may have, as far as is known
+   */
+  default long oldestAwaited(long from) {
+    return Message.ANY_GROUP;
   }
 
   /** Whether changes wait for it to load. If not, it spares the sender that they come from. */

@@ -24,7 +24,11 @@ final class GroupWriter {
     this.records = records;
   }
 
-  /** Appends the next frame, and returns whether that was the marker. */
+  boolean ready() {
+    return !(records instanceof SnapshotSource.GradualRecords gradual) || gradual.ready();
+  }
+
+  /** Appends the next frame, once it is {@link #ready}. Returns whether that was the marker. */
   boolean writeFrame(ByteBuf out) {
     if (!records.hasNext()) {
       new Message.Marker(snapshot, position, after, count, digest).writeTo(out);
@@ -32,7 +36,7 @@ final class GroupWriter {
       return true;
     }
     List<byte[]> some = new ArrayList<>();
-    for (int bytes = 0; bytes < FRAME_BYTES && records.hasNext(); ) {
+    for (int bytes = 0; bytes < FRAME_BYTES && ready() && records.hasNext(); ) {
       byte[] record = records.next();
       some.add(record);
       digest = Digests.chain(digest, record);

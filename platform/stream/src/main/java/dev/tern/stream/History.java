@@ -43,6 +43,17 @@ final class History {
     return head;
   }
 
+  /** The oldest position from which it can continue. */
+  Position base() {
+    return base;
+  }
+
+  /** Of the last entry through the group, or else the base. The group is not before the base. */
+  Position newestThrough(long group) {
+    int next = indexAfter(group);
+    return next == first ? base : get(next - 1).position;
+  }
+
   /** Of all groups that were added. */
   long bytesEver() {
     return bytesEver;
@@ -119,8 +130,14 @@ final class History {
     return entry == null || entry.position.group() != group ? null : entry.position;
   }
 
-  /** The first entry after the group. The search starts at the end, where most receivers are. */
+  /** The first entry after the group. */
   @Nullable Entry after(long group) {
+    int index = indexAfter(group);
+    return index == entries.size() ? null : get(index);
+  }
+
+  /** The search starts at the end, where most receivers are. */
+  private int indexAfter(long group) {
     int high = entries.size();
     int step = 1;
     while (high - step >= first && get(high - step).position.group() > group) {
@@ -135,7 +152,7 @@ final class History {
         low = middle + 1;
       }
     }
-    return high == entries.size() ? null : get(high);
+    return high;
   }
 
   private Entry get(int index) {

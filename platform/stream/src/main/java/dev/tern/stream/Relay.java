@@ -7,9 +7,4 @@ package dev.tern.stream;
 public interface Relay extends GroupConsumer {
   /** For {@link StreamSender#relay}. It comes before the groups that it speaks of are released. */
   void activity(Message.Activity activity);
-
-  /** See {@link StreamSender#oldestAwaited}. It then loads a snapshot that is no newer. */
-  default long oldestAwaited(long from) {
-    return Message.ANY_GROUP;
-  }
 }

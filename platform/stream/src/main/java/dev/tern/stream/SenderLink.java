@@ -22,6 +22,7 @@ final class SenderLink implements LinkHandler {
   private long sentThrough;
   private long head;
   private long oldest;
+  private boolean hadItsTurn;
   private List<Message.Sender> named = List.of();
   private Message.@Nullable Sender lastHolder;
   private Loop.@Nullable Handle dialing;
@@ -80,6 +81,7 @@ final class SenderLink implements LinkHandler {
       head = Math.max(head, sentThrough);
     } else if (message instanceof Message.Oldest(long group)) {
       oldest = group;
+      hadItsTurn = false;
     } else if (message instanceof Message.Activity) {
       takesRelax = true;
     } else if (message instanceof Message.Senders senders) {
@@ -113,8 +115,18 @@ final class SenderLink implements LinkHandler {
     return oldest;
   }
 
-  void oldest(long group) {
-    oldest = group;
+  void forgetOldest() {
+    oldest = 0;
+    hadItsTurn = false;
+  }
+
+  /** Whether it was asked for a snapshot of the past, and has not said how far it reaches. */
+  boolean hadItsTurn() {
+    return hadItsTurn;
+  }
+
+  void hadItsTurn(boolean had) {
+    hadItsTurn = had;
   }
 
   /** Tells the sender, if that is news and it can take it. */

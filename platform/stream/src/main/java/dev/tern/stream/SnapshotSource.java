@@ -14,6 +14,12 @@ public interface SnapshotSource {
    */
   record Snapshot(Position position, Iterator<byte[]> records) {}
 
+  /** Records that are built elsewhere. As they come, call {@link StreamSender#flushSnapshots}. */
+  interface GradualRecords extends Iterator<byte[]> {
+    /** Whether the next record, or the end, is at hand. It is asked before each. */
+    boolean ready();
+  }
+
   /**
    * Called on the sender's loop. {@code done} may be called from any thread, with the state at a
    * position that was already passed to the sender.
@@ -25,6 +31,28 @@ public interface SnapshotSource {
    * thread, also has snapshots of the past.
    */
   default void checkpoint(Consumer<Checkpoint> done) {}
+
+  /** A source that remembers what its latest groups replaced. It is used on the sender's loop. */
+  interface Undoing {
+    /** The oldest group whose state it can work out. */
+    long oldest();
+
+    /** The records of a snapshot of a group that was published, or at which the sender started. */
+    Iterator<byte[]> recordsAt(Feed feed, long group);
+  }
+
+  /** Asked whenever the sender starts. A source that has one needs no {@link #checkpoint}. */
+  default @Nullable Undoing undoing() {
+    return null;
+  }
+
+  /**
+   * A group that every receiver had better start from, if there is a snapshot of it; or {@link
+   * Message#ANY_GROUP}.
+   */
+  default long preferredGroup() {
+    return Message.ANY_GROUP;
+  }
 
   /**
    * What makes this replica stop its sender and load again, from the {@link

@@ -86,7 +86,11 @@ public final class StreamSender {
   public void start(Position position) {
     prompt = new History(position, tuning);
     bulk = new History(position, tuning);
-    past = new PastSnapshots(loop, prompt, snapshots);
+    SnapshotSource.Undoing undoing = snapshots.undoing();
+    past =
+        undoing == null
+            ? new CheckpointSnapshots(loop, prompt, snapshots)
+            : new UndoneSnapshots(prompt, bulk, undoing);
     rewinds.started(position.group(), loop.nanoTime());
     active = new ActiveShards();
     relayed = null;
@@ -231,6 +235,11 @@ public final class StreamSender {
   /** Sends what is ready in the bulk lane. */
   public void flushBulk() {
     flush(Lane.BULK);
+  }
+
+  /** Sends what has become ready of {@link SnapshotSource.GradualRecords}. */
+  public void flushSnapshots() {
+    subscribers.stream().filter(Subscriber::takesSnapshot).forEach(Subscriber::queueTurn);
   }
 
   private void flush(Lane lane) {

@@ -145,11 +145,17 @@ final class Subscriber {
     PastSnapshots past = sender.past();
     if (past == null || !snapshots.offersSnapshots()) {
       answer(Verdict.COLD);
-    } else if (asked.notAfter() == Message.ANY_GROUP) {
+      return;
+    }
+    long preferred = snapshots.preferredGroup();
+    long notAfter =
+        Math.min(asked.notAfter(), preferred < past.oldest() ? Message.ANY_GROUP : preferred);
+    if (notAfter == Message.ANY_GROUP) {
       capturing = true;
       snapshots.capture(feed, done);
-    } else if (asked.notAfter() >= past.oldest()) {
-      past.capture(feed, asked.notAfter(), done);
+    } else if (notAfter >= past.oldest()) {
+      capturing = true;
+      past.capture(feed, notAfter, done);
     } else if (link != null) {
       new Message.Oldest(past.oldest()).sendOn(link);
     }
@@ -158,6 +164,7 @@ final class Subscriber {
   private void captured(Snapshot snapshot, int wanted) {
     if (wanted == request) {
       capturing = false;
+      wroteAt = loop.nanoTime();
       writer = new GroupWriter(true, snapshot.position(), 0, snapshot.records());
       pump();
     }
@@ -200,10 +207,13 @@ final class Subscriber {
     writer = null;
   }
 
-  /** Whether it is taking a snapshot. */
+  /** Whether it is taking a snapshot, and gets on with it. */
   boolean loading() {
-    return capturing
-        || (cursor == null && writer != null && loop.nanoTime() - wroteAt < STUCK_NANOS);
+    return capturing || (takesSnapshot() && loop.nanoTime() - wroteAt < STUCK_NANOS);
+  }
+
+  boolean takesSnapshot() {
+    return cursor == null && writer != null;
   }
 
   Lane lane() {
@@ -229,7 +239,7 @@ final class Subscriber {
 
   /** Writes one turn's worth of what the receiver lacks. */
   void pump() {
-    if (link == null || !link.writable() || (writer == null && !nextGroup())) {
+    if (link == null || !link.writable() || (writer == null ? !nextGroup() : !writer.ready())) {
       return;
     }
     if (!snapshots.readableAt(feed.version())) {
@@ -244,6 +254,8 @@ final class Subscriber {
       if (writer.writeFrame(out)) {
         writer = null;
         more = nextGroup();
+      } else if (!writer.ready()) {
+        more = false;
       } else if (loop.nanoTime() - wroteAt > TURN_NANOS) {
         break;
       }
@@ -297,7 +309,7 @@ final class Subscriber {
     return true;
   }
 
-  private void queueTurn() {
+  void queueTurn() {
     if (!turnQueued) {
       turnQueued = true;
       // A timer and not a task, so that the loop reads its sockets between turns.

@@ -244,7 +244,7 @@ final class Subscription {
     full = false;
     for (SenderLink sender : senders) {
       sender.hangUp("reloading");
-      sender.oldest(0);
+      sender.forgetOldest();
     }
   }
 
@@ -274,30 +274,41 @@ final class Subscription {
       nextSnapshotSender = 0;
     }
     quietTicks = 0;
+    if (senders.stream().noneMatch(Subscription::mayBeAsked)) {
+      senders.forEach(sender -> sender.hadItsTurn(false));
+    }
     long notAfter = oldestAwaited();
+    if (!everFetched && notAfter != Message.ANY_GROUP && !(consumer instanceof Relay)) {
+      nextSnapshotSender = -1; // Those that start together then share what one sender builds.
+    }
     for (int tried = 0; tried < senders.size() && fetch == null; tried++) {
       nextSnapshotSender = Math.floorMod(nextSnapshotSender + 1, senders.size());
       SenderLink sender = senders.get(nextSnapshotSender);
-      if (sender.connected() && sender.oldest() <= notAfter) {
+      if (notAfter == Message.ANY_GROUP
+          ? sender.connected()
+          : mayBeAsked(sender) && sender.oldest() <= notAfter) {
         fetch = new IncomingSnapshot(sender);
         everFetched = true;
         sender.send(new Message.SnapshotRequest(feed, notAfter));
-        if (notAfter != Message.ANY_GROUP) {
-          sender.oldest(Message.ANY_GROUP); // Unless it answers, the next turn is another's.
-        }
+        sender.hadItsTurn(notAfter != Message.ANY_GROUP);
       }
     }
+  }
+
+  /** One that is cold or silent may have the group later, but keeps no other from being used. */
+  private static boolean mayBeAsked(SenderLink sender) {
+    return sender.connected() && !sender.hadItsTurn();
   }
 
   /** The oldest group at which the layer below waits, and which some sender may still have. */
   private long oldestAwaited() {
     long reach =
         senders.stream()
-            .filter(SenderLink::connected)
+            .filter(Subscription::mayBeAsked)
             .mapToLong(SenderLink::oldest)
             .min()
             .orElse(0);
-    return consumer instanceof Relay relay ? relay.oldestAwaited(reach) : Message.ANY_GROUP;
+    return consumer.oldestAwaited(reach);
   }
 
   void received(SenderLink sender, Message message) {
@@ -352,6 +363,9 @@ final class Subscription {
       return;
     }
     quietTicks = 0;
+    if (part instanceof Records some) {
+      consumer.glimpse(some.records());
+    }
     Position position = fetch.add(part);
     if (position != null) {
       snapshot = new WholeGroup(position, fetch.records(), 0);

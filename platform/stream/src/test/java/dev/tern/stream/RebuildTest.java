@@ -60,6 +60,30 @@ class RebuildTest {
   }
 
   @Test
+  void sourcesThatOfferNothingAtFirstCostNoSecondLoad() {
+    publish(10);
+    relay.host.kill();
+    publish(10);
+    sources.forEach(source -> source.offers = false);
+    relay = new Middle();
+    world.run(ofSeconds(1));
+    sources.forEach(source -> source.offers = true);
+    settle();
+    assertThat(relay.loadedAt).containsExactly(10L);
+  }
+
+  @Test
+  void oneThatNeverOffersKeepsNoYoungerSourceFromBeingUsed() {
+    publish(10);
+    relay.host.kill();
+    publish(10);
+    sources.getFirst().offers = false;
+    sources.getLast().start();
+    restartRelay();
+    assertThat(relay.loadedAt).startsWith(20L);
+  }
+
+  @Test
   void aReceiverBeyondReachReloadsAlone() {
     publish(10);
     world.cut("relay", "second");
@@ -143,6 +167,7 @@ class RebuildTest {
   private final class Source implements SnapshotSource {
     private final Loop loop;
     private final StreamSender sender;
+    boolean offers = true;
 
     Source(String name) {
       loop = world.host(name).newLoop("source");
@@ -165,6 +190,11 @@ class RebuildTest {
     @Override
     public void capture(Feed feed, Consumer<Snapshot> done) {
       done.accept(new Snapshot(position(head), through(head).iterator()));
+    }
+
+    @Override
+    public boolean offersSnapshots() {
+      return offers;
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 
 /** All three layers and their switches in one {@link SimWorld}. Each node is its own machine. */
@@ -47,6 +48,9 @@ final class SimulatedCluster {
   /** Where each logical and chassis node gets its maps. */
   final Map<String, MapPost> posts = new LinkedHashMap<>();
 
+  /** From the length of the log, how many entries an input controller finds when it starts. */
+  IntUnaryOperator disks;
+
   private final int promptRules;
   private final Map<SimHost, List<LoopScope>> scopes = new LinkedHashMap<>();
 
@@ -71,6 +75,7 @@ final class SimulatedCluster {
     this.promises = new Promises(log);
     this.world = world;
     this.promptRules = promptRules;
+    this.disks = entries -> world.random().nextInt(entries + 1);
     this.file = file;
     for (int i = 0; i < switchCount; i++) {
       var machine = new ModelSwitch(world, new Endpoint(SWITCH_HOST, 6000 + i, false), i + 1);
@@ -112,7 +117,7 @@ final class SimulatedCluster {
     ShardMap map = log.map == null ? ShardMap.of(file) : log.map;
     ShardMap.Node node = map.node(name).orElse(null);
     if (node == null) {
-      int onDisk = world.random().nextInt(log.size() + 1);
+      int onDisk = disks.applyAsInt(log.size());
       inputs.put(name, new SimulatedInput(host, file, file.member(name), log, onDisk));
     } else if (log.map == null) {
       start(host, file, node, new MapPost(map));

@@ -10,6 +10,7 @@ import dev.tern.node.Host;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
+import dev.tern.node.map.MapDesk;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -26,6 +27,8 @@ final class SimulatedInput {
   /** While true, this node hears of no commit and cannot ask the leader anything. */
   private boolean cutFromLeader;
 
+  private boolean awaitsElection;
+
   /**
    * Starts the node.
    *
@@ -39,10 +42,9 @@ final class SimulatedInput {
     for (; applied < onDisk; applied++) {
       machine.apply(applied, log.entry(applied));
     }
-    UnaryOperator<Loop> sharing =
-        log.map == null
-            ? loop -> loop
-            : new SimulatedPlacer(applier, self, log, () -> !cutFromLeader).desk::sharing;
+    MapDesk desk =
+        log.map == null ? null : new SimulatedPlacer(applier, self, log, () -> !cutFromLeader).desk;
+    UnaryOperator<Loop> sharing = desk == null ? loop -> loop : desk::sharing;
     publisher =
         new GroupPublisher(
             sharing.apply(host.newLoop("groups")),
@@ -51,10 +53,14 @@ final class SimulatedInput {
             machine,
             applier,
             host.newLoop("background"),
-            () -> !cutFromLeader);
+            () -> !cutFromLeader || awaitsElection);
     publisher.restart();
     installs =
         new Installs(sharing.apply(host.newLoop("installs")), machine::appliedLog, this::askLeader);
+    publisher.switchesAt(installs::switchesAt);
+    if (desk != null) {
+      desk.switchesAt(installs::switchesAt);
+    }
     installs.start(cluster.endpoint(self, Service.CONFIRMATIONS));
     follow();
   }
@@ -75,7 +81,14 @@ final class SimulatedInput {
 
   void cutFromLeader(boolean cut) {
     cutFromLeader = cut;
+    awaitsElection = false;
     follow();
+  }
+
+  /** It has started with all others, and offers what its disk holds until it hears a leader. */
+  void awaitElection() {
+    cutFromLeader = true;
+    awaitsElection = true;
   }
 
   private void askLeader(Consumer<CommitPoint> answer) {

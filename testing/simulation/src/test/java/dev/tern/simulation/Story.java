@@ -12,6 +12,7 @@ import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.tier.Settled;
+import dev.tern.model.Kind;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Member;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One seed's run: random changes on a cluster of random shape, among faults. */
 final class Story {
@@ -254,8 +256,25 @@ final class Story {
   }
 
   void trickle(int groups) {
+    trickle(groups, changes::next);
+  }
+
+  /** The same with no change of a switch, which can call for a resync. */
+  void trickleInTenants(int groups) {
+    trickle(
+        groups,
+        () ->
+            Stream.generate(changes::next)
+                .filter(
+                    change ->
+                        change.ops().stream().noneMatch(op -> op.target().kind() == Kind.SWITCH))
+                .findFirst()
+                .orElseThrow());
+  }
+
+  private void trickle(int groups, Supplier<dev.tern.config.command.Change> source) {
     for (int group = 0; group < groups; group++) {
-      commit(1 + random.nextInt(3));
+      commit(source, 1 + random.nextInt(3));
       world.run(ofNanos(random.nextLong(50_000L << random.nextInt(11))));
     }
   }

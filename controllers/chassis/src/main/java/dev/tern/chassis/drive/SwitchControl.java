@@ -361,7 +361,6 @@ final class SwitchControl implements Session.Listener {
         && held.cluster() == driver.writer.cluster()
         && held.group() > partition.head) {
       partition.foundAhead(held.group());
-      trust.foundStranger();
     }
     if (author != VersionAuthor.NOBODY && !floor.sealed()) {
       floor.forget();

@@ -81,13 +81,12 @@ public final class SwitchPartition {
     this.outlet = new Outlet();
   }
 
-  /**
-   * The switch is new, or has a new record.
-   *
-   * @param loaded whether the group is that of a snapshot
-   */
-  public void put(SwitchPut record, DesiredTable table, long group, boolean loaded) {
-    var start = new SwitchTable(table);
+  /** The switch is new, or has a new record. */
+  public void put(SwitchPut record, DesiredTable table, long group) {
+    put(record, new SwitchTable(table, List.of()), group);
+  }
+
+  private void put(SwitchPut record, SwitchTable start, long group) {
     outlet.post(
         () -> {
           SwitchControl control = switches.get(record.key());
@@ -97,10 +96,18 @@ public final class SwitchPartition {
             driver.rounds.add(control);
           }
           control.put(record, group);
-          if (loaded) {
-            control.startCold(group);
-          }
         });
+  }
+
+  /**
+   * The switch may lack anything through the group.
+   *
+   * @param since every later update that its table has had
+   */
+  public void startCold(SwitchPut record, DesiredTable table, long group, List<Update> since) {
+    put(record, new SwitchTable(table, since), group);
+    outlet.post(() -> control(record.key()).startCold(group));
+    since.forEach(update -> update(record.key(), update));
   }
 
   public void drop(int switchKey) {

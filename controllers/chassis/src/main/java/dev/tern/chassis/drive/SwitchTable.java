@@ -35,11 +35,21 @@ final class SwitchTable {
   /** In order of their groups. Each tenant is among those that it carries or that have left. */
   private final Int2ObjectLinkedOpenHashMap<Coming> comings = new Int2ObjectLinkedOpenHashMap<>(0);
 
-  SwitchTable(DesiredTable table) {
+  /** As the table was before these, its latest updates. */
+  SwitchTable(DesiredTable table, List<Update> undone) {
     digest = table.digest();
     frontier = table.frontier();
     rules = table.size();
     tenants = new IntOpenHashSet(table.tenants());
+    for (Update update : undone.reversed()) {
+      digest -= update.moved();
+      rules -= update.growth();
+      if (update.span() == Update.Span.JOINS) {
+        tenants.remove(update.tenant());
+      } else if (update.span() == Update.Span.LEAVES) {
+        tenants.add(update.tenant());
+      }
+    }
   }
 
   /** Takes an update for a switch that has confirmed the given group. */

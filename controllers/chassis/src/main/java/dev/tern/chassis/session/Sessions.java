@@ -1,6 +1,5 @@
 package dev.tern.chassis.session;
 
-import dev.tern.node.Framing;
 import dev.tern.node.Loop;
 import dev.tern.node.Tls;
 import dev.tern.universal.ChassisRecord.SwitchPut;
@@ -16,7 +15,11 @@ public final class Sessions {
    * @param merger for large advances' deltas, which would hold up the main loop's other switches
    * @param comparer likewise for resyncs, which take far longer and seldom hold up a change
    */
-  public record Loops(Loop main, Loop merger, Loop comparer) {}
+  public record Loops(Loop main, Loop merger, Loop comparer, EarlyDials dials) {
+    public Loops(Loop main, Loop merger, Loop comparer) {
+      this(main, merger, comparer, new EarlyDials(main));
+    }
+  }
 
   final Loop loop;
   final BulkWork bulk;
@@ -38,7 +41,7 @@ public final class Sessions {
   /** Dials the switch once. */
   public Session open(SwitchPut record, Session.Listener listener) {
     var session = new Session(this, record, listener);
-    loop.connect(record.address(), Framing.OPENFLOW, session);
+    loops.dials.connect(record.address(), session);
     return session;
   }
 

@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Serves a state machine's groups and snapshots to logical controllers. It knows nothing of Raft or
@@ -45,13 +46,15 @@ public final class GroupPublisher implements SnapshotSource {
   private final Queue<Runnable> unpublished = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final AtomicBoolean lateFlushDue = new AtomicBoolean();
+  private volatile LongSupplier switchesAt = () -> 0;
   private volatile List<Message.Sender> voters = List.of();
 
   /**
    * Listens at once, and serves from the first {@link #restart}.
    *
    * @param background encodes snapshots, at most one at a time for each receiver
-   * @param caughtUp whether the machine has replayed the log; asked on the loop
+   * @param caughtUp whether the machine has replayed the log, or no other is further; asked on the
+   *     loop
    */
   public GroupPublisher(
       Loop loop,
@@ -128,6 +131,18 @@ public final class GroupPublisher implements SnapshotSource {
   @Override
   public boolean offersSnapshots() {
     return caughtUp.getAsBoolean();
+  }
+
+  /** Gives the group at which the switches stand, or 0. It is asked on the loop. */
+  public void switchesAt(LongSupplier group) {
+    switchesAt = group;
+  }
+
+  /** The layers below can then tell what each switch lacks, without reading its table. */
+  @Override
+  public long preferredGroup() {
+    long group = switchesAt.getAsLong();
+    return group == 0 ? Message.ANY_GROUP : group;
   }
 
   /** The level rises before the first group that needs it is published. */

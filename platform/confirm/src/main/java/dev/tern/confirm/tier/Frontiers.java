@@ -24,6 +24,11 @@ public record Frontiers(Tiers tiers) {
     return heirsConfirmed() ? frontier(ReplicaView::liveFrontier) : 0;
   }
 
+  /** The same, leaving out all lagging switches. */
+  public long promptThrough() {
+    return frontier(ReplicaView::promptFrontier);
+  }
+
   /** Until then, nobody knows from which group on an heir's datapath lacks rules. */
   private boolean heirsConfirmed() {
     return tiers.openSuccessions().isEmpty();

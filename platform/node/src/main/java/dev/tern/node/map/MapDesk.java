@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -59,7 +60,8 @@ public final class MapDesk {
   private final Map<String, Caller> callers = new HashMap<>();
   private final Set<Line> lines = new LinkedHashSet<>();
   private final Member self;
-  private MapOffer offer = new MapOffer(null, false, List.of(), null);
+  private MapOffer offer = new MapOffer(null, false, List.of(), null, 0);
+  private LongSupplier switchesAt = () -> 0;
   private volatile Set<String> removed = Set.of();
   private long openNanos;
 
@@ -82,7 +84,7 @@ public final class MapDesk {
    * @param inputs the input controllers that vote
    */
   public synchronized void offer(@Nullable ShardMap map, boolean leading, List<Member> inputs) {
-    var next = new MapOffer(map, leading, inputs, self);
+    var next = new MapOffer(map, leading, inputs, self, 0);
     if (!next.equals(offer)) {
       // A node that joins does not inherit the absences of a former one of its name.
       ShardMap before = offer.map();
@@ -98,9 +100,18 @@ public final class MapDesk {
           map == null
               ? Set.of()
               : map.removed().stream().filter(map::hasRemoved).collect(Collectors.toSet());
-      byte[] bytes = Wire.toBytes(next::write);
+      byte[] bytes = offerBytes();
       lines.forEach(line -> line.send(bytes));
     }
+  }
+
+  /** Gives the {@link MapPost#switchesAt} that goes with each offer. It is itself no news. */
+  public synchronized void switchesAt(LongSupplier group) {
+    switchesAt = group;
+  }
+
+  private byte[] offerBytes() {
+    return Wire.toBytes(offer.withSwitchesAt(switchesAt.getAsLong())::write);
   }
 
   /** A node that has never called gets as long to start as one that restarts. */
@@ -248,7 +259,7 @@ public final class MapDesk {
       name = caller;
       synchronized (MapDesk.this) {
         lines.add(this);
-        send(Wire.toBytes(offer::write));
+        send(offerBytes());
       }
     }
 

@@ -159,6 +159,8 @@ public final class MapLinks {
     } else if (post == null) {
       follow(filed);
     }
+    long switchesAt = offers().mapToLong(MapOffer::switchesAt).max().orElse(0);
+    Objects.requireNonNull(post).switchesAt(switchesAt);
   }
 
   /** A former leader may not know that it is one, but the later maps of its peers show it. */

@@ -18,6 +18,7 @@ public final class MapPost {
   private ShardMap map;
   private volatile Map<Integer, Float> busy = Map.of();
   private volatile List<Member> unfiledInputs = List.of();
+  private volatile long switchesAt;
   private volatile Readiness readiness = Readiness.COLD;
 
   public MapPost(ShardMap first) {
@@ -42,6 +43,18 @@ public final class MapPost {
       map = next;
       followers.forEach(follower -> follower.accept(next));
     }
+  }
+
+  /**
+   * The group through which all switches that keep up had confirmed everything, when the map was
+   * last offered; or 0 if that is not known. It only says where best to load from.
+   */
+  public long switchesAt() {
+    return switchesAt;
+  }
+
+  public void switchesAt(long group) {
+    switchesAt = group;
   }
 
   /** The input controllers that vote, and to which the node's cluster file does not lead. */
