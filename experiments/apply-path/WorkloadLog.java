@@ -1,10 +1,10 @@
 package dev.tern.load;
 
-import dev.tern.config.Caller;
-import dev.tern.config.Change;
-import dev.tern.config.Command;
+import dev.tern.config.command.Caller;
+import dev.tern.config.command.Change;
+import dev.tern.config.command.Command;
 import dev.tern.config.LogFile;
-import dev.tern.config.OperationParser;
+import dev.tern.config.parse.OperationParser;
 import dev.tern.model.Addresses;
 import dev.tern.node.Json;
 import java.io.IOException;
@@ -26,6 +26,8 @@ public final class WorkloadLog {
     options.scale = Double.parseDouble(args[1]);
     options.seed = Long.parseLong(args[4]);
     options.rate = Integer.getInteger("rate", 0);
+    options.guests = Boolean.getBoolean("guests");
+    options.dualStack = Boolean.getBoolean("dual");
     int step = Integer.parseInt(args[3]);
     List<String> switches = IntStream.range(0, options.switches()).mapToObj(i -> "hv-" + i).toList();
     int shares = (int) Math.ceil(options.rate() / 3000);
@@ -37,6 +39,12 @@ public final class WorkloadLog {
         var ops = IntStream.range(from, Math.min(from + 1000, switches.size()));
         LogFile.write(
             out, 0, List.of(command(ChangeKind.POPULATE, ops.mapToObj(WorkloadLog::put).toList())));
+      }
+      if (options.guests) {
+        var outside = new Ops("").op("put", "external_network", TenantScript.OUTSIDE).without("tenant");
+        switches.subList(0, 40).forEach(outside.put("cidr", "100.64.0.0/10").putArray("switches")::add);
+        LogFile.write(out, 0, List.of(command(ChangeKind.POPULATE, List.of(outside))));
+        groups++;
       }
       for (Workload lane : lanes) {
         for (Edit edit : lane.populate()) {

@@ -4,6 +4,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where Tern's programs are. {@code bin/tern} sets the system property {@code tern.home}; a build
@@ -35,6 +37,22 @@ final class Installation {
 
   static String classPath() {
     return System.getProperty("tern.classpath", home() + "/lib/controller.jar");
+  }
+
+  /**
+   * A controller's command line with another main class, and another release's jars and options.
+   */
+  static List<String> runBy(List<String> tern, Class<?> main, @Nullable Path release) {
+    String from = Objects.requireNonNullElse(release, home()).toAbsolutePath() + "/";
+    var command = new ArrayList<>(tern);
+    command.removeIf(word -> word.contains(home() + "/cache/"));
+    command.replaceAll(word -> word.replace(home() + "/", from));
+    command.removeIf(word -> word.startsWith("@") && !Files.exists(Path.of(word.substring(1))));
+    int classes = command.indexOf("-cp") + 1;
+    String extra = main.getProtectionDomain().getCodeSource().getLocation().getPath();
+    command.set(classes, command.get(classes) + ":" + extra);
+    command.set(classes + 1, main.getName());
+    return command;
   }
 
   /** The command line that runs a controller with these JVM profiles from {@code jvm/}. */

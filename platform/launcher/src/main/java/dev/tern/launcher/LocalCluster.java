@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster whose nodes all run on this machine, described by a folder. It is thread-safe, and the
@@ -118,6 +119,23 @@ public final class LocalCluster {
       }
     }
     return logs;
+  }
+
+  /** Saves the simulated switches as resources. */
+  public void registerSwitches(TernClient client) {
+    layout().switches().register(client);
+  }
+
+  /**
+   * From their next start, another class runs the input controllers, perhaps of another release.
+   */
+  public void runInputsBy(Class<?> main, @Nullable Path release) {
+    UnaryOperator<Node> changed =
+        node ->
+            node.role() == Role.INPUT
+                ? node.withCommand(Installation.runBy(node.command(), main, release))
+                : node;
+    update(old -> old.withNodes(old.nodes().stream().map(changed).toList()));
   }
 
   Layout layout() {

@@ -50,7 +50,7 @@ public final class Startup {
                       }));
       cluster.layout().ovs().awaitWired();
       if (!cluster.founded()) {
-        cluster.layout().switches().register(client);
+        cluster.registerSwitches(client);
         cluster.layout().ovs().register(client);
         cluster.update(Manifest::asFounded);
       }

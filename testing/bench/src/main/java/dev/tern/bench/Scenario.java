@@ -59,6 +59,8 @@ public enum Scenario {
   RESTART_ALL(null),
   /** After the load, all switches restart empty. */
   REFILL(null),
+  /** The input controllers alone save changes as fast as they can. */
+  INPUTS(null),
   /** Calm runs at rising rates. */
   RATE(null);
 

@@ -94,6 +94,17 @@ public final class Load implements AutoCloseable {
     if (options.parts == 1) {
       deleteEarlierTenants();
     }
+    prepareOutside(client, options, switches);
+    await(
+        WorkloadPlayer::populate,
+        () -> progress.accept("populating: " + saved() + " changes saved"));
+    if (!awaitInstalled(POPULATE_INSTALL_TIME)) {
+      throw new IllegalStateException("the tenants were not installed; see 'tern status'");
+    }
+  }
+
+  /** Makes the external network, if the tenants have a way out. */
+  static void prepareOutside(TernClient client, LoadOptions options, List<String> switches) {
     if (options.guests) {
       // One switch in a hundred is a gateway.
       List<String> gateways =
@@ -111,12 +122,6 @@ public final class Load implements AutoCloseable {
                   "100.64.0.0/10",
                   "switches",
                   gateways)));
-    }
-    await(
-        WorkloadPlayer::populate,
-        () -> progress.accept("populating: " + saved() + " changes saved"));
-    if (!awaitInstalled(POPULATE_INSTALL_TIME)) {
-      throw new IllegalStateException("the tenants were not installed; see 'tern status'");
     }
   }
 

@@ -157,6 +157,27 @@ class BenchTest {
         .isGreaterThan(10);
   }
 
+  @Test
+  void inputControllersAloneSaveChangesAndShowThem() {
+    JsonNode report =
+        Cli.run(
+                "bench",
+                "--dir=" + dir,
+                "--output=json",
+                "--small",
+                "--scenario=inputs",
+                "--scale=0.01",
+                "--rate=300",
+                "--warm-up=0s",
+                "--duration=3s")
+            .json();
+
+    assertThat(report.at("/load/saved/count").asLong()).isPositive();
+    assertThat(report.at("/load/wrong").toString()).isEqualTo("[]");
+    assertThat(report.at("/inputs/cores").asDouble()).isPositive();
+    assertThat(dir).isEmptyDirectory();
+  }
+
   private JsonNode bench(String... options) {
     var command = new ArrayList<>(List.of("bench", "--dir=" + dir, "--output=json", "--small"));
     command.addAll(List.of("--scale=0.003", "--warm-up=0s"));

@@ -3,6 +3,7 @@ package dev.tern.cli.local;
 import dev.tern.bench.Bench;
 import dev.tern.bench.BenchReport;
 import dev.tern.bench.Disturbance;
+import dev.tern.bench.InputsAlone;
 import dev.tern.bench.Scenario;
 import dev.tern.bench.Scratch;
 import dev.tern.check.CheckOptions;
@@ -16,6 +17,7 @@ import dev.tern.load.GiantOptions;
 import dev.tern.load.LoadOptions;
 import dev.tern.node.Json;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,6 +75,8 @@ import picocli.CommandLine.Spec;
       "                  default scale is 0.25, and chassis heaps are 2 GiB",
       "  restart-all     backlog for 1s; after the load they restart again: rules rewritten",
       "  refill          after the load, all switches restart empty: time to fill them",
+      "  inputs          the input controllers alone save changes as fast as they can, or at",
+      "                  --rate; the last changes are read back, and there is no checker",
       "  rate            calm runs at each of --rates, until p99 passes 100 ms"
     })
 public final class BenchCommand implements Callable<Integer> {
@@ -124,6 +128,12 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "So many compute agents each follow the events of one switch.")
   int followers;
+
+  @Option(
+      names = "--release",
+      paramLabel = "FOLDER",
+      description = "For inputs: time the controllers of the release that is unpacked here.")
+  @Nullable Path release;
 
   @Mixin SeverityOptions severity = new SeverityOptions();
   @Mixin LoadOptions load = new LoadOptions();
@@ -179,12 +189,36 @@ public final class BenchCommand implements Callable<Integer> {
     } else if (peak != 0) {
       throw new IllegalArgumentException("--peak is for the scenarios flood and backlog");
     }
+    if (scenario == Scenario.INPUTS) {
+      return timeInputs();
+    } else if (release != null) {
+      throw new IllegalArgumentException("--release is for the scenario inputs");
+    }
     if (scenario == Scenario.RATE) {
       return climb();
     }
     BenchReport report = run();
     print(report, report.text());
     return report.passed() ? 0 : ExitCode.FAILED;
+  }
+
+  private int timeInputs() throws IOException {
+    load.validate();
+    if (release != null && !Files.exists(release.resolve("lib/controller.jar"))) {
+      throw new IllegalArgumentException(
+          release + " holds no release: it has no lib/controller.jar");
+    }
+    ClusterSpec spec = shape.over(ShapeOptions.defaults(load.switches(), 0, false));
+    try (var scratch = new Scratch(dir.path(), Scratch.MEMORY)) {
+      output.err().println(scratch.describe());
+      InputsAlone.Figures figures =
+          new InputsAlone(spec, load, LoneInput.class, release, output.err()::println).run(scratch);
+      if (keep || !figures.passed()) {
+        output.err().println(scratch.keep());
+      }
+      print(figures, figures.text());
+      return figures.passed() ? 0 : ExitCode.FAILED;
+    }
   }
 
   private void sizeGiant() {
