@@ -1,5 +1,6 @@
 package dev.tern.model;
 
+import dev.tern.node.ArrayBuf;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -73,7 +74,7 @@ public sealed interface ConfigRecord {
    * @throws ProtocolException if the bytes are no record
    */
   static ConfigRecord decode(byte[] bytes) {
-    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    ByteBuf in = ArrayBuf.of(bytes);
     try {
       int type = in.readByte();
       return switch (type) {

@@ -1,5 +1,6 @@
 package dev.tern.model;
 
+import dev.tern.node.ArrayBuf;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -18,7 +19,7 @@ public final class ResourceCodec {
   }
 
   public static Resource withRevision(Resource resource, long revision) {
-    return read(Unpooled.wrappedBuffer(Wire.toBytes(out -> write(out, resource, revision))));
+    return read(ArrayBuf.of(Wire.toBytes(out -> write(out, resource, revision))));
   }
 
   private static void write(ByteBuf out, Resource resource, long revision) {

@@ -36,13 +36,17 @@ public final class Wire {
 
   /** Returns what the writer wrote. */
   public static byte[] toBytes(Consumer<ByteBuf> writer) {
-    ByteBuf out = new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 128, Integer.MAX_VALUE);
+    ArrayBuf out = ArrayBuf.empty(128);
     writer.accept(out);
-    return ByteBufUtil.getBytes(out);
+    return out.toBytes();
   }
 
   /** Writes seven bits to a byte, low bits first. */
   public static void writeVarLong(ByteBuf out, long value) {
+    if (out instanceof ArrayBuf array) {
+      array.writeVarLong(value);
+      return;
+    }
     while ((value & ~0x7fL) != 0) {
       out.writeByte((int) (value & 0x7f) | 0x80);
       value >>>= 7;
@@ -53,7 +57,7 @@ public final class Wire {
   public static long readVarLong(ByteBuf in) {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      byte next = in.readByte();
+      byte next = in instanceof ArrayBuf array ? array.readByte() : in.readByte();
       value |= (next & 0x7fL) << shift;
       if (next >= 0) {
         return value;
@@ -82,7 +86,7 @@ public final class Wire {
 
   public static void writeBytes(ByteBuf out, byte[] bytes) {
     writeVarLong(out, bytes.length);
-    out.writeBytes(bytes);
+    out.writeBytes(bytes, 0, bytes.length);
   }
 
   public static byte[] readBytes(ByteBuf in) {

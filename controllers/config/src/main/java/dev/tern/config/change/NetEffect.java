@@ -1,5 +1,6 @@
 package dev.tern.config.change;
 
+import dev.tern.node.ArrayBuf;
 import dev.tern.config.store.Store;
 import dev.tern.config.table.SmallMap;
 import dev.tern.model.ConfigRecord;
@@ -59,7 +60,7 @@ public final class NetEffect implements Transaction.Effects {
   /** Each of the {@link #records} as bytes. */
   public List<byte[]> encoded() {
     List<byte[]> encoded = new ArrayList<>(records.size());
-    ByteBuf scratch = Unpooled.buffer(16);
+    ArrayBuf scratch = ArrayBuf.empty(16);
     for (int place = 0; place < records.size(); place++) {
       ConfigRecord record = records.get(place);
       byte[] known = bytes.get(place);
@@ -67,7 +68,7 @@ public final class NetEffect implements Transaction.Effects {
         encoded.add(known);
       } else if (record != null) {
         record.writeTo(scratch.clear());
-        encoded.add(ByteBufUtil.getBytes(scratch));
+        encoded.add(scratch.toBytes());
       }
     }
     return encoded;

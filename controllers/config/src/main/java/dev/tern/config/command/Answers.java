@@ -1,5 +1,6 @@
 package dev.tern.config.command;
 
+import dev.tern.node.ArrayBuf;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
@@ -110,8 +111,8 @@ public final class Answers {
   private final Long2ObjectOpenHashMap<byte[]> closedByNumber = new Long2ObjectOpenHashMap<>();
   private final Int2LongOpenHashMap bytesByTenant = new Int2LongOpenHashMap();
   private final Int2LongOpenHashMap excessByTenant = new Int2LongOpenHashMap();
-  private final ByteBuf open = Unpooled.buffer(PAGE_BYTES);
-  private final ByteBuf scratch = Unpooled.buffer();
+  private final ByteBuf open = ArrayBuf.empty(PAGE_BYTES);
+  private final ArrayBuf scratch = ArrayBuf.empty(256);
   private long mostBytes;
   private long openNumber = 1;
   private long openedAt;
@@ -474,7 +475,7 @@ public final class Answers {
 
   /** Accounts for the entries' bytes, and gives each one's first eight bytes and place. */
   private void count(Page page, long number, int sign, LongLongBiConsumer each) {
-    ByteBuf in = Unpooled.wrappedBuffer(page.entries);
+    ByteBuf in = ArrayBuf.of(page.entries);
     while (in.isReadable()) {
       int start = in.readerIndex();
       long high = in.getLong(start);
@@ -512,7 +513,7 @@ public final class Answers {
     ByteBuf page =
         number == openNumber % PAGE_NUMBERS
             ? open.duplicate()
-            : Unpooled.wrappedBuffer(closedByNumber.get(number));
+            : ArrayBuf.of(closedByNumber.get(number));
     return page.readerIndex((char) place);
   }
 

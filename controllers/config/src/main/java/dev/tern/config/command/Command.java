@@ -1,5 +1,6 @@
 package dev.tern.config.command;
 
+import dev.tern.node.ArrayBuf;
 import dev.tern.config.command.Caller.Token;
 import dev.tern.config.field.Problem;
 import dev.tern.config.schema.Access;
@@ -409,7 +410,7 @@ public sealed interface Command {
   }
 
   static Command decode(byte[] bytes) {
-    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    ByteBuf in = ArrayBuf.of(bytes);
     Caller caller = readSubmitter(in);
     if (caller != null) {
       return new Submit(caller, Change.decode(in));

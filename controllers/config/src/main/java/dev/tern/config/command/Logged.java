@@ -1,5 +1,6 @@
 package dev.tern.config.command;
 
+import dev.tern.node.ArrayBuf;
 import dev.tern.config.field.Problem;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
@@ -45,7 +46,7 @@ public final class Logged {
 
   public Logged(byte[] bytes) {
     this.bytes = bytes;
-    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    ByteBuf in = ArrayBuf.of(bytes);
     refusal = bytes[0] == Command.Refuse.TYPE ? AnswerCodec.readProblem(in.skipBytes(1)) : null;
     ticket = bytes[0] == Command.Resubmit.TYPE ? in.skipBytes(1).readLong() : 0;
     cameAt =

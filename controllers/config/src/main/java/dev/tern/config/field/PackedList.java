@@ -1,5 +1,6 @@
 package dev.tern.config.field;
 
+import dev.tern.node.ArrayBuf;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -73,7 +74,7 @@ final class PackedList<T> extends AbstractList<T> implements RandomAccess {
 
   @Override
   public T get(int index) {
-    return type.decode().apply(Unpooled.wrappedBuffer(bytes).readerIndex(starts[index]));
+    return type.decode().apply(ArrayBuf.of(bytes).readerIndex(starts[index]));
   }
 
   @Override

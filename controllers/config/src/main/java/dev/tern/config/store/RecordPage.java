@@ -2,6 +2,7 @@ package dev.tern.config.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tern.node.ArrayBuf;
 import dev.tern.config.table.CacheLines;
 import dev.tern.config.table.TaggedIndex;
 import dev.tern.model.Kind;
@@ -197,7 +198,7 @@ final class RecordPage {
   Resource resource(int row) {
     int start = rows[WIDTH * row];
     return ResourceCodec.read(
-        Unpooled.wrappedBuffer(bytes).setIndex(start, start + rows[WIDTH * row + LENGTH]));
+        ArrayBuf.of(bytes).setIndex(start, start + rows[WIDTH * row + LENGTH]));
   }
 
   boolean isOf(int row, Kind kind) {

@@ -3,6 +3,7 @@ package dev.tern.config.store;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tern.node.ArrayBuf;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.field.Resources;
@@ -91,7 +92,7 @@ public final class Store implements Resources {
   /** The tenant that was used last, where a key is looked for first. */
   private int current;
 
-  private final ByteBuf scratch = Unpooled.buffer(0);
+  private final ArrayBuf scratch = ArrayBuf.empty(0);
 
   public Store() {
     tenants = new Directory<>(TenantResources::new);

@@ -1,5 +1,6 @@
 package dev.tern.input.history;
 
+import dev.tern.node.ArrayBuf;
 import dev.tern.config.command.Group;
 import dev.tern.config.state.HistoryOpening;
 import dev.tern.input.http.ApiException;
@@ -34,7 +35,7 @@ public final class GroupHistory {
 
     public List<SavedChange> withTokenActs() {
       List<SavedChange> changes = new ArrayList<>();
-      for (ByteBuf in = Unpooled.wrappedBuffer(encoded); in.isReadable(); ) {
+      for (ByteBuf in = ArrayBuf.of(encoded); in.isReadable(); ) {
         changes.add(SavedChange.read(in, group, changes.size()));
       }
       return changes;
@@ -43,7 +44,7 @@ public final class GroupHistory {
 
   private final long maxBytes;
   private final LongSupplier nanoTime;
-  private final ByteBuf scratch = Unpooled.buffer(SCRATCH_BYTES);
+  private final ArrayBuf scratch = ArrayBuf.empty(SCRATCH_BYTES);
   private @Nullable Entry[] ring = new Entry[1024];
   private long oldest = 1;
   private long bytes;
@@ -64,7 +65,7 @@ public final class GroupHistory {
 
   public void add(Group group, long timeMillis) {
     write(scratch.clear(), group, timeMillis);
-    add(group.position().group(), ByteBufUtil.getBytes(scratch));
+    add(group.position().group(), scratch.toBytes());
     scratch.clear().capacity(SCRATCH_BYTES);
   }
 
