@@ -301,7 +301,7 @@ public record Port(
       Wire.writeVarLong(out, binding.switchKey);
       out.writeInt(binding.tunnelIp).writeShort(binding.ofport);
     }
-    Wire.writeList(out, securityGroups, (to, group) -> Wire.writeVarLong(to, group));
+    Wire.writeNumbers(out, securityGroups);
     out.writeBoolean(filtered).writeBoolean(enabled);
     if (ifaceId != null) {
       Wire.writeString(out.writeByte(IFACE_ID_TAG), ifaceId);

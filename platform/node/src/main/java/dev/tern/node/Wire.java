@@ -110,6 +110,15 @@ public final class Wire {
     }
   }
 
+  /** What {@link #writeList} would with {@link #writeVarLong}, with no call for each. */
+  public static void writeNumbers(ByteBuf out, List<Integer> numbers) {
+    int count = numbers.size();
+    writeVarLong(out, count);
+    for (int i = 0; i < count; i++) {
+      writeVarLong(out, numbers.get(i));
+    }
+  }
+
   public static <T> List<T> readList(ByteBuf in, Function<ByteBuf, T> item) {
     int count = readCount(in);
     List<T> items = new ArrayList<>(count);

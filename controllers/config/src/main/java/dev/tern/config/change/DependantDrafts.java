@@ -42,17 +42,17 @@ final class DependantDrafts {
 
   /** Call once all operations are in, so that their order does not matter. */
   void extend() {
-    for (int i = 0; Feature.ADDRESSES_MOVE_LAST.at(level) && i < Operation.KINDS.size(); i++) {
-      forEach(Operation.KINDS.get(i), Dependants.ADDRESSES, this::moveAddresses);
+    if (Feature.ADDRESSES_MOVE_LAST.at(level)) {
+      forEach(Dependants.ADDRESSES, DependantDrafts::moveAddresses);
     }
-    for (int i = 0; i < Operation.KINDS.size(); i++) {
-      List<Draft> ofKind = drafts.of(Operation.KINDS.get(i));
+    for (Kind kind = drafts.firstKind(); kind != null; kind = drafts.kindAfter(kind)) {
+      List<Draft> ofKind = drafts.of(kind);
       for (int at = 0, count = ofKind.size(); at < count; at++) {
         reachReferrers(ofKind.get(at));
       }
     }
-    for (int i = 0; Feature.FOLLOWED_REFERENCES.at(level) && i < Operation.KINDS.size(); i++) {
-      forEach(Operation.KINDS.get(i), Dependants.FOLLOWERS, this::reachFollowers);
+    if (Feature.FOLLOWED_REFERENCES.at(level)) {
+      forEach(Dependants.FOLLOWERS, DependantDrafts::reachFollowers);
     }
     for (int i = 0;
         Feature.ZONES_FOLLOW_INSTANCES.at(level) && i < drafts.of(Kind.PORT).size();
@@ -100,12 +100,18 @@ final class DependantDrafts {
         && !store.referrerIds(resource).isEmpty();
   }
 
-  private void forEach(Kind kind, Dependants dependants, BiConsumer<Draft, Field<?>> action) {
-    List<Draft> ofKind = drafts.of(kind);
-    for (int i = 0; i < ofKind.size(); i++) {
+  private interface FieldAction {
+    void accept(DependantDrafts on, Draft draft, Field<?> field);
+  }
+
+  private void forEach(Dependants dependants, FieldAction action) {
+    for (Kind kind = drafts.firstKind(); kind != null; kind = drafts.kindAfter(kind)) {
       List<Field<?>> fields = Schema.of(kind).fieldsWith(dependants);
-      for (int at = 0; at < fields.size(); at++) {
-        action.accept(ofKind.get(i), fields.get(at));
+      List<Draft> ofKind = drafts.of(kind);
+      for (int i = 0; !fields.isEmpty() && i < ofKind.size(); i++) {
+        for (int at = 0; at < fields.size(); at++) {
+          action.accept(this, ofKind.get(i), fields.get(at));
+        }
       }
     }
   }

@@ -68,9 +68,8 @@ public final class Drafts {
   /** Of the same class as the other lists, so that loops over them compile to less. */
   private static final ArrayList<Draft> NONE = new ArrayList<>(0);
 
+  private final State state;
   private final Store store;
-  private final Deletions deletions;
-  private final Tombstones tombstones;
   private final Access access;
   private final long revision;
   private final long historyBegan;
@@ -85,6 +84,9 @@ public final class Drafts {
   @SuppressWarnings({"unchecked", "rawtypes"})
   private final @Nullable ArrayList<Draft>[] byKind = new ArrayList[Operation.KINDS.size()];
 
+  /** The bits of the places in that which are filled. */
+  private int kinds;
+
   /**
    * For each tenant, subnet and switch, the drafts that have named it at some point. A change of
    * one operation keeps none, since it takes another operation to ask.
@@ -94,9 +96,7 @@ public final class Drafts {
   /** The drafts that a parent has led to, by {@link Store#id}. Null until one has. */
   private @Nullable Long2ObjectMap<Draft> reachedById;
 
-  private final Function<Draft, @Nullable SubnetMove> planner;
-  private final DependantDrafts consequences;
-  private final NameRoom names = new NameRoom();
+  private @Nullable NameRoom names;
   private @Nullable SubnetMove move;
   private BudgetSpending.@Nullable Tab tab;
   private boolean lone;
@@ -108,15 +108,12 @@ public final class Drafts {
   private int reached;
 
   Drafts(State state, Access access) {
-    this.planner = draft -> SubnetMove.plan(state, draft);
+    this.state = state;
     this.level = state.levels.current();
     this.store = state.store;
-    this.deletions = state.deletions;
-    this.tombstones = state.tombstones;
     this.access = access;
     this.revision = state.revision + 1;
     this.historyBegan = state.historyBegan;
-    this.consequences = new DependantDrafts(this, store, level);
   }
 
   /** Returns the operations as an operator would have to write them for the same effect. */
@@ -138,8 +135,9 @@ public final class Drafts {
         throw refusal.at(taken.size(), op.target());
       }
     }
-    consequences.extend();
-    for (Draft draft : all()) {
+    new DependantDrafts(this, store, level).extend();
+    for (int i = 0; i < all.size(); i++) {
+      Draft draft = all.get(i);
       if (draft.live) {
         var _ = draft.fields();
       }
@@ -185,6 +183,27 @@ public final class Drafts {
   List<Draft> of(Kind kind) {
     ArrayList<Draft> some = byKind[Store.index(kind)];
     return some == null ? NONE : some;
+  }
+
+  /** The first kind that has drafts, in the order in which kinds refer to each other; or null. */
+  @Nullable Kind firstKind() {
+    return lowest(kinds);
+  }
+
+  @Nullable Kind kindAfter(Kind kind) {
+    return lowest(kinds & -2 << Store.index(kind));
+  }
+
+  @Nullable Kind lastKind() {
+    return lowest(Integer.highestOneBit(kinds));
+  }
+
+  @Nullable Kind kindBefore(Kind kind) {
+    return lowest(Integer.highestOneBit(kinds & ~(-1 << Store.index(kind))));
+  }
+
+  private static @Nullable Kind lowest(int bits) {
+    return bits == 0 ? null : Operation.KINDS.get(Integer.numberOfTrailingZeros(bits));
   }
 
   /** What carries the ports that have no drafts, if the change is a plain move of a subnet. */
@@ -239,7 +258,7 @@ public final class Drafts {
   private boolean adoptsOnlyTombstones(Operation op) {
     if (!Feature.ADOPTED_TOMBSTONES.at(level)
         || SwitchSchema.onlyAdoptsFrom(op) == 0
-        || !tombstones.mayHave(op.target().name())) {
+        || !state.tombstones.mayHave(op.target().name())) {
       return false;
     }
     adoptions = adoptions.isEmpty() ? new ArrayList<>() : adoptions;
@@ -292,7 +311,7 @@ public final class Drafts {
       return false;
     }
     ResourceName tenant = ResourceName.ofTenant(op.target().tenant());
-    return op.readAt() != 0 || (store.find(tenant) == null && deletions.anySince(tenant, 0));
+    return op.readAt() != 0 || (store.find(tenant) == null && state.deletions.anySince(tenant, 0));
   }
 
   private void checkRevision(Operation op, Draft draft) {
@@ -323,7 +342,7 @@ public final class Drafts {
                 || HistoryOpening.isOfWiderHistory(op.readAt(), revision));
     if (op.readAt() != 0
         && draft.before == null
-        && (lost || deletions.anySince(op.target(), op.readAt()))) {
+        && (lost || state.deletions.anySince(op.target(), op.readAt()))) {
       throw new Refusal(
               Code.REVISION,
               "it does not exist, and may have been deleted since it was read at revision "
@@ -412,11 +431,15 @@ public final class Drafts {
     if (Feature.ADDRESSES_MOVE_LAST.at(level)) {
       DependantDrafts.pin(draft, given);
     } else {
-      consequences.moveAtOnce(draft, last, given);
+      new DependantDrafts(this, store, level).moveAtOnce(draft, last, given);
     }
   }
 
   private void mentionParents(Draft port) {
+    String subnet = port.fields().require(PortSchema.SUBNET);
+    if (lone) {
+      return;
+    }
     String destination = port.fields().get(PortSchema.MIGRATING_TO);
     if (destination != null) {
       mention(ResourceName.ofSwitch(destination), port);
@@ -425,14 +448,14 @@ public final class Drafts {
     if (switchName != null) {
       mention(ResourceName.ofSwitch(switchName), port);
     }
-    mention(port.name.referent(Kind.SUBNET, port.fields().require(PortSchema.SUBNET)), port);
+    mention(port.name.referent(Kind.SUBNET, subnet), port);
   }
 
   /** Whether a {@link SubnetMove} does what drafting its dependants would. */
   boolean carriesItsPorts(Draft draft) {
     if (lone && move == null) {
       beforeReaching(draft);
-      move = planner.apply(draft);
+      move = SubnetMove.plan(state, draft);
     }
     return move != null;
   }
@@ -489,6 +512,7 @@ public final class Drafts {
     Draft draft = known;
     if (draft == null) {
       if (Feature.REACHED_NAMES_CHECKED.at(level) && !failover) {
+        names = names == null ? new NameRoom() : names;
         names.reach(name);
       }
       draft = add(name, resource);
@@ -555,15 +579,14 @@ public final class Drafts {
     some = some == null ? new ArrayList<>(2) : some;
     some.add(draft);
     byKind[Store.index(name.kind())] = some;
-    if (saved == null && name.kind().inTenant()) {
+    kinds |= 1 << Store.index(name.kind());
+    if (!lone && saved == null && name.kind().inTenant()) {
       mention(ResourceName.ofTenant(name.tenant()), draft);
     }
     return draft;
   }
 
   private void mention(ResourceName parent, Draft draft) {
-    if (!lone) {
-      mentions.computeIfAbsent(parent, _ -> new ArrayList<>()).add(draft);
-    }
+    mentions.computeIfAbsent(parent, _ -> new ArrayList<>()).add(draft);
   }
 }

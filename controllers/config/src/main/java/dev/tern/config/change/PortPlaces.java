@@ -25,10 +25,12 @@ final class PortPlaces {
   static Altered addTo(
       Altered altered, List<Operation> ops, Drafts drafts, List<Draft> last, Store store) {
     List<Placed> placed = new ArrayList<>(2);
-    List<Altered.Step> steps = altered.steps(ops);
-    int named = steps.size() - last.size();
-    for (int i = 0; i < steps.size(); i++) {
-      ResourceName name = steps.get(i).target();
+    List<Altered.Step> steps =
+        altered.idle().isEmpty() && altered.others().isEmpty() ? null : altered.steps(ops);
+    int count = steps == null ? ops.size() : steps.size();
+    int named = count - last.size();
+    for (int i = 0; i < count; i++) {
+      ResourceName name = steps == null ? ops.get(i).target() : steps.get(i).target();
       if (name.kind() == Kind.PORT) {
         Draft draft = i < named ? drafts.find(name) : last.get(i - named);
         add(placed, i, draft == null ? store.find(name) : draft.after);
@@ -39,8 +41,9 @@ final class PortPlaces {
   }
 
   private static void add(List<Placed> placed, int step, @Nullable Resource resource) {
-    for (Port.Binding at : resource == null ? List.<Port.Binding>of() : resource.bindings()) {
-      var each = new Placed(step, at.switchKey());
+    List<Port.Binding> bindings = resource instanceof Port port ? port.bindings() : List.of();
+    for (int i = 0; i < bindings.size(); i++) {
+      var each = new Placed(step, bindings.get(i).switchKey());
       if (placed.isEmpty() || !placed.getLast().equals(each)) {
         placed.add(each);
       }

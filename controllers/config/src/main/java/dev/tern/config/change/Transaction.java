@@ -126,8 +126,8 @@ public final class Transaction {
         seatAllocator.vacate(drafts.all());
       }
       emptyTenants();
-      for (int kind = Operation.KINDS.size() - 1; kind >= 0; kind--) {
-        takeOut(drafts.of(Operation.KINDS.get(kind)));
+      for (Kind kind = drafts.lastKind(); kind != null; kind = drafts.kindBefore(kind)) {
+        takeOut(drafts.of(kind));
       }
       carried = drafts.subnetMove();
       if (carried != null) {
@@ -138,8 +138,8 @@ public final class Transaction {
       Resolver resolver =
           new Resolver(
               store, drafts, group, revision, levels.current(), outsideAddresses, new HashMap<>());
-      for (int kind = 0; kind < Operation.KINDS.size(); kind++) {
-        putIn(Operation.KINDS.get(kind), resolver);
+      for (Kind kind = drafts.firstKind(); kind != null; kind = drafts.kindAfter(kind)) {
+        putIn(kind, resolver);
       }
       for (Draft draft : drafts.all()) {
         checkUnreferenced(draft);
@@ -370,20 +370,21 @@ public final class Transaction {
   }
 
   private void putIn(Kind kind, Resolver resolver) {
-    if (drafts.of(kind).isEmpty()) {
-      return;
-    }
     if (kind == Kind.PORT) {
       ports.allocate(drafts.of(kind), resolver);
     } else if (kind == Kind.LOAD_BALANCER) {
       Balancers.prepare(drafts.of(kind), resolver);
     }
     // What the change left alone goes first, so that a clash is laid to an operation that made it.
-    for (boolean written : new boolean[] {false, true}) {
-      for (Draft draft : drafts.of(kind)) {
-        if (draft.live && (draft.writtenBy >= 0) == written) {
-          putIn(draft, resolver);
-        }
+    putIn(drafts.of(kind), false, resolver);
+    putIn(drafts.of(kind), true, resolver);
+  }
+
+  private void putIn(List<Draft> ofKind, boolean written, Resolver resolver) {
+    for (int i = 0; i < ofKind.size(); i++) {
+      Draft draft = ofKind.get(i);
+      if (draft.live && (draft.writtenBy >= 0) == written) {
+        putIn(draft, resolver);
       }
     }
   }

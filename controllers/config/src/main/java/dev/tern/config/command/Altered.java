@@ -49,7 +49,7 @@ public record Altered(long revision, List<Integer> idle, List<Step> others, List
 
   public void write(ByteBuf out) {
     Wire.writeVarLong(out, revision);
-    Wire.writeList(out, idle, (to, place) -> Wire.writeVarLong(to, place));
+    Wire.writeNumbers(out, idle);
     Wire.writeList(
         out,
         others,

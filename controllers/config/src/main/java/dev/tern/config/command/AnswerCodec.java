@@ -146,8 +146,8 @@ final class AnswerCodec {
           Wire.writeVarLong(to, view.revision());
           ops.get(index).fields().changesTo(view.fields()).encode(to);
         });
-    Wire.writeList(out, accepted.tenants(), (to, key) -> Wire.writeVarLong(to, key));
-    Wire.writeList(out, accepted.switches(), (to, key) -> Wire.writeVarLong(to, key));
+    Wire.writeNumbers(out, accepted.tenants());
+    Wire.writeNumbers(out, accepted.switches());
   }
 
   /** Reads text that is empty for null. */

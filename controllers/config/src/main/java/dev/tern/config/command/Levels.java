@@ -22,13 +22,15 @@ public final class Levels {
   private record Step(int level, long firstGroup) {}
 
   private final List<Step> steps;
+  private final int current;
 
   private Levels(List<Step> steps) {
     this.steps = steps;
+    current = steps.isEmpty() ? FeatureLevel.FIRST : steps.getLast().level;
   }
 
   public int current() {
-    return steps.isEmpty() ? FeatureLevel.FIRST : steps.getLast().level;
+    return current;
   }
 
   public boolean has(Feature feature) {

@@ -1,5 +1,7 @@
 package dev.tern.config.field;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
@@ -27,11 +29,20 @@ public final class FieldSet<R> {
     void add(Kind kind, int key);
   }
 
-  private record Shown<R, T>(Field<T> field, BiFunction<R, Resources, @Nullable T> value) {
-    void addTo(Fields.Builder fields, R saved, Resources others) {
-      T shown = value.apply(saved, others);
-      fields.add(
-          field, field.sparse && shown instanceof List<?> list && list.isEmpty() ? null : shown);
+  /** It has one of the functions. A call through either is dear, so neither wraps the other. */
+  private record Shown<R, T>(
+      Field<T> field,
+      @Nullable Function<R, @Nullable T> plain,
+      @Nullable BiFunction<R, Resources, @Nullable T> named) {
+    @Nullable T in(R saved, Resources others) {
+      return plain != null ? plain.apply(saved) : requireNonNull(named).apply(saved, others);
+    }
+  }
+
+  /** It finds nothing while its field is found by a claim, or its inner set has no reference. */
+  private record Referring<R>(Field<?> field, BiConsumer<R, References> finder) {
+    boolean finds() {
+      return !field.foundByClaim && (field.inner == null || !field.inner.referring.isEmpty());
     }
   }
 
@@ -50,7 +61,7 @@ public final class FieldSet<R> {
   private final List<Shown<R, ?>> shown = new ArrayList<>();
 
   private final List<Listed<?>> lists = new ArrayList<>();
-  private final List<BiConsumer<R, References>> referring = new ArrayList<>();
+  private final List<Referring<R>> referring = new ArrayList<>();
 
   private final ObjectNode demands = Json.MAPPER.createObjectNode();
 
@@ -59,7 +70,7 @@ public final class FieldSet<R> {
   /** A plain value. It is left out where {@code value} gives null. */
   public <T> Field<T> value(
       int id, String name, ValueType<T> type, Function<R, @Nullable T> value) {
-    return show(add(id, name, type), (saved, _) -> value.apply(saved));
+    return show(new Shown<>(add(id, name, type), value, null));
   }
 
   /**
@@ -94,9 +105,10 @@ public final class FieldSet<R> {
   public Field<String> reference(int id, String name, Kind target, ToIntFunction<R> keyOf) {
     Field<String> field = add(id, name, ValueType.NAME);
     field.target = target;
-    referring.add(
+    refer(
+        field,
         (saved, references) -> {
-          int key = field.foundByClaim ? Resource.NO_KEY : keyOf.applyAsInt(saved);
+          int key = keyOf.applyAsInt(saved);
           if (key != Resource.NO_KEY) {
             references.add(target, key);
           }
@@ -115,7 +127,8 @@ public final class FieldSet<R> {
     Field<List<String>> field = add(id, name, ValueType.list(ValueType.NAME, most));
     field.target = target;
     lists.add(new Listed<>(field, ValueType.NAME));
-    referring.add(
+    refer(
+        field,
         (saved, references) -> {
           List<Integer> keys = keysOf.apply(saved);
           for (int i = 0; keys != null && i < keys.size(); i++) {
@@ -126,8 +139,8 @@ public final class FieldSet<R> {
         field,
         (saved, others) -> {
           List<Integer> keys = keysOf.apply(saved);
-          if (keys == null) {
-            return null;
+          if (keys == null || keys.size() < 2) {
+            return keys == null ? null : keys.isEmpty() ? List.of() : List.of(others.name(target, keys.get(0)));
           }
           String[] names = new String[keys.size()];
           for (int i = 0; i < names.length; i++) {
@@ -139,15 +152,16 @@ public final class FieldSet<R> {
 
   public <E> Field<Fields> object(
       int id, String name, FieldSet<E> inner, Function<R, @Nullable E> value) {
-    referring.add(
+    Field<Fields> field = add(id, name, ValueType.object(inner));
+    field.inner = inner;
+    refer(
+        field,
         (saved, references) -> {
           E object = value.apply(saved);
           if (object != null) {
             inner.findReferences(object, references);
           }
         });
-    Field<Fields> field = add(id, name, ValueType.object(inner));
-    field.inner = inner;
     return show(
         field,
         (saved, others) -> {
@@ -175,9 +189,10 @@ public final class FieldSet<R> {
     Field<List<Fields>> field = add(id, name, ValueType.list(item, most).checked(checkAll));
     field.inner = inner;
     lists.add(new Listed<>(field, item));
-    referring.add(
+    refer(
+        field,
         (saved, references) -> {
-          List<E> all = inner.referring.isEmpty() ? List.of() : values.apply(saved);
+          List<E> all = values.apply(saved);
           for (int i = 0; i < all.size(); i++) {
             inner.findReferences(all.get(i), references);
           }
@@ -186,6 +201,9 @@ public final class FieldSet<R> {
         field,
         (saved, others) -> {
           List<E> all = values.apply(saved);
+          if (all.isEmpty()) {
+            return List.of();
+          }
           Fields[] shown = new Fields[all.size()];
           for (int i = 0; i < shown.length; i++) {
             shown[i] = inner.of(all.get(i), others);
@@ -210,7 +228,11 @@ public final class FieldSet<R> {
   public Fields of(R saved, Resources others) {
     Fields.Builder fields = new Fields.Builder(this, shown.size());
     for (int i = 0; i < shown.size(); i++) {
-      shown.get(i).addTo(fields, saved, others);
+      Shown<R, ?> each = shown.get(i);
+      Object value = each.in(saved, others);
+      if (value != null && !(each.field.sparse && ((List<?>) value).isEmpty())) {
+        fields.append(each.field, value);
+      }
     }
     return fields.build();
   }
@@ -220,7 +242,7 @@ public final class FieldSet<R> {
   public <T> @Nullable T valueOf(Field<T> field, R saved, Resources others) {
     for (int i = 0; i < shown.size(); i++) {
       if (shown.get(i).field == field) {
-        return (T) shown.get(i).value.apply(saved, others);
+        return (T) shown.get(i).in(saved, others);
       }
     }
     throw new IllegalArgumentException(field.name() + " is not saved here");
@@ -229,7 +251,9 @@ public final class FieldSet<R> {
   /** Leaves out those that a {@code Unique} finds. */
   public void findReferences(R saved, References references) {
     for (int i = 0; i < referring.size(); i++) {
-      referring.get(i).accept(saved, references);
+      if (referring.get(i).finds()) {
+        referring.get(i).finder.accept(saved, references);
+      }
     }
   }
 
@@ -289,9 +313,17 @@ public final class FieldSet<R> {
     return field;
   }
 
+  private void refer(Field<?> field, BiConsumer<R, References> finder) {
+    referring.add(new Referring<>(field, finder));
+  }
+
   private <T> Field<T> show(Field<T> field, BiFunction<R, Resources, @Nullable T> value) {
-    shown.add(new Shown<>(field, value));
+    return show(new Shown<>(field, null, value));
+  }
+
+  private <T> Field<T> show(Shown<R, T> one) {
+    shown.add(one);
     shown.sort(Comparator.comparingInt(each -> each.field.id()));
-    return field;
+    return one.field;
   }
 }

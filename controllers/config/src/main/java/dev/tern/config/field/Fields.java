@@ -50,16 +50,10 @@ public final class Fields {
       values = new Object[most];
     }
 
-    /** Leaves the field out if the value is null. */
-    <T> Builder add(Field<T> field, @Nullable T value) {
-      if (set >= field.bit()) {
-        throw new IllegalArgumentException(field.name() + " is out of order");
-      }
-      if (value != null) {
-        values[Long.bitCount(set)] = value;
-        set |= field.bit();
-      }
-      return this;
+    /** The value must be of the field's type. */
+    void append(Field<?> field, Object value) {
+      values[Long.bitCount(set)] = value;
+      set |= field.bit();
     }
 
     Fields build() {
@@ -104,8 +98,9 @@ public final class Fields {
     if (cleared != 0) {
       Wire.writeVarLong(out, cleared);
     }
-    for (long rest = set; rest != 0; rest &= rest - 1) {
-      encode(out, lowest(rest));
+    long rest = set;
+    for (int i = 0; rest != 0; i++, rest &= rest - 1) {
+      encode(out, lowest(rest), values[i]);
     }
   }
 
@@ -197,7 +192,7 @@ public final class Fields {
     }
     Builder some = new Builder(of, values.length);
     for (long rest = set & bits; rest != 0; rest &= rest - 1) {
-      copy(lowest(rest), some);
+      some.append(lowest(rest), values[Long.bitCount(set & (Long.lowestOneBit(rest) - 1))]);
     }
     return some.build();
   }
@@ -214,27 +209,32 @@ public final class Fields {
 
   /** Applies a JSON merge patch. The result has no cleared field. */
   public Fields patched(Fields patch) {
-    return overlaid(patch, true);
+    return set == 0 && patch.isFlat() ? patch : overlaid(patch, true);
   }
 
   /** What {@link #withChanges} needs to make {@code target} out of this. */
   public Fields changesTo(Fields target) {
     Builder changes = new Builder(target.of == null ? of : target.of, target.values.length);
-    for (long rest = target.set; rest != 0; rest &= rest - 1) {
-      Field<?> field = target.lowest(rest);
-      if (!sameIn(target, field)) {
-        target.copy(field, changes);
+    long rest = target.set;
+    for (int i = 0; rest != 0; i++, rest &= rest - 1) {
+      if (!target.values[i].equals(at(Long.lowestOneBit(rest)))) {
+        changes.append(target.lowest(rest), target.values[i]);
       }
     }
     return changes.clearing(set & ~target.set);
   }
 
-  private <T> void copy(Field<T> field, Builder to) {
-    to.add(field, get(field));
-  }
-
   public Fields withChanges(Fields changes) {
     return overlaid(changes, false);
+  }
+
+  private boolean isFlat() {
+    for (Object value : values) {
+      if (value instanceof Fields || value instanceof Labels) {
+        return false;
+      }
+    }
+    return cleared == 0;
   }
 
   private Fields overlaid(Fields top, boolean deep) {
@@ -292,8 +292,9 @@ public final class Fields {
     }
   }
 
-  private <T> void encode(ByteBuf out, Field<T> field) {
-    field.type().encode().accept(out, require(field));
+  @SuppressWarnings("unchecked") // It is that field's value.
+  private static <T> void encode(ByteBuf out, Field<T> field, Object value) {
+    field.type().encode().accept(out, (T) value);
   }
 
   private <T> void print(JsonGenerator json, Field<T> field) {

@@ -66,8 +66,8 @@ public abstract class Schema<R extends Resource> {
   public final Referrers referrers;
   private final Loss<R> loss;
   private final List<Declared<R, ?>> declared;
-  private final Map<Dependants, List<Field<?>>> byDependants = new EnumMap<>(Dependants.class);
-  private final Map<Pool, List<Allocated>> byPool = new EnumMap<>(Pool.class);
+  private final EnumMap<Dependants, ArrayList<Field<?>>> byDependants = new EnumMap<>(Dependants.class);
+  private final EnumMap<Pool, ArrayList<Allocated>> byPool = new EnumMap<>(Pool.class);
 
   /**
    * @param loss whether making or deleting one takes access away. Its fields speak for other
@@ -85,10 +85,11 @@ public abstract class Schema<R extends Resource> {
             .about("For selecting resources. A patch merges them, and null removes one.");
     description = own.note(61, "description", ValueType.DESCRIPTION, Loss.never()).noColumn();
     declared = List.copyOf(own.declared());
+    Stream.of(Dependants.values()).forEach(each -> byDependants.put(each, new ArrayList<>()));
+    Stream.of(Pool.values()).forEach(each -> byPool.put(each, new ArrayList<>()));
     for (Declared<R, ?> each : declared) {
-      byDependants.computeIfAbsent(each.dependants(), _ -> new ArrayList<>()).add(each.field());
-      byPool
-          .computeIfAbsent(each.allocation().pool(), _ -> new ArrayList<>())
+      fieldsWith(each.dependants()).add(each.field());
+      allocatedFrom(each.allocation().pool())
           .add(new Allocated(each.field(), each.allocation()));
     }
   }
@@ -129,11 +130,11 @@ public abstract class Schema<R extends Resource> {
 
   /** The fields that were declared with such dependants. */
   public final List<Field<?>> fieldsWith(Dependants dependants) {
-    return byDependants.getOrDefault(dependants, List.of());
+    return Objects.requireNonNull(byDependants.get(dependants));
   }
 
   public final List<Allocated> allocatedFrom(Pool pool) {
-    return byPool.getOrDefault(pool, List.of());
+    return Objects.requireNonNull(byPool.get(pool));
   }
 
   /** The fields whose values all tenants compete for. Each has a scope. */
@@ -151,8 +152,12 @@ public abstract class Schema<R extends Resource> {
 
   /** Whether some field takes access away as the resource goes from one form to the other. */
   public final boolean takesAway(Resource old, Fields oldNotes, Resource now, Fields notes) {
-    return declared.stream()
-        .anyMatch(each -> each.takesAway(type.cast(old), oldNotes, type.cast(now), notes));
+    for (int i = 0; i < declared.size(); i++) {
+      if (declared.get(i).takesAway(type.cast(old), oldNotes, type.cast(now), notes)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** What the field reads as. */

@@ -12,7 +12,12 @@ public final class SmallMap {
   private static final int MOST_SCANNED = 8;
   private static final long[] NONE = {};
 
+  private long firstKey;
+  private int firstValue;
+
+  /** Those after the first. */
   private long[] pairs = NONE;
+
   private int size;
   private @Nullable Long2IntOpenHashMap places;
 
@@ -21,11 +26,11 @@ public final class SmallMap {
   }
 
   public long key(int place) {
-    return pairs[2 * place];
+    return place == 0 ? firstKey : pairs[2 * place - 2];
   }
 
   public int value(int place) {
-    return (int) pairs[2 * place + 1];
+    return place == 0 ? firstValue : (int) pairs[2 * place - 1];
   }
 
   public boolean containsKey(long key) {
@@ -38,25 +43,37 @@ public final class SmallMap {
   }
 
   public void put(long key, int value) {
-    int place = enter(key);
-    pairs[2 * place + 1] = value;
+    set(enter(key), value);
   }
 
   public void addTo(long key, int amount) {
     int place = enter(key);
-    pairs[2 * place + 1] += amount;
+    set(place, value(place) + amount);
+  }
+
+  private void set(int place, int value) {
+    if (place == 0) {
+      firstValue = value;
+    } else {
+      pairs[2 * place - 1] = value;
+    }
   }
 
   /** The key's place. A new one goes last, with the value 0. */
   public int enter(long key) {
+    if (size == 0) {
+      firstKey = key;
+      return size++;
+    }
     int place = placeOf(key);
-    if (place >= 0) {
-      return place;
+    return place >= 0 ? place : append(key);
+  }
+
+  private int append(long key) {
+    if (2 * size > pairs.length) {
+      pairs = size == 1 ? new long[4] : Arrays.copyOf(pairs, 4 * size);
     }
-    if (2 * size == pairs.length) {
-      pairs = size == 0 ? new long[6] : Arrays.copyOf(pairs, 4 * size);
-    }
-    pairs[2 * size++] = key;
+    pairs[2 * size++ - 2] = key;
     if (size > MOST_SCANNED) {
       places = places == null ? new Long2IntOpenHashMap() : places;
       for (int i = places.size(); i < size; i++) {

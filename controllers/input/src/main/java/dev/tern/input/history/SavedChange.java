@@ -85,8 +85,8 @@ public record SavedChange(
     Result.Accepted answer = group.answers().get(index);
     Altered altered = group.altered().get(index);
     byte[] change = group.encodedChanges().get(index);
-    Wire.writeList(out, answer.tenants(), (to, key) -> Wire.writeVarLong(to, key));
-    Wire.writeList(out, answer.switches(), (to, key) -> Wire.writeVarLong(to, key));
+    Wire.writeNumbers(out, answer.tenants());
+    Wire.writeNumbers(out, answer.switches());
     int flags = PLACED | (group.takingAway().get(index) ? TAKES_AWAY : 0);
     out.writeByte(flags | (altered.isNothing(group.changes().get(index).ops().size()) ? IDLE : 0));
     PlacedSteps.write(out, altered.placed());
