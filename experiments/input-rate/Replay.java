@@ -11,6 +11,10 @@ import java.util.ArrayDeque;
 public final class Replay {
   static final ConfigMachine MACHINE = new ConfigMachine();
   static final GroupHistory HISTORY = new GroupHistory(64 << 20, System::nanoTime);
+  /** Releases up to 0.7.0 also give it the time. */
+  static final java.lang.reflect.Method ADD =
+      java.util.Arrays.stream(GroupHistory.class.getMethods()).filter(it -> it.getName().equals("add")).findAny().get();
+
   static long refused, told;
 
   static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -81,7 +85,11 @@ public final class Replay {
   private static void apply(LogFile.Entry entry) {
     var applied = MACHINE.apply(entry.timeMillis(), entry.commands());
     if (applied.group() != null) {
-      HISTORY.add(applied.group(), entry.timeMillis());
+      try {
+        ADD.invoke(HISTORY, java.util.Arrays.copyOf(new Object[] {applied.group(), entry.timeMillis()}, ADD.getParameterCount()));
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException(e);
+      }
       told = Digests.chain(told, HISTORY.find(HISTORY.newest()).encoded());
     }
     for (Result result : applied.results()) {

@@ -103,7 +103,7 @@ public final class ConfigMachine {
    * @return the group that rewrites the resources of an older release's backup, if any
    */
   public synchronized @Nullable Group begin(int level) {
-    OpenGroup group = new OpenGroup(state);
+    OpenGroup group = new OpenGroup(state, 0, 0);
     new LevelRise(state, group).to(level, true);
     Group closed = group.close();
     state.upPorts.afterRestore(state.store);
@@ -299,7 +299,7 @@ public final class ConfigMachine {
   public synchronized Applied apply(
       long timeMillis, List<byte[]> commands, Consumer<@Nullable Cost> meter) {
     state.answers.tick(timeMillis, state.levels.current());
-    OpenGroup group = new OpenGroup(state);
+    OpenGroup group = new OpenGroup(state, timeMillis, commands.size());
     List<Result> results = new Commands(state, group, timeMillis).apply(commands, meter);
     state.installed.reached(position().group());
     var applied = new Applied(results, group.close());
@@ -322,7 +322,7 @@ public final class ConfigMachine {
   public synchronized Applied replay(int level, List<Change> changes) {
 
     state.tombstones.replayed = true;
-    OpenGroup group = new OpenGroup(state);
+    OpenGroup group = new OpenGroup(state, 0, changes.size());
     new LevelRise(state, group).rewrite(level, false);
     state.settle(position().group(), IntSet.of(), Map.of());
     if (changes.isEmpty()) {

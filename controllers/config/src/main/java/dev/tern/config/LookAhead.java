@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LookAhead {
   /** So many commands' memory stays in the processor's own cache. */
-  private static final int COMMANDS = 32;
+  private static final int COMMANDS = 8;
 
   /** Fewer are not worth it. */
   private static final int LEAST_COMMANDS = 4;

@@ -12,6 +12,7 @@ import dev.tern.config.command.Cost;
 import dev.tern.config.command.Group;
 import dev.tern.config.command.Logged;
 import dev.tern.config.command.Result;
+import dev.tern.config.command.SavedForm;
 import dev.tern.config.command.TokenAct;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Refusal;
@@ -25,26 +26,28 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
+import dev.tern.node.ArrayBuf;
 import dev.tern.node.Digests;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The group that one log entry's changes are joining. */
 final class OpenGroup implements Transaction.Effects {
+  private static final int USUAL_SAVED_BYTES = 160;
+
   private final State state;
   private final List<Change> changes = new ArrayList<>();
-  private final List<byte[]> encodedChanges = new ArrayList<>();
   private final List<Result.Accepted> answers = new ArrayList<>();
   private final List<Access> callers = new ArrayList<>();
   private final List<Altered> altered = new ArrayList<>();
-  private final BitSet takingAway = new BitSet();
   private final List<Integer> revoking = new ArrayList<>(0);
   private final List<TokenAct> tokenActs = new ArrayList<>();
-  private final NetEffect effect = new NetEffect();
+  private final NetEffect effect;
+  private final ArrayBuf savedBytes;
+  private final SavedForm saved;
   private final Heirs heirs;
 
   /** Whether this becomes a group even with no change. */
@@ -52,7 +55,11 @@ final class OpenGroup implements Transaction.Effects {
 
   private @Nullable Cost cost;
 
-  OpenGroup(State state) {
+  /** The count of commands is only for making room. */
+  OpenGroup(State state, long timeMillis, int commands) {
+    effect = new NetEffect(commands);
+    savedBytes = ArrayBuf.empty(USUAL_SAVED_BYTES * commands);
+    saved = new SavedForm(savedBytes, timeMillis);
     this.state = state;
     heirs = new Heirs(state);
   }
@@ -62,6 +69,7 @@ final class OpenGroup implements Transaction.Effects {
     long ticket = logged == null ? 0 : logged.ticket;
     Transaction transaction = Transaction.begin(state, access, change.ops(), ticket);
     AnswerSpace room = logged == null ? AnswerSpace.ENOUGH : logged.room;
+    List<Operation> taken;
     try {
       if (logged != null && logged.precondition != null) {
         logged.precondition.check(
@@ -69,15 +77,7 @@ final class OpenGroup implements Transaction.Effects {
       }
       transaction.room = room;
       transaction.sparing = logged == null ? null : logged.spared;
-      List<Operation> taken = transaction.run(change.ops());
-      boolean asSent = taken.equals(change.ops());
-      Change saved = asSent ? change : new Change(taken, change.idempotencyKey());
-      changes.add(saved);
-      callers.add(ticket == Command.Resubmit.AT_ONCE ? Access.TERN : access);
-      encodedChanges.add(
-          asSent && logged != null
-              ? logged.change()
-              : Wire.toBytes(out -> Change.encode(out, saved)));
+      taken = transaction.run(change.ops());
     } catch (Refusal refusal) {
       cost =
           transaction.cost(
@@ -99,21 +99,46 @@ final class OpenGroup implements Transaction.Effects {
     try {
       transaction.commit(this);
       heirs.succeed();
-      ChangeOutcome outcome = transaction.outcome();
-      Result.Accepted answer = outcome.answer();
-      if (state.historyBegan != 0 && outcome.mayCutOff(state.historyBegan)) {
-        revoking.add(altered.size());
-      }
-      boolean takesAway = outcome.cutsOff();
-      takingAway.set(altered.size(), takesAway);
-      altered.add(outcome.altered(change.ops()));
-      answers.add(answer.after(altered.getLast(), change.ops().size(), takesAway, state.levels));
+      boolean asSent = taken.equals(change.ops());
+      add(
+          transaction.outcome(),
+          ticket == Command.Resubmit.AT_ONCE ? Access.TERN : access,
+          change,
+          asSent ? change : new Change(taken, change.idempotencyKey()),
+          asSent ? logged : null);
     } catch (Refusal refusal) {
       throw new IllegalStateException("a change was refused after it took effect", refusal);
     }
     cost = transaction.cost(change.ops(), ticket, answers.getLast());
     transaction.forEachRoundEnded(this::renewTenures);
     return answers.getLast();
+  }
+
+  /**
+   * @param whole the change as an operator would have to write it
+   * @param logged the command that has the bytes of that, if one does
+   */
+  private void add(
+      ChangeOutcome outcome, Access caller, Change sent, Change whole, @Nullable Logged logged) {
+    if (state.historyBegan != 0 && outcome.mayCutOff(state.historyBegan)) {
+      revoking.add(changes.size());
+    }
+    boolean takesAway = outcome.cutsOff();
+    Altered did = outcome.altered(sent.ops());
+    Result.Accepted answer =
+        outcome.answer().after(did, sent.ops().size(), takesAway, state.levels);
+    changes.add(whole);
+    callers.add(caller);
+    altered.add(did);
+    answers.add(answer);
+    saved.add(
+        logged == null ? Wire.toBytes(out -> Change.encode(out, whole)) : logged.bytes,
+        logged == null ? 0 : logged.changeFrom,
+        answer,
+        did,
+        (takesAway ? SavedForm.TAKES_AWAY : 0)
+            | (did.isNothing(sent.ops().size()) ? SavedForm.IDLE : 0),
+        caller);
   }
 
   /** The cost of the change that was tried since the last call, if one was. */
@@ -201,14 +226,14 @@ final class OpenGroup implements Transaction.Effects {
       chain = Digests.chain(chain, record);
     }
     state.position = new Position(last.cluster(), last.group() + 1, chain);
+    tokenActs.forEach(saved::add);
     return new Group(
         state.position,
         changes,
-        encodedChanges,
+        savedBytes.toBytes(),
         answers,
         callers,
         altered,
-        takingAway,
         revoking,
         records,
         encoded,

@@ -48,6 +48,10 @@ final class Proposer<R> {
   private static final int LEAST_WINDOW = 1024;
   private static final long WINDOW_NANOS = 500_000_000L;
 
+  /** With so many on their way, entries are milliseconds apart, and commands travel in batches. */
+  private static final int BUSY_WINDOW = 64;
+
+  private static final long BUSY_GAP_NANOS = 1_000_000L;
   private static final long STRAGGLING_NANOS = 60_000_000_000L;
 
   private static final Rejection FULL =
@@ -136,7 +140,7 @@ final class Proposer<R> {
     return oldest != null && newest.deadlineNanos - oldest.deadlineNanos > LONG_WAIT_NANOS;
   }
 
-  /** Called on the apply thread, for every command. */
+  /** Called for every command, on the apply thread or the loop. */
   void applied(ProposedCommand command, R result) {
     if (command.process() != process) {
       return;
@@ -190,7 +194,11 @@ final class Proposer<R> {
   }
 
   private void wake() {
-    wakeQueued.set(false);
+    if (inWindow.get() >= BUSY_WINDOW && !admitted.isEmpty()) {
+      loop.schedule(BUSY_GAP_NANOS, this::wake);
+    } else {
+      wakeQueued.set(false);
+    }
     refuseStale(clockNanos.getAsLong());
     for (Proposal<R> next; inWindow.get() < window && (next = admitted.poll()) != null; ) {
       inWindow.incrementAndGet();

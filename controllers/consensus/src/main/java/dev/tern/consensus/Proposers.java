@@ -1,5 +1,6 @@
 package dev.tern.consensus;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -13,9 +14,11 @@ record Proposers<R>(Proposer<R> ofShort, Proposer<R> ofLong) {
         .propose(command, urgent, done);
   }
 
-  void applied(ProposedCommand command, R result) {
-    ofShort.applied(command, result);
-    ofLong.applied(command, result);
+  void applied(List<ProposedCommand> commands, List<R> results) {
+    for (int i = 0; i < results.size(); i++) {
+      ofShort.applied(commands.get(i), results.get(i));
+      ofLong.applied(commands.get(i), results.get(i));
+    }
   }
 
   CompletableFuture<Void> stragglersArrived() {

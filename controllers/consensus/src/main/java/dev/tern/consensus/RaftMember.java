@@ -60,6 +60,12 @@ import org.slf4j.LoggerFactory;
 final class RaftMember<R> implements ReplicatedLog<R> {
   private static final int TRANSFER_TIMEOUT_MILLIS = 2000;
 
+  /**
+   * An entry this long is a sign of load, and the apply thread then leaves the answering to the
+   * loop.
+   */
+  private static final int MANY_RESULTS = 128;
+
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final Counter LEADERS =
       Counter.builder()
@@ -749,8 +755,12 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
 
     @Override
-    public void applied(ProposedCommand command, R result) {
-      proposers.applied(command, result);
+    public void applied(List<ProposedCommand> commands, List<R> results) {
+      if (results.size() < MANY_RESULTS) {
+        proposers.applied(commands, results);
+      } else {
+        onLoop(() -> proposers.applied(commands, results));
+      }
     }
 
     @Override

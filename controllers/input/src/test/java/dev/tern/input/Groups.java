@@ -41,7 +41,7 @@ public final class Groups {
 
   private void put(String fields, String... tenants) {
     List<byte[]> commands = Stream.of(tenants).map(tenant -> command(tenant, fields)).toList();
-    history.add(machine.apply(timeMillis, commands).group(), timeMillis);
+    history.add(machine.apply(timeMillis, commands).group());
   }
 
   public static byte[] command(String tenant, String fields) {

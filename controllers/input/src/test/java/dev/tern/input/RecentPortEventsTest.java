@@ -50,7 +50,7 @@ class RecentPortEventsTest {
             put("port", "t/p", "'subnet': 's', 'switch': 'hv'"));
     var change = new Change(OperationParser.change(body.replace('\'', '"').getBytes(UTF_8)), null);
     history.add(
-        machine.apply(0, List.of(new Command.Submit(Caller.OPERATOR, change).encode())).group(), 0);
+        machine.apply(0, List.of(new Command.Submit(Caller.OPERATOR, change).encode())).group());
     Port.Binding at =
         ((Port) machine.catalog().find(new ResourceName(Kind.PORT, "t", "p"))).binding();
     for (int snapshot = 0; snapshot < 3; snapshot++) {

@@ -4,7 +4,6 @@ import dev.tern.node.ArrayBuf;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 
 /**
  * One resource's state after a group. A group has at most one record for each kind and key, and

@@ -2,6 +2,7 @@ package dev.tern.model;
 
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -262,9 +263,20 @@ public record Port(
     if (migratingTo == null && sources.isEmpty()) {
       return binding == null ? List.of() : List.of(binding);
     }
-    return Stream.concat(
-            Stream.of(binding, migratingTo).flatMap(Stream::ofNullable), sources.stream())
-        .toList();
+    List<Binding> all = new ArrayList<>(seats());
+    if (binding != null) {
+      all.add(binding);
+    }
+    if (migratingTo != null) {
+      all.add(migratingTo);
+    }
+    all.addAll(sources);
+    return all;
+  }
+
+  /** How many {@link #bindings} it has. */
+  public int seats() {
+    return (binding == null ? 0 : 1) + (migratingTo == null ? 0 : 1) + sources.size();
   }
 
   /** The port after a change that gave it this address. */

@@ -3,7 +3,6 @@ package dev.tern.model;
 import dev.tern.node.ArrayBuf;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 
 /**
  * A resource as bytes: kind, tenant, key, name and revision, then the fields that its kind began

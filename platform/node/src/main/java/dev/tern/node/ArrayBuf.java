@@ -4,9 +4,9 @@ import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import io.netty.buffer.ByteBuf;
-import java.lang.invoke.VarHandle;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
+import java.lang.invoke.VarHandle;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 

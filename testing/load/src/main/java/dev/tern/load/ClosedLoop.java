@@ -27,7 +27,7 @@ public final class ClosedLoop implements AutoCloseable {
   private static final double NOMINAL_RATE = 50_000;
 
   private static final int LANES = 6;
-  private static final int OPEN_REQUESTS = 1800;
+  private static final int OPEN_REQUESTS = 3600;
 
   /**
    * What the measured time brought.

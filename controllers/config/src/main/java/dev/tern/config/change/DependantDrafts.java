@@ -5,7 +5,6 @@ import dev.tern.config.field.Dependants;
 import dev.tern.config.field.Field;
 import dev.tern.config.field.Fields;
 import dev.tern.config.schema.NetworkSchema;
-import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.PortSchema;
 import dev.tern.config.schema.Schema;
 import dev.tern.config.schema.SubnetSchema;
@@ -22,7 +21,6 @@ import dev.tern.node.FeatureLevel;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

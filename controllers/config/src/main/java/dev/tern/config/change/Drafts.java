@@ -16,10 +16,8 @@ import dev.tern.config.schema.SwitchSchema;
 import dev.tern.config.schema.TenantSchema;
 import dev.tern.config.schema.Views;
 import dev.tern.config.state.BudgetSpending;
-import dev.tern.config.state.Deletions;
 import dev.tern.config.state.HistoryOpening;
 import dev.tern.config.state.State;
-import dev.tern.config.state.Tombstones;
 import dev.tern.config.store.Catalog;
 import dev.tern.config.store.Draft;
 import dev.tern.config.store.NameRoom;
@@ -42,7 +40,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -65,7 +65,7 @@ public record DryRun(
           return sight == GuestSight.UNHEARD && copy.upPorts.anyOn(key) ? GuestSight.SEEN : sight;
         };
     transaction.run(ops);
-    NetEffect effect = new NetEffect();
+    NetEffect effect = new NetEffect(ops.size());
     transaction.adoptDeleted(effect);
     transaction.report(effect);
     List<Resource> changed = new ArrayList<>();

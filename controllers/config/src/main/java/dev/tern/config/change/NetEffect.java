@@ -1,13 +1,10 @@
 package dev.tern.config.change;
 
-import dev.tern.node.ArrayBuf;
 import dev.tern.config.store.Store;
-import dev.tern.config.table.SmallMap;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import dev.tern.node.ArrayBuf;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -17,10 +14,19 @@ import org.jspecify.annotations.Nullable;
 public final class NetEffect implements Transaction.Effects {
   private static final int NONE = -1;
 
-  private final List<@Nullable ConfigRecord> records = new ArrayList<>();
-  private final List<byte @Nullable []> bytes = new ArrayList<>();
-  private final SmallMap places = new SmallMap();
+  private final List<@Nullable ConfigRecord> records;
+  private final List<byte @Nullable []> bytes;
+  private final Long2IntOpenHashMap places;
   private final BitSet created = new BitSet();
+
+  /** It makes room for what so many changes usually do. */
+  public NetEffect(int changes) {
+    int likely = changes + changes / 2;
+    records = new ArrayList<>(likely);
+    bytes = new ArrayList<>(likely);
+    places = new Long2IntOpenHashMap(likely);
+    places.defaultReturnValue(NONE);
+  }
 
   @Override
   public void saved(Resource resource, byte @Nullable [] encoded, boolean isNew) {
@@ -38,7 +44,7 @@ public final class NetEffect implements Transaction.Effects {
     bytes.set(place, null);
     if (created.get(place)) {
       records.set(place, null);
-      places.put(Store.id(resource), NONE);
+      places.remove(Store.id(resource));
     } else {
       records.set(
           place, new ConfigRecord.Delete(resource.kind(), resource.tenant(), resource.key()));
@@ -46,12 +52,10 @@ public final class NetEffect implements Transaction.Effects {
   }
 
   private int placeOf(Resource resource) {
-    long id = Store.id(resource);
-    int place = places.getOrDefault(id, NONE);
+    int place = places.putIfAbsent(Store.id(resource), records.size());
     if (place != NONE) {
       return place;
     }
-    places.put(id, records.size());
     records.add(null);
     bytes.add(null);
     return records.size() - 1;
@@ -62,11 +66,10 @@ public final class NetEffect implements Transaction.Effects {
     List<byte[]> encoded = new ArrayList<>(records.size());
     ArrayBuf scratch = ArrayBuf.empty(16);
     for (int place = 0; place < records.size(); place++) {
-      ConfigRecord record = records.get(place);
       byte[] known = bytes.get(place);
       if (known != null) {
         encoded.add(known);
-      } else if (record != null) {
+      } else if (records.get(place) instanceof ConfigRecord record) {
         record.writeTo(scratch.clear());
         encoded.add(scratch.toBytes());
       }

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -59,6 +60,9 @@ final class RewriteEstimate {
   private static final int MASKED_FOR_ONE = 10;
 
   private static final int SHORT_LIST = 8;
+
+  /** For so few, each may search its tenant for its switches. */
+  private static final int FEW_SPREADS = 3;
 
   /** About how many rules a port has, and how many of a balancer's are built at each change. */
   private static final int RULES_PER_PORT = 8;
@@ -223,7 +227,12 @@ final class RewriteEstimate {
 
   /** Adds the parts of {@link FewRules a few rules} to that. */
   void countFew(long revision, IntSet watched) {
-    FewRules.count(revision, fewInAll, watched, this::fewBySwitch).forEach(this::enter);
+    Int2LongMap counted = FewRules.count(revision, fewInAll, watched, this::fewBySwitch);
+    if (bySwitch.isEmpty()) {
+      bySwitch = counted;
+    } else {
+      counted.forEach(this::enter);
+    }
   }
 
   private Int2LongMap fewBySwitch() {
@@ -234,7 +243,9 @@ final class RewriteEstimate {
     for (Spread spread : spreads) {
       long rules = spread.rewritten - spread.unchanged;
       if (rules > 0 && rules <= FewRules.MOST) {
-        switchesOf(spread.tenant, spread.group).forEach(at -> sums.addTo(at, rules));
+        IntList switches = switchesOf(spread.tenant, spread.group);
+        sums.ensureCapacity(switches.size());
+        switches.forEach(at -> sums.addTo(at, rules));
       }
     }
     return sums;
@@ -461,6 +472,11 @@ final class RewriteEstimate {
   }
 
   private IntList switchesOf(int tenant, int group) {
+    if (spreads.size() <= FEW_SPREADS) {
+      IntList found = new IntArrayList();
+      store.holdings(tenant).estimate().forEachSwitch(group, found::add);
+      return found;
+    }
     spans = spans == null ? new HashMap<>() : spans;
     return spans
         .computeIfAbsent(tenant, _ -> store.holdings(tenant).estimate().switchesByGroup())

@@ -1,17 +1,16 @@
 package dev.tern.config.command;
 
-import dev.tern.node.ArrayBuf;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.Problem.Code;
 import dev.tern.config.field.Refusal;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.table.TaggedIndex;
+import dev.tern.node.ArrayBuf;
 import dev.tern.node.Feature;
 import dev.tern.node.Sha256;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,10 +1,10 @@
 package dev.tern.config.command;
 
-import dev.tern.node.ArrayBuf;
 import dev.tern.config.command.Caller.Token;
 import dev.tern.config.field.Problem;
 import dev.tern.config.schema.Access;
 import dev.tern.confirm.log.InstalledSpan;
+import dev.tern.node.ArrayBuf;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Sha256;
@@ -13,7 +13,6 @@ import dev.tern.node.map.MapCodec;
 import dev.tern.node.map.ShardMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.HexFormat;

@@ -48,8 +48,9 @@ public final class FewRules {
     if (inAll == 0 || !(exact || sampled || !watched.isEmpty())) {
       return Int2LongMaps.EMPTY_MAP;
     }
-    var counted = new Int2LongOpenHashMap();
-    for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(bySwitch.get())) {
+    Int2LongMap sums = bySwitch.get();
+    var counted = new Int2LongOpenHashMap(exact || sampled ? sums.size() : 0);
+    for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(sums)) {
       long rules = at.getLongValue();
       int account = rules > MOST ? at.getIntKey() : accountOf(at.getIntKey());
       if (exact || watched.contains(account)) {

@@ -3,19 +3,17 @@ package dev.tern.config.command;
 import dev.tern.config.schema.Access;
 import dev.tern.model.ConfigRecord;
 import dev.tern.stream.Position;
-import java.util.BitSet;
 import java.util.List;
 
 /**
  * The accepted changes of one log entry.
  *
  * @param changes in order. Replayed as an operator's, they give the same resources
- * @param encodedChanges each of {@code changes} as bytes
+ * @param saved the changes and then the token acts, in their {@link SavedForm}
  * @param answers one for each change
  * @param callers who sent each change
  * @param altered one for each change
- * @param takingAway the places of the changes that take access away
- * @param revoking those of the changes that may cut off what the rules of a lost history pass
+ * @param revoking the places of the changes that may cut off what the rules of a lost history pass
  * @param records their net effect
  * @param encoded each of {@code records} as bytes
  * @param tokenActs the tokens that were issued or revoked in the same entry
@@ -23,11 +21,10 @@ import java.util.List;
 public record Group(
     Position position,
     List<Change> changes,
-    List<byte[]> encodedChanges,
+    byte[] saved,
     List<Result.Accepted> answers,
     List<Access> callers,
     List<Altered> altered,
-    BitSet takingAway,
     List<Integer> revoking,
     List<ConfigRecord> records,
     List<byte[]> encoded,

@@ -1,13 +1,12 @@
 package dev.tern.config.command;
 
-import dev.tern.node.ArrayBuf;
 import dev.tern.config.field.Problem;
 import dev.tern.config.schema.Access;
 import dev.tern.config.schema.Operation;
+import dev.tern.node.ArrayBuf;
 import dev.tern.node.Digests;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +36,14 @@ public final class Logged {
   /** What there is for its answer. */
   public AnswerSpace room = AnswerSpace.ENOUGH;
 
+  /** They end with the change, as {@link Change#encode} writes it. */
+  public final byte[] bytes;
+
+  public final int changeFrom;
+
   private Answers.@Nullable Key key;
   private @Nullable Access keyed;
   private final long preconditionHash;
-  private final byte[] bytes;
-  private final int changeFrom;
   private final int opsUntil;
 
   public Logged(byte[] bytes) {
@@ -73,11 +75,6 @@ public final class Logged {
         caller == null
             ? Command.decode(Arrays.copyOfRange(bytes, from, bytes.length))
             : new Command.Submit(caller, Change.decodeAfter(ops, in));
-  }
-
-  /** The change, as {@link Change#encode} writes it. */
-  public byte[] change() {
-    return Arrays.copyOfRange(bytes, changeFrom, bytes.length);
   }
 
   /** What the change is remembered by, if this is its caller; or null if it has no key. */

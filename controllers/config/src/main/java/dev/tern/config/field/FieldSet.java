@@ -140,7 +140,9 @@ public final class FieldSet<R> {
         (saved, others) -> {
           List<Integer> keys = keysOf.apply(saved);
           if (keys == null || keys.size() < 2) {
-            return keys == null ? null : keys.isEmpty() ? List.of() : List.of(others.name(target, keys.get(0)));
+            return keys == null
+                ? null
+                : keys.isEmpty() ? List.of() : List.of(others.name(target, keys.get(0)));
           }
           String[] names = new String[keys.size()];
           for (int i = 0; i < names.length; i++) {

@@ -4,7 +4,6 @@ import dev.tern.node.ArrayBuf;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;

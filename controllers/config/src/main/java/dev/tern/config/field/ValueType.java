@@ -345,11 +345,21 @@ public record ValueType<T>(
     boolean packed = Literals.isUuid(id);
     out.writeBoolean(packed);
     if (packed) {
-      UUID uuid = UUID.fromString(id);
-      out.writeLong(uuid.getMostSignificantBits()).writeLong(uuid.getLeastSignificantBits());
+      out.writeLong(hex(id, 0, 8) << 32 | hex(id, 9, 13) << 16 | hex(id, 14, 18));
+      out.writeLong(hex(id, 19, 23) << 48 | hex(id, 24, 36));
     } else {
       Wire.writeString(out, id);
     }
+  }
+
+  /** Takes digits and small letters that are known to be such. */
+  private static long hex(String text, int from, int to) {
+    long value = 0;
+    for (int i = from; i < to; i++) {
+      int c = text.charAt(i);
+      value = value << 4 | (c & 0xf) + 9 * (c >> 6);
+    }
+    return value;
   }
 
   private static String readId(ByteBuf in) {

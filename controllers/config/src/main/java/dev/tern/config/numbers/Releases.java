@@ -66,7 +66,8 @@ final class Releases {
     for (;
         restingFrom < end && (resting > mostResting || word(restingFrom, REVISION) <= rested);
         restingFrom++) {
-      if (last(slot(restingFrom)) == restingFrom) {
+      boolean allCount = resting == end - restingFrom;
+      if (allCount || last(slot(restingFrom)) == restingFrom) {
         resting--;
         rested = Math.max(rested, word(restingFrom, REVISION));
       }

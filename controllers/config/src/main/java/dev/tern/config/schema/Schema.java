@@ -66,7 +66,8 @@ public abstract class Schema<R extends Resource> {
   public final Referrers referrers;
   private final Loss<R> loss;
   private final List<Declared<R, ?>> declared;
-  private final EnumMap<Dependants, ArrayList<Field<?>>> byDependants = new EnumMap<>(Dependants.class);
+  private final EnumMap<Dependants, ArrayList<Field<?>>> byDependants =
+      new EnumMap<>(Dependants.class);
   private final EnumMap<Pool, ArrayList<Allocated>> byPool = new EnumMap<>(Pool.class);
 
   /**
@@ -89,8 +90,7 @@ public abstract class Schema<R extends Resource> {
     Stream.of(Pool.values()).forEach(each -> byPool.put(each, new ArrayList<>()));
     for (Declared<R, ?> each : declared) {
       fieldsWith(each.dependants()).add(each.field());
-      allocatedFrom(each.allocation().pool())
-          .add(new Allocated(each.field(), each.allocation()));
+      allocatedFrom(each.allocation().pool()).add(new Allocated(each.field(), each.allocation()));
     }
   }
 

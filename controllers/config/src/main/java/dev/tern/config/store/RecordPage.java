@@ -2,13 +2,12 @@ package dev.tern.config.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tern.node.ArrayBuf;
 import dev.tern.config.table.CacheLines;
 import dev.tern.config.table.TaggedIndex;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
-import io.netty.buffer.Unpooled;
+import dev.tern.node.ArrayBuf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;

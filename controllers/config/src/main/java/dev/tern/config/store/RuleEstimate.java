@@ -316,6 +316,9 @@ public final class RuleEstimate {
 
   /** What a resource puts on its own switches alone, in all. */
   public static int localRules(Resource resource) {
+    if (resource instanceof Port port) {
+      return port.seats() * localRules(port);
+    }
     if (resource instanceof Subnet subnet) {
       return subnet.outside() == null ? 0 : LOCAL_PER_PUBLIC6;
     }
@@ -324,10 +327,7 @@ public final class RuleEstimate {
       return perSeat(balancer)
           * balancer.members().stream().mapToInt(each -> Math.max(1, each.seats().size())).sum();
     }
-    return resource.bindings().size()
-        * (resource instanceof Port port
-            ? localRules(port)
-            : localRules(OutsideAddress.of(resource)));
+    return resource.bindings().size() * localRules(OutsideAddress.of(resource));
   }
 
   /** Gives each switch and what the resource puts on it alone, as if no port were migrating. */
@@ -352,8 +352,8 @@ public final class RuleEstimate {
   /** As {@link #localRules}, if no port were migrating. */
   public static int localRulesAtRest(Resource resource) {
     return switch (resource) {
-      case LoadBalancer balancer -> perSeat(balancer) * balancer.members().size();
       case Port port -> port.binding() == null ? 0 : localRules(port, false);
+      case LoadBalancer balancer -> perSeat(balancer) * balancer.members().size();
       default -> localRules(resource);
     };
   }

@@ -3,7 +3,6 @@ package dev.tern.config.store;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tern.node.ArrayBuf;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.field.Resources;
@@ -19,8 +18,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import dev.tern.model.Subnet;
 import dev.tern.model.Tenant;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import dev.tern.node.ArrayBuf;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -5,7 +5,6 @@ import dev.tern.model.Resource;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.StreamSupport;
 
 /**
  * Takes all that a tenant owns out of a store. Its own indexes go in one piece. Every other change
@@ -18,19 +17,24 @@ public final class TenantRemoval {
 
   /** Does what {@link Store#remove} of each would. They must be all that the tenant owns. */
   public static void remove(Store store, int tenant, List<Draft> owned) {
-    boolean large = owned.size() > RESOURCES_PER_TASK;
+    if (owned.size() > RESOURCES_PER_TASK) {
+      removeSideBySide(store, owned);
+    } else {
+      SharedEntries entries = entriesOf(owned, store);
+      SharedEntries.writers(store, false).forEach(writer -> writer.accept(entries));
+    }
+    store.dropHoldings(tenant);
+  }
+
+  private static void removeSideBySide(Store store, List<Draft> owned) {
     List<List<Draft>> tasks =
         IntStream.iterate(0, from -> from < owned.size(), from -> from + RESOURCES_PER_TASK)
             .mapToObj(
                 from -> owned.subList(from, Math.min(owned.size(), from + RESOURCES_PER_TASK)))
             .toList();
     List<SharedEntries> entries =
-        StreamSupport.stream(tasks.spliterator(), large)
-            .map(some -> entriesOf(some, store))
-            .toList();
-    StreamSupport.stream(SharedEntries.writers(store, false).spliterator(), large)
-        .forEach(entries::forEach);
-    store.dropHoldings(tenant);
+        tasks.parallelStream().map(some -> entriesOf(some, store)).toList();
+    SharedEntries.writers(store, false).parallelStream().forEach(entries::forEach);
   }
 
   private static SharedEntries entriesOf(List<Draft> drafts, Store store) {

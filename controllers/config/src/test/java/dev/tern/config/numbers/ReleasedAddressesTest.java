@@ -10,7 +10,7 @@ import dev.tern.config.command.Change;
 import dev.tern.config.command.Command;
 import dev.tern.config.parse.OperationParser;
 import dev.tern.node.FeatureLevel;
-import io.netty.buffer.Unpooled;
+import dev.tern.node.Wire;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -252,9 +252,9 @@ class ReleasedAddressesTest {
           "put router bolt/r" + i + " {external_network: 'public'}");
       assertThat(replay.replay(driver.lastGroup.changes()).group().records())
           .isEqualTo(driver.lastGroup.records());
-      assertThat(
-              Change.decode(Unpooled.wrappedBuffer(driver.lastGroup.encodedChanges().getFirst())))
-          .isEqualTo(driver.lastGroup.changes().getFirst());
+      assertThat(driver.lastGroup.saved())
+          .containsSequence(
+              Wire.toBytes(out -> Change.encode(out, driver.lastGroup.changes().getFirst())));
     }
     assertThat(driver.refuse("put floating_ip bolt/last {external_network: 'public'}"))
         .startsWith("503");

@@ -1,12 +1,10 @@
 package dev.tern.input.history;
 
-import dev.tern.node.ArrayBuf;
 import dev.tern.config.command.Group;
 import dev.tern.config.state.HistoryOpening;
 import dev.tern.input.http.ApiException;
+import dev.tern.node.ArrayBuf;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +21,6 @@ public final class GroupHistory {
   public static final long OLDEST = Long.MIN_VALUE;
 
   private static final int OVERHEAD_BYTES = 72;
-  private static final int SCRATCH_BYTES = 128 << 10;
 
   /** One group. */
   public record Entry(long group, long appliedNanos, byte[] encoded) {
@@ -44,7 +41,6 @@ public final class GroupHistory {
 
   private final long maxBytes;
   private final LongSupplier nanoTime;
-  private final ArrayBuf scratch = ArrayBuf.empty(SCRATCH_BYTES);
   private @Nullable Entry[] ring = new Entry[1024];
   private long oldest = 1;
   private long bytes;
@@ -63,10 +59,8 @@ public final class GroupHistory {
     bytes = 0;
   }
 
-  public void add(Group group, long timeMillis) {
-    write(scratch.clear(), group, timeMillis);
-    add(group.position().group(), scratch.toBytes());
-    scratch.clear().capacity(SCRATCH_BYTES);
+  public void add(Group group) {
+    add(group.position().group(), group.saved());
   }
 
   void add(long group, byte[] encoded) {
@@ -75,13 +69,6 @@ public final class GroupHistory {
 
   public long nanoTime() {
     return nanoTime.getAsLong();
-  }
-
-  private static void write(ByteBuf out, Group group, long timeMillis) {
-    for (int i = 0; i < group.changes().size(); i++) {
-      SavedChange.write(out, group, i, timeMillis);
-    }
-    group.tokenActs().forEach(act -> SavedChange.write(out, act, timeMillis));
   }
 
   private synchronized void add(Entry entry) {

@@ -5,9 +5,6 @@ import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
@@ -15,17 +12,6 @@ import java.util.function.IntConsumer;
  * finds its own without reading the rest.
  */
 public record PlacedSteps(ByteBuf pairs) {
-  static void write(ByteBuf out, List<Altered.Placed> placed) {
-    long[] sorted = new long[placed.size()];
-    Arrays.setAll(
-        sorted, i -> (long) placed.get(i).switchKey() << Integer.SIZE | placed.get(i).step());
-    LongArrays.unstableSort(sorted);
-    Wire.writeVarLong(out, sorted.length);
-    for (long pair : sorted) {
-      out.writeLong(pair);
-    }
-  }
-
   static PlacedSteps read(ByteBuf in) {
     return new PlacedSteps(in.readSlice(Long.BYTES * Wire.readVarInt(in)));
   }

@@ -209,7 +209,7 @@ public final class AppliedState implements StateMachine<Result> {
   private void pass(@Nullable Group group, long timeMillis) {
     if (group != null) {
       publisher.publish(group, leading.getAsBoolean());
-      history.add(group, timeMillis);
+      history.add(group);
       holdUp.saved(group.position().group(), group.changes().size(), timeMillis);
       for (Result.Accepted answer : group.answers()) {
         if (!answer.switches().isEmpty()) {

@@ -107,7 +107,7 @@ class EventIndexTest {
 
   private void save(String... ops) {
     driver.accept(ops);
-    history.add(driver.lastGroup, 0);
+    history.add(driver.lastGroup);
   }
 
   /** The groups of the events, and then that of the cursor. */

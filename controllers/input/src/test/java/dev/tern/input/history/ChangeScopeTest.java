@@ -33,7 +33,7 @@ class ChangeScopeTest {
     for (boolean enabled : new boolean[] {false, true}) {
       String op = "patch port acme/a {enabled: " + enabled + "}";
       Driver.accepted(driver.send(Caller.OPERATOR, "key-" + enabled, op));
-      history.add(driver.lastGroup, 0);
+      history.add(driver.lastGroup);
       var retry = Driver.accepted(driver.send(Caller.OPERATOR, "key-" + enabled, op));
       assertThat(retry.revokes()).isEqualTo(!enabled && level >= FeatureLevel.SOUND);
       assertThat(ChangeScope.awaitedFor(retry, driver.machine.levels(), history).takesAway())
