@@ -188,7 +188,7 @@ public final class Drafts {
   }
 
   @Nullable Kind kindAfter(Kind kind) {
-    return lowest(kinds & -2 << Store.index(kind));
+    return lowest(kinds & (-2 << Store.index(kind)));
   }
 
   @Nullable Kind lastKind() {

@@ -357,7 +357,7 @@ public record ValueType<T>(
     long value = 0;
     for (int i = from; i < to; i++) {
       int c = text.charAt(i);
-      value = value << 4 | (c & 0xf) + 9 * (c >> 6);
+      value = (value << 4) + (c & 0xf) + 9L * (c >> 6);
     }
     return value;
   }

@@ -61,6 +61,9 @@ public record Notes(Kind kind, int key, Fields fields) {
    * Throws a {@link Refusal} if some are too large, or if a tenant's would grow past their limit.
    */
   public static void check(List<Draft> drafts, Store store, int level) {
+    if (!anyIn(drafts)) {
+      return;
+    }
     var growth = new SmallMap();
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
@@ -87,8 +90,20 @@ public record Notes(Kind kind, int key, Fields fields) {
     }
   }
 
+  private static boolean anyIn(List<Draft> drafts) {
+    for (int i = 0; i < drafts.size(); i++) {
+      if (drafts.get(i).after != null && !of(drafts.get(i)).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Saves those of a change that nothing can refuse any more. */
   public static void save(List<Draft> drafts, Store store) {
+    if (store.countNotes() == 0 && !anyIn(drafts)) {
+      return;
+    }
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       if (draft.replaced && draft.before != null) {

@@ -3,6 +3,7 @@ package dev.tern.config.store;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tern.model.Port;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.field.Resources;
@@ -190,7 +191,10 @@ public final class Store implements Resources {
   }
 
   public static long id(Resource resource) {
-    return id(resource.kind(), resource.key());
+    // Most are ports, and a call that ten kinds share is dear.
+    return resource instanceof Port port
+        ? id(Kind.PORT, port.key())
+        : id(resource.kind(), resource.key());
   }
 
   public static Kind kindOf(long id) {
