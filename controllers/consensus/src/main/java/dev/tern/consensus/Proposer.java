@@ -130,7 +130,10 @@ final class Proposer<R> {
 
   private void wakeSoon() {
     if (!admitted.isEmpty() && wakeQueued.compareAndSet(false, true)) {
-      loop.execute(this::wake);
+      loop.execute(
+          inWindow.get() < BUSY_WINDOW
+              ? this::wake
+              : () -> loop.schedule(BUSY_GAP_NANOS, this::wake));
     }
   }
 
@@ -194,11 +197,7 @@ final class Proposer<R> {
   }
 
   private void wake() {
-    if (inWindow.get() >= BUSY_WINDOW && !admitted.isEmpty()) {
-      loop.schedule(BUSY_GAP_NANOS, this::wake);
-    } else {
-      wakeQueued.set(false);
-    }
+    wakeQueued.set(false);
     refuseStale(clockNanos.getAsLong());
     for (Proposal<R> next; inWindow.get() < window && (next = admitted.poll()) != null; ) {
       inWindow.incrementAndGet();

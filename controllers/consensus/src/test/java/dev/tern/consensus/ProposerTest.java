@@ -8,6 +8,7 @@ import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ class ProposerTest {
   private final List<Outcome<String>> outcomes = new ArrayList<>();
   private boolean linked = true;
   private long nowNanos;
+  private Consumer<Runnable> timers = Runnable::run;
   private final Proposer<String> proposer =
       new Proposer<>(new AtOnce(), () -> nowNanos, PROCESS, 10, this::send);
 
@@ -36,7 +38,8 @@ class ProposerTest {
 
     @Override
     public Handle schedule(long delayNanos, Runnable task) {
-      throw new UnsupportedOperationException();
+      timers.accept(task);
+      return () -> {};
     }
 
     @Override
@@ -95,6 +98,24 @@ class ProposerTest {
     nowNanos = 2_100_000_000;
     slow.propose(new byte[1], false, outcomes::add);
     assertThat(outcomes).hasExactlyElementsOfTypes(Outcome.Refused.class);
+  }
+
+  @Test
+  void onlyABusyMemberGathersItsCommandsBeforeItSendsThem() {
+    List<Runnable> due = new ArrayList<>();
+    timers = due::add;
+    var busy = new Proposer<String>(new AtOnce(), () -> nowNanos, PROCESS, 4096, this::send);
+    busy.follow(new Leader("a", 1));
+    busy.reached(1);
+    sent.clear();
+    for (int i = 0; i < 100; i++) {
+      busy.propose(new byte[1], false, outcomes::add);
+    }
+    assertThat(sent).hasSize(64);
+    assertThat(due).hasSize(1);
+
+    due.getFirst().run();
+    assertThat(sent).hasSize(100);
   }
 
   @Test

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Folds changes into one record for each resource. One that came and went leaves none. */
@@ -69,8 +70,8 @@ public final class NetEffect implements Transaction.Effects {
       byte[] known = bytes.get(place);
       if (known != null) {
         encoded.add(known);
-      } else if (records.get(place) instanceof ConfigRecord record) {
-        record.writeTo(scratch.clear());
+      } else if (records.get(place) != null) {
+        Objects.requireNonNull(records.get(place)).writeTo(scratch.clear());
         encoded.add(scratch.toBytes());
       }
     }

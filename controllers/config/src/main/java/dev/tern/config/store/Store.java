@@ -3,7 +3,6 @@ package dev.tern.config.store;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tern.model.Port;
 import dev.tern.config.field.Fields;
 import dev.tern.config.field.ResourceName;
 import dev.tern.config.field.Resources;
@@ -15,6 +14,7 @@ import dev.tern.config.table.SharedTable;
 import dev.tern.model.Cidr;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import dev.tern.model.Subnet;
