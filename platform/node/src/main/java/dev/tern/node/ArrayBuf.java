@@ -91,6 +91,11 @@ public final class ArrayBuf extends UnpooledHeapByteBuf {
   }
 
   @Override
+  public ByteBuf writeShort(int value) {
+    return writeByte(value >> Byte.SIZE).writeByte(value);
+  }
+
+  @Override
   public ByteBuf writeInt(int value) {
     int at = roomFor(Integer.BYTES);
     INTS.set(bytes, at, value);

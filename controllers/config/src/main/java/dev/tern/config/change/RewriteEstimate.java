@@ -29,7 +29,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -283,11 +282,12 @@ final class RewriteEstimate {
 
   /** The balancer with only those members whose rules the other lacks. */
   private static LoadBalancer withOtherMembers(LoadBalancer one, LoadBalancer other) {
-    Set<LoadBalancer.Member> same = new HashSet<>(other.members());
     if (allDown(one) != allDown(other)) {
-      same.clear();
+      return one;
     }
-    return one.with(one.members().stream().filter(member -> !same.contains(member)).toList());
+    var bySlot = new LoadBalancer.Member[LoadBalancer.SLOTS];
+    other.members().forEach(member -> bySlot[member.slot()] = member);
+    return one.with(one.members().stream().filter(it -> !it.equals(bySlot[it.slot()])).toList());
   }
 
   private static boolean allDown(LoadBalancer balancer) {

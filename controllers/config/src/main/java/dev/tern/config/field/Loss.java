@@ -34,7 +34,8 @@ public interface Loss<V> {
 
   /** The list no longer has all that it had. */
   static <E> Loss<List<E>> byRemoval() {
-    return (old, now) -> old != null && (now == null || !new HashSet<>(now).containsAll(old));
+    return (old, now) ->
+        old != null && (now == null || !(now.equals(old) || new HashSet<>(now).containsAll(old)));
   }
 
   /** For a kind. */

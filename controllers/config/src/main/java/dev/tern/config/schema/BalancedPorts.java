@@ -10,14 +10,15 @@ import dev.tern.model.LoadBalancer.Member;
 import dev.tern.model.Port;
 import dev.tern.model.Subnet;
 import dev.tern.node.Feature;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the ports that a written balancer names, and gives them their places and slots. */
@@ -29,30 +30,31 @@ public final class BalancedPorts {
   private final @Nullable Set<String> found;
 
   /** What the balancer had before, by the port's key. */
-  private final Map<Integer, Member> former = new HashMap<>();
+  private final Int2ObjectMap<Member> former;
 
-  private final Map<Integer, Integer> formerPlaces = new HashMap<>();
+  private final @Nullable End formerAddress;
 
   BalancedPorts(Written it) {
     this.it = it;
     List<String> names = it.fields().get(LoadBalancerSchema.FOUND_DOWN);
     found = names == null ? null : Set.copyOf(names);
     holder = (Port) it.saved(Kind.PORT, it.keyOf(LoadBalancerSchema.PORT));
-    if (it.continued() instanceof LoadBalancer old) {
-      old.members().forEach(member -> former.put(member.end().port(), member));
-      ends(old).forEach(end -> formerPlaces.put(end.port(), end.place()));
-    }
+    LoadBalancer old = it.continued() instanceof LoadBalancer before ? before : null;
+    List<Member> members = old == null ? List.of() : old.members();
+    former = new Int2ObjectOpenHashMap<>(members.size());
+    members.forEach(member -> former.put(member.end().port(), member));
+    formerAddress = old == null ? null : old.address();
   }
 
   public static List<Claim> places(LoadBalancer balancer) {
-    return ends(balancer)
-        .map(end -> LoadBalancerSchema.PLACES.claim(end.port(), end.place()))
-        .toList();
+    List<Claim> places = new ArrayList<>(1 + balancer.members().size());
+    places.add(place(balancer.address()));
+    balancer.members().forEach(member -> places.add(place(member.end())));
+    return places;
   }
 
-  private static Stream<End> ends(LoadBalancer balancer) {
-    return Stream.concat(
-        Stream.of(balancer.address()), balancer.members().stream().map(Member::end));
+  private static Claim place(End end) {
+    return LoadBalancerSchema.PLACES.claim(end.port(), end.place());
   }
 
   End address() {
@@ -71,7 +73,7 @@ public final class BalancedPorts {
     List<Integer> keys = it.keysOf(LoadBalancerSchema.MEMBERS);
     Set<String> draining =
         Set.copyOf(it.fields().getOr(LoadBalancerSchema.DRAINING_MEMBERS, List.of()));
-    var free = freeSlots(keys).iterator();
+    var free = freeSlots(new IntOpenHashSet(keys)).iterator();
     List<Member> members = new ArrayList<>(keys.size());
     for (int key : keys) {
       var port = (Port) it.saved(Kind.PORT, key);
@@ -131,14 +133,13 @@ public final class BalancedPorts {
   }
 
   /** Those that the change frees come last. */
-  private IntStream freeSlots(List<Integer> staying) {
+  private IntStream freeSlots(IntSet staying) {
     var used = new BitSet();
     var freed = new BitSet();
-    former.forEach(
-        (key, member) -> {
-          used.set(member.slot());
-          freed.set(member.slot(), !staying.contains(key));
-        });
+    for (Member member : former.values()) {
+      used.set(member.slot());
+      freed.set(member.slot(), !staying.contains(member.end().port()));
+    }
     used.flip(0, LoadBalancer.SLOTS);
     return IntStream.concat(used.stream(), freed.stream());
   }
@@ -161,9 +162,10 @@ public final class BalancedPorts {
   }
 
   private End end(Port port, Field<?> field) {
-    Integer had = formerPlaces.get(port.key());
-    if (had != null) {
-      return End.of(port, had);
+    Member member = former.get(port.key());
+    End had = member == null ? formerAddress : member.end();
+    if (had != null && had.port() == port.key()) {
+      return End.of(port, had.place());
     }
     for (int place = 0; place < LoadBalancer.PLACES; place++) {
       if (it.mayTake(LoadBalancerSchema.PLACES.claim(port.key(), place))) {

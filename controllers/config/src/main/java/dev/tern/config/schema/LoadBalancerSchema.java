@@ -275,7 +275,7 @@ public final class LoadBalancerSchema extends Schema<LoadBalancer> {
 
   @Override
   List<Claim> claims(LoadBalancer balancer, Resources others) {
-    List<Claim> claims = new ArrayList<>(BalancedPorts.places(balancer));
+    List<Claim> claims = BalancedPorts.places(balancer);
     for (Listener each : balancer.listeners()) {
       claims.add(NUMBERS.claim(balancer.address().port(), number(each.protocol(), each.port())));
       for (Member member : balancer.members()) {
@@ -294,6 +294,12 @@ public final class LoadBalancerSchema extends Schema<LoadBalancer> {
   }
 
   private static List<Integer> keys(LoadBalancer balancer, Predicate<Member> wanted) {
-    return balancer.members().stream().filter(wanted).map(member -> member.end().port()).toList();
+    List<Integer> keys = new ArrayList<>();
+    for (Member member : balancer.members()) {
+      if (wanted.test(member)) {
+        keys.add(member.end().port());
+      }
+    }
+    return keys;
   }
 }

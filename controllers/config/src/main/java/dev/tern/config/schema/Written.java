@@ -11,7 +11,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -112,13 +112,14 @@ public interface Written {
 
   /** The keys of what a list names, each once. */
   default List<Integer> keysOf(Field<List<String>> references) {
-    List<Integer> keys = new ArrayList<>(2);
-    for (String name : fields().getOr(references, List.of())) {
+    List<String> names = fields().getOr(references, List.of());
+    var keys = new IntArrayList(names.size());
+    for (String name : names) {
       int key = keyOf(references.name(), references, name);
       if (!keys.contains(key)) {
         keys.add(key);
       }
     }
-    return List.copyOf(keys);
+    return keys.size() == 1 ? List.of(keys.getInt(0)) : List.copyOf(keys);
   }
 }

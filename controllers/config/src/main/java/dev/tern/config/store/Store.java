@@ -14,6 +14,7 @@ import dev.tern.config.table.SharedTable;
 import dev.tern.model.Cidr;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
+import dev.tern.model.LoadBalancer;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
@@ -550,6 +551,11 @@ public final class Store implements Resources {
 
   /** Whether two forms of a resource differ at most in revision. It counts as writing. */
   public boolean sameFields(Resource one, Resource other) {
+    if (one instanceof LoadBalancer old
+        && other instanceof LoadBalancer now
+        && !old.members().equals(now.members())) {
+      return false; // It spares writing up to 128 members.
+    }
     one.writeFields(scratch.clear());
     int middle = scratch.writerIndex();
     other.writeFields(scratch);
