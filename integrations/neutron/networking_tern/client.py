@@ -1,4 +1,5 @@
 """Tern's HTTP API, at whichever input controller answers."""
+import datetime
 import json
 import pathlib
 import urllib.parse
@@ -6,11 +7,14 @@ import uuid
 from typing import Callable, Sequence
 
 import urllib3
+from oslo_utils import timeutils
 
 from networking_tern.model import EXTERNAL_NETWORK, Fields, Key
 
 # Tells Tern's answer to a request from that of a proxy or another service, which may send any JSON with a 200.
 _Proof = Callable[[Fields], bool]
+# A try that a proxy holds for longer may have a twin whose idempotency key Tern has forgotten.
+_KEY_LIFE = datetime.timedelta(minutes=9)
 
 
 class Unavailable(Exception):
@@ -45,6 +49,10 @@ def _base(url: str) -> str:
     return (url if '://' in url else 'https://' + url).rstrip('/').removesuffix('/v1') + '/v1'
 
 
+def _now() -> datetime.datetime:
+    return datetime.datetime.now(datetime.timezone.utc)
+
+
 def _has(**types: type) -> _Proof:
     return lambda document: all(isinstance(document.get(field), kind) for field, kind in types.items())
 
@@ -68,6 +76,7 @@ class Tern:
         self._urls = [_base(url) for url in urls if url]
         self._token_file = pathlib.Path(token_file)
         self._timeout = timeout
+        self._clock_ahead = dict.fromkeys(self._urls, datetime.timedelta())
         self._pool = urllib3.PoolManager(maxsize=16, retries=False, cert_reqs='CERT_REQUIRED', ca_certs=ca_file)
         self._token_file.read_bytes()  # An unreadable file should stop Neutron as it starts.
 
@@ -113,7 +122,11 @@ class Tern:
             headers |= {'Content-Type': 'application/json', 'Idempotency-Key': str(uuid.uuid4())}
         failures = []
         forgotten = None
+        began = _now()
         for url in self._urls:
+            if body:
+                end = began + _KEY_LIFE + self._clock_ahead[url]
+                headers['Tern-Not-After'] = end.strftime('%Y-%m-%dT%H:%M:%SZ')
             try:
                 answer = self._pool.request(
                     method, url + where, body=body, headers=headers, timeout=self._timeout + wait)
@@ -127,7 +140,9 @@ class Tern:
                 failures.append(f"{url}: {answer.status} {document.get('detail', 'but not from Tern')}")
                 if answer.status in (401, 403, 429):
                     raise Unavailable(failures[-1], float(answer.headers.get('Retry-After', 1)))
-                if _is_verdict(answer.status, document):
+                if document.get('type') == 'urn:tern:problem:late':
+                    self._clock_ahead[url] = timeutils.parse_isotime(document['now']) - _now()
+                elif _is_verdict(answer.status, document):
                     if answer.status != 410:
                         raise Refused(answer.status, document)
                     forgotten = Refused(answer.status, document)

@@ -1,3 +1,4 @@
+import datetime
 import http.server
 import json
 import pathlib
@@ -47,6 +48,19 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(SAVED, tern.change([]))
         keys = {server.requests[0][1]['Idempotency-Key'] for server in self.servers}
         self.assertEqual(1, len(keys - {None}), keys)
+
+    def test_every_try_of_a_change_expires_before_its_key_is_forgotten(self):
+        self.cluster([HANG_UP], [(200, SAVED)]).change([])
+        end, = {server.requests[0][1]['Tern-Not-After'] for server in self.servers}
+        left = datetime.datetime.fromisoformat(end) - datetime.datetime.now(datetime.UTC)
+        self.assertAlmostEqual(510, left.total_seconds(), delta=30)
+
+    def test_a_controller_whose_clock_is_ahead_refuses_nothing_for_good(self):
+        late = 408, {'type': 'urn:tern:problem:late', 'now': '2999-01-01T12:00:30.123456789Z'}
+        tern = self.cluster([late, (200, SAVED)])
+        self.assertRaises(Unavailable, tern.change, [])
+        self.assertEqual(SAVED, tern.change([]))
+        self.assertRegex(self.servers[0].requests[1][1]['Tern-Not-After'], '^2999-01-01T12:09:..Z$')
 
     def test_a_strangers_json_is_no_answer(self):
         requests = {'change': [], 'find': '/a', 'items': '/a', 'events': None}
