@@ -95,6 +95,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [race](race.md) | A fair race against OVN, and a shorter way to `up` |
 | [seats](seats.md) | Knowing an interface by its id, and moving it to its number through OVSDB |
 | [neutron](neutron.md) | Marks in Neutron's transactions, a fence on each tenant, and the pings that a migration lost |
+| [from-ovn](from-ovn.md) | Telling guests of their router's new MAC; why all hosts change at once; what later Neutrons broke; a burst of ports |
 | [port-up](port-up.md) | Where a port's `up` lives |
 | [connections](connections.md) | The other end's switch vouches for a forgotten connection; fragments, odd packets and a port's share of a hypervisor |
 | [limits](limits.md) | Limits as a note in the port's rule and rows of the database; what was tried against floods |

@@ -10,7 +10,8 @@ ROUTER = 'router'
 GROUP = 'security_group'
 PORT = 'port'
 FLOATING_IP = 'floating_ip'
-TENANT_KINDS = (NETWORK, SUBNET, ROUTER, GROUP, PORT, FLOATING_IP)
+BALANCER = 'load_balancer'
+TENANT_KINDS = (NETWORK, SUBNET, ROUTER, GROUP, PORT, FLOATING_IP, BALANCER)
 KINDS = (EXTERNAL_NETWORK, *TENANT_KINDS)
 
 # A mark may also have one of these kinds, which stand for other resources or for none.
@@ -34,7 +35,7 @@ class Key(NamedTuple):
     name: str
 
     def __str__(self) -> str:
-        return f"{self.kind.replace('_', ' ')} {self.name}"
+        return f"{'port forwarding' if self.kind == BALANCER else self.kind.replace('_', ' ')} {self.name}"
 
 
 class Unsupported(Exception):
@@ -61,6 +62,8 @@ def references(fields: Fields) -> Iterator[Key]:
             yield Key(kind, fields[kind])
     for name in fields.get('security_groups', ()):
         yield Key(GROUP, name)
+    for name in fields.get('members', ()):
+        yield Key(PORT, name)
     for rule in fields.get('rules', ()):
         if 'remote_group' in rule:
             yield Key(GROUP, rule['remote_group'])

@@ -12,6 +12,15 @@ from neutron_lib.db import api as db_api
 
 Row = Any
 _ISOLATION = 'REPEATABLE READ'
+# MariaDB 11.6.2 made that the default. A locking read then fails for a newer row, where it used to see it.
+_SEE_NEWER_ROWS = '/*M!110602 SET SESSION innodb_snapshot_isolation = OFF */'
+
+
+@sa.event.listens_for(sa.pool.Pool, 'checkout')
+def _taken(connection: Any, record: Any, proxy: Any) -> None:
+    """For Neutron's own connections too, since its requests make such reads. It has opened some before this."""
+    if _SEE_NEWER_ROWS not in record.info:
+        record.info[_SEE_NEWER_ROWS] = connection.cursor().execute(_SEE_NEWER_ROWS)
 
 
 @functools.cache

@@ -7,7 +7,7 @@ from typing import Any
 
 from oslo_db import exception
 
-from networking_tern.db.snapshot import Snapshot
+from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Unsupported
 
 MOST_PORTS = 16
@@ -31,3 +31,11 @@ def sharers(connection: Any, subnet: str, ip: str) -> list[str]:
     if len(ports) <= MOST_PORTS < len(ports) + unseen:
         raise exception.RetryRequest(Unsupported(f'other requests keep changing the ports that share {ip}'))
     return ports
+
+
+def overfull(db: Snapshot) -> list[Row]:
+    """The subnet, the address and the count of each that too many ports share."""
+    return db.query(
+        "SELECT a.subnet_id, TRIM(TRAILING '/32' FROM p.ip_address) AS ip, COUNT(DISTINCT p.port_id) AS ports "
+        "FROM allowedaddresspairs p JOIN ipallocations a ON a.port_id = p.port_id AND a.ip_address LIKE '%.%' "
+        "GROUP BY 1, 2 HAVING ports > :most AND ip REGEXP '^[0-9.]+$'", most=MOST_PORTS)

@@ -18,7 +18,7 @@ from networking_tern.db import liveness, marks
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Key, Unsupported
-from networking_tern.translate import admission, ipv6, networks, ports, scope, services
+from networking_tern.translate import admission, forwardings, ipv6, networks, ports, scope, services
 
 # For each table, the kinds of resource that a row belongs to, and the columns that name them.
 _WATCHED = {
@@ -38,6 +38,7 @@ _WATCHED = {
     'routerroutes': {model.ROUTER: 'router_id'},
     'routerports': {model.ROUTER: 'router_id', model.PORT: 'port_id'},
     'floatingips': {model.FLOATING_IP: 'id'},
+    'portforwardings': {model.BALANCER: 'id', model.FLOATING_IP: 'floatingip_id'},
     'qos_network_policy_bindings': {model.NETWORK_PORTS: 'network_id', model.EXTERNAL_NETWORK: 'network_id'},
     'qos_bandwidth_limit_rules': {model.QOS_POLICY: 'qos_policy_id'},
     'qos_packet_rate_limit_rules': {model.QOS_POLICY: 'qos_policy_id'},
@@ -51,13 +52,13 @@ _JUDGED_TOGETHER = {
     'securitygrouprules': ('securitygroups', 'security_group_id'),
     'address_associations': ('address_groups', 'address_group_id'),
     'routerports': ('routers', 'router_id'),
+    'portforwardings': ('floatingips', 'floatingip_id'),
 }
 # The tables that say how a network is offered to guests, and the columns that name it.
 _USES = {'externalnetworks': 'network_id', 'networkrbacs': 'object_id', 'networksecuritybindings': 'network_id'}
 
 # What other service plugins would accept, and nothing would carry out.
 _UNSUPPORTED = {
-    'portforwardings': 'port forwarding',
     'logs': 'packet logs',
     'local_ips': 'local IPs',
     'meteringlabels': 'metering',
@@ -172,6 +173,8 @@ def _keys(db: Snapshot, table: str, row: Any) -> Iterator[Key]:
             yield Key(kind, name.lower())
     if table == 'subnets' and ipv6.subnets(db, row.network_id.lower()):
         yield from (Key(kind, row.network_id.lower()) for kind in (model.NETWORK, model.NETWORK_PORTS))
+    if table == 'ports' and forwardings.is_door(row):
+        yield Key(model.FLOATING_IP, row.device_id.removeprefix(forwardings.DOOR_DEVICE))
     if table == 'routerports' and row.port_type != 'network:router_gateway':
         # Once the interface has gone, nothing else leads from the router to its subnet.
         for port in db.rows('ports', id=row.port_id.lower()):

@@ -8,7 +8,8 @@ from networking_tern.db import snapshot
 _DEFAULT = 'system'
 
 
-def learn(tern: Tern, **only: str) -> None:
+def learn(tern: Tern, **only: str) -> set[str]:
+    """Returns the switches whose agents are heard."""
     heard = {(item['switch'].encode(), item['type']) for item in tern.items('/datapaths', **only)}
     with snapshot.transaction() as db:
         known = set(db.query('SELECT switch, type FROM tern_datapaths WHERE switch IN :keys',
@@ -16,6 +17,7 @@ def learn(tern: Tern, **only: str) -> None:
         for switch, kind in sorted(heard - known):
             db.execute('INSERT INTO tern_datapaths VALUES (:switch, :kind) ON DUPLICATE KEY UPDATE type = :kind',
                        switch=switch, kind=kind)
+    return {switch.decode() for switch, _ in heard}
 
 
 def of(switch: str) -> str:

@@ -8,12 +8,11 @@ from oslo_log import log
 
 from networking_tern import client, config
 from networking_tern.db import schema
-from networking_tern.plugin import address_groups, capture, compatibility, datapaths, dhcp_port, protocols, qos, workers
+from networking_tern.plugin import (
+    address_groups, capture, compatibility, datapaths, dhcp_port, doors, protocols, qos, workers)
 from networking_tern.translate import networks
 
 LOG = log.getLogger(__name__)
-
-_HIDDEN_EXTENSIONS = {'dhcp_agent_scheduler', 'vlan-transparent'}
 
 
 class TernMechanism(api.MechanismDriver):
@@ -26,13 +25,14 @@ class TernMechanism(api.MechanismDriver):
         self._qos = qos.TernQos()
         capture.install()
         address_groups.install()
+        doors.install()
         protocols.install()
 
     def get_workers(self) -> list[workers.Worker]:
         return [workers.Worker(workers.sending), workers.Worker(workers.watching)]
 
     def supported_extensions(self, extensions: set[str]) -> set[str]:
-        return extensions - _HIDDEN_EXTENSIONS
+        return extensions & compatibility.EXTENSIONS
 
     def bind_port(self, context: Any) -> None:
         segment = next((each for each in context.segments_to_bind if each[api.NETWORK_TYPE] == networks.OVERLAY), None)

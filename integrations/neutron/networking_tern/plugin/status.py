@@ -14,7 +14,7 @@ from networking_tern.db.marks import Mark, Stage
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Key
 from networking_tern.plugin.slow_writes import SlowWrites
-from networking_tern.translate import ports, routers, scope, uplinks
+from networking_tern.translate import forwardings, ports, routers, scope, uplinks
 
 _TABLES = {model.PORT: 'ports', model.FLOATING_IP: 'floatingips', model.ROUTER: 'routers', model.NETWORK: 'networks'}
 _BATCH = 50
@@ -116,14 +116,18 @@ class Reporter:
             has_way_out = routers.leads_to_port(db, row) and any(
                 (self._tern.resource(project, Key(model.ROUTER, row.router_id)) or {}).get('external_network')
                 for project in projects) and uplinks.leads_outside(db, row.floating_network_id)
-            working = {'port': row.fixed_port_id if has_way_out else None}
+            working = {'port': routers.target(db, row) if has_way_out else None}
         is_so = all(working.values()) and any(
             working.items() <= (self._tern.resource(project, key) or {}).items() for project in projects)
         return constants.ACTIVE if is_so else constants.DOWN
 
 
 def _is_refused(db: Snapshot, project: str, key: Key) -> bool:
-    """A network also answers for what has no status: its subnets, their stand-in routers, and its ports' groups."""
+    """A network also answers for what has no status: its subnets, their stand-in routers, and its ports' groups.
+    So does a floating IP for its forwardings."""
+    if key.kind == model.FLOATING_IP and any(
+            marks.is_refused(db, project, Key(model.BALANCER, row.id)) for row in forwardings.of(db, key.name)):
+        return True
     if key.kind != model.NETWORK:
         return marks.is_refused(db, project, key)
     names = {key.name, *(subnet.id for subnet in db.rows('subnets', network_id=key.name))}

@@ -13,7 +13,7 @@ from networking_tern.client import Refused, Tern, Unavailable
 from networking_tern.db import marks, snapshot
 from networking_tern.db.marks import Mark, Stage
 from networking_tern.model import Fields, Key
-from networking_tern.plugin import datapaths, gateways, status
+from networking_tern.plugin import agents, datapaths, gateways, status
 from networking_tern.sync import sweep
 
 LOG = log.getLogger(__name__)
@@ -21,7 +21,7 @@ LOG = log.getLogger(__name__)
 _TERN_ITSELF = 'operator:(tern)'
 # Neutron sends Nova all that is queued in one request, of which Nova takes 112 KiB.
 _NOVA_BATCH = 300
-_DATAPATHS_SECONDS = 10
+_SWITCHES_SECONDS = 10
 _UPLINKS_SECONDS = 2
 
 
@@ -72,10 +72,10 @@ class Watcher:
             self._reporter.port_changed(port, True)
         del self._unannounced[:_NOVA_BATCH]
 
-    def learn_datapaths(self) -> None:
+    def learn_switches(self) -> None:
         """A switch's first binding may come while Tern is away."""
-        datapaths.learn(self._tern)
-        time.sleep(_DATAPATHS_SECONDS)
+        agents.report(self._tern, heard=datapaths.learn(self._tern))
+        time.sleep(_SWITCHES_SECONDS)
 
     def learn_uplinks(self) -> None:
         gateways.learn(self._tern)

@@ -9,6 +9,8 @@ from oslo_log import log
 from networking_tern import config
 from networking_tern.client import Refused, Unavailable
 from networking_tern.db import liveness
+from networking_tern.plugin import compatibility
+from networking_tern.plugin.doors import Doors
 from networking_tern.plugin.status import Reporter
 from networking_tern.plugin.watcher import Watcher
 from networking_tern.sync.dispatcher import Dispatcher
@@ -26,15 +28,16 @@ def watching() -> list[Step]:
     tern = config.connect()
     reporter = Reporter(tern)
     watcher = Watcher(tern, reporter)
-    return [reporter.step, watcher.follow, watcher.review, watcher.learn_datapaths, watcher.learn_uplinks,
-            watcher.sweep]
+    return [reporter.step, watcher.follow, watcher.review, watcher.learn_switches, watcher.learn_uplinks,
+            watcher.sweep, Doors().step]
 
 
 class Worker(worker.BaseWorker):
     """Repeats each of a job's steps in a thread of its own."""
 
     def __init__(self, job: Callable[[], list[Step]]) -> None:
-        super().__init__(desc=f'tern {job.__name__}')
+        # In 26, neutron-periodic-workers leaves out each worker that wants a process, and nothing else starts it.
+        super().__init__(worker_process_count=int(compatibility.release() != '26'), desc=f'tern {job.__name__}')
         self._job = job
 
     def start(self) -> None:

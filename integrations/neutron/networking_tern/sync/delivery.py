@@ -72,6 +72,8 @@ class Pass:
         with snapshot.transaction() as db:
             reported |= {Key(model.FLOATING_IP, row.id) for key in turned | refusals.keys()
                          if key.kind == model.ROUTER for row in db.rows('floatingips', router_id=key.name)}
+            rules = db.rows_of('portforwardings', 'id', (key.name for key in turned if key.kind == model.BALANCER))
+            reported |= {Key(model.FLOATING_IP, row.floatingip_id) for row in rules}
             if (any(key.kind not in (model.PORT, model.FLOATING_IP) for key in turned)
                     or (self._taken and any(mark.key.kind == model.GROUP for mark in self._refused))):
                 reported |= {Key(model.NETWORK, row.id) for row in db.rows('networks', project_id=self._project)}

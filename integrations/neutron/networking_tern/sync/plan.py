@@ -26,7 +26,7 @@ def _steps(kind: str, pair: Pair) -> Iterator[Step]:
     if wanted.get('ip6') and not held.get('ip6'):
         pairs = [each for each in wanted['allowed_address_pairs'] if addresses.is_ipv4(each['ip'])]
         yield Step('put', {**wanted, 'ip6': None, 'allowed_address_pairs': pairs})
-    if pair.stray or (held and kind == model.FLOATING_IP):
+    if pair.stray or (held and kind in (model.FLOATING_IP, model.BALANCER)):
         yield Step('delete', {})
 
     def kept(field: str) -> Fields:

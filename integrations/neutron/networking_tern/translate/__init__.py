@@ -7,7 +7,7 @@ from typing import Callable
 from networking_tern import model
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Fields, Key
-from networking_tern.translate import groups, ipv6, networks, ports, routers, uplinks
+from networking_tern.translate import forwardings, groups, ipv6, networks, ports, routers, uplinks
 
 _TRANSLATIONS: dict[str, Callable[[Snapshot, str], Fields | None]] = {
     model.NETWORK: networks.network,
@@ -17,6 +17,7 @@ _TRANSLATIONS: dict[str, Callable[[Snapshot, str], Fields | None]] = {
     model.FLOATING_IP: routers.floating_ip,
     model.GROUP: groups.group,
     model.PORT: ports.port,
+    model.BALANCER: forwardings.balancer,
 }
 
 
@@ -29,6 +30,8 @@ def fault(db: Snapshot, key: Key) -> str:
     """Why a resource does not work yet, if so. That refuses no request, since a later step may mend it."""
     if key.kind == model.EXTERNAL_NETWORK and fields(db, key):
         return uplinks.fault(db, key.name)
+    if key.kind == model.BALANCER:
+        return forwardings.fault(db, key.name)
     row = db.row('subnets', id=key.name) if key.kind == model.SUBNET else None
     if row and not ipv6.subnets(db, row.network_id, 4):
         return 'a network with only IPv6 can have no guest and no router; add an IPv4 subnet'

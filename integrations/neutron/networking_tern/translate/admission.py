@@ -28,17 +28,25 @@ def check_use(db: Snapshot, network_id: str) -> None:
 
 def check_pairs(db: Snapshot, names: set[str]) -> None:
     """For ports that get a pair, an address or another gateway. Any other stays free to change, whatever it has."""
-    db.rows_of('ipallocations', 'port_id', names)
-    listed = {(address.subnet_id, pair.ip_address.removesuffix('/32'), pair.port_id)
-              for pair in db.rows_of('allowedaddresspairs', 'port_id', names)
-              for address in ports.fixed(db, pair.port_id, 4)}
-    for subnet_id, ip, port in sorted(listed):
-        subnet = db.row('subnets', id=subnet_id)
-        require(ip != subnet.gateway_ip,
-                f'only a router can have the gateway address {ip}, and port {port} lists it as a pair')
+    check_gateway_pairs(db, names)
+    for subnet_id, ip, _ in _listed(db, names):
         if '/' not in ip and addresses.is_ipv4(ip):
             sharers = virtual_ips.sharers(db.connection, subnet_id, ip)
             require_at_most(virtual_ips.MOST_PORTS, sharers, f'ports that share {ip}')
+
+
+def check_gateway_pairs(db: Snapshot, names: set[str]) -> None:
+    for subnet_id, ip, port in _listed(db, names):
+        require(ip != db.row('subnets', id=subnet_id).gateway_ip,
+                f'only a router can have the gateway address {ip}, and port {port} lists it as a pair')
+
+
+def _listed(db: Snapshot, names: set[str]) -> list[tuple[str, str, str]]:
+    """The subnet, the address and the port of each of those ports' pairs."""
+    db.rows_of('ipallocations', 'port_id', names)
+    return sorted({(address.subnet_id, pair.ip_address.removesuffix('/32'), pair.port_id)
+                   for pair in db.rows_of('allowedaddresspairs', 'port_id', names)
+                   for address in ports.fixed(db, pair.port_id, 4)})
 
 
 def check_ipv6(db: Snapshot, names: set[str]) -> None:

@@ -26,6 +26,7 @@ def network(db: Snapshot, name: str) -> Fields | None:
         require(segment.network_type == OVERLAY,
                 f'a {segment.network_type} network must be external, since guests can only be on {OVERLAY} networks')
     require(not row.vlan_transparent, 'VLAN transparency is not supported')
+    require(not getattr(row, 'qinq', None), 'QinQ is not supported')
     return {'mtu': _mtu(row)}
 
 

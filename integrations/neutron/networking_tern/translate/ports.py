@@ -6,7 +6,7 @@ import netaddr
 
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, require, require_at_most
-from networking_tern.translate import addresses, ipv6, networks, policies, services
+from networking_tern.translate import addresses, forwardings, ipv6, networks, policies, services
 
 _NOT_GUESTS = ('network:router', 'network:floatingip', 'network:dhcp', 'network:distributed')
 _RESERVED_MACS = ('00:00:00:00:00:00', '02:74:72', '0e:74', '0e:8')
@@ -33,6 +33,8 @@ def is_guests(row: Row) -> bool:
 
 def port(db: Snapshot, name: str) -> Fields | None:
     row = db.row('ports', id=name)
+    if row and forwardings.is_door(row):
+        return _door(db, row)
     if not row or not is_guests(row):
         return None
     _check(db, row)
@@ -50,6 +52,13 @@ def port(db: Snapshot, name: str) -> Fields | None:
             'enabled': is_enabled(db, name),
             'iface_id': name, 'switch': switch, 'migrating_to': destination, 'limits': policies.of_port(db, row),
             **services.of_port(db, row, address.ip_address)}
+
+
+def _door(db: Snapshot, row: Row) -> Fields | None:
+    ip6 = {'ip6': each.ip_address for each in fixed(db, row.id, 6) if ipv6.in_use(db, row.network_id)}
+    return next(({'subnet': address.subnet_id, 'ip': address.ip_address, 'mac': _mac(row.mac_address), **ip6,
+                  'allowed_address_pairs': [], 'enabled': is_enabled(db, row.id)}
+                 for address in fixed(db, row.id, 4)), None)
 
 
 def is_enabled(db: Snapshot, name: str) -> bool:

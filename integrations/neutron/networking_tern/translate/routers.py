@@ -1,7 +1,7 @@
 """Routers and floating IPs."""
 from networking_tern.db.snapshot import Row, Snapshot
 from networking_tern.model import Fields, Unsupported, require
-from networking_tern.translate import addresses, ipv6, networks, ports, uplinks
+from networking_tern.translate import addresses, forwardings, ipv6, networks, ports, uplinks
 
 BARE: Fields = {'routes': [], 'external_network': None, 'external_ip': None}
 
@@ -37,23 +37,30 @@ def router(db: Snapshot, name: str) -> Fields | None:
 
 def floating_ip(db: Snapshot, name: str) -> Fields | None:
     row = db.row('floatingips', id=name)
-    if not row or not row.fixed_port_id:
+    port = row and target(db, row)
+    if not port:
         return None
-    require(len(db.rows('floatingips', fixed_port_id=row.fixed_port_id)) == 1, 'a port can have only one floating IP')
-    require(not db.rows('routerports', port_id=row.fixed_port_id), "a router's port cannot have a floating IP")
+    require(len(db.rows('floatingips', fixed_port_id=port)) <= 1, 'a port can have only one floating IP')
+    require(not db.rows('routerports', port_id=port), "a router's port cannot have a floating IP")
     through = db.row('routers', id=row.router_id)
     if not through or not through.admin_state_up or not _way_out(db, through):
         return None
     if not ports.is_enabled(db, row.floating_port_id):
         return None
-    return {'external_network': row.floating_network_id, 'ip': row.floating_ip_address, 'port': row.fixed_port_id}
+    return {'external_network': row.floating_network_id, 'ip': row.floating_ip_address, 'port': port}
+
+
+def target(db: Snapshot, floating: Row) -> str | None:
+    """The port that has a floating IP in Tern."""
+    return str(floating.fixed_port_id or '') or forwardings.door(db, floating.id)
 
 
 def leads_to_port(db: Snapshot, floating: Row, only_working: bool = True) -> bool:
     """Whether a floating IP's router has an interface in its port's subnet."""
-    return bool(floating.fixed_port_id) and any(
+    port = target(db, floating)
+    return port is not None and any(
         floating.router_id in ipv6.routers_at(db, db.row('subnets', id=address.subnet_id), only_working)
-        for address in ports.fixed(db, floating.fixed_port_id, 4))
+        for address in ports.fixed(db, port, 4))
 
 
 def _subnets(db: Snapshot, name: str) -> list[Row]:

@@ -7,7 +7,7 @@ from typing import Iterable, Iterator
 from networking_tern import model
 from networking_tern.db.snapshot import Snapshot
 from networking_tern.model import Key
-from networking_tern.translate import ipv6, pair_ranges, policies, routers
+from networking_tern.translate import forwardings, ipv6, pair_ranges, policies, routers
 
 _MEMBERS = ('FROM securitygroupportbindings b JOIN ports p ON p.id = b.port_id '
             'JOIN networks n ON n.id = p.network_id WHERE b.security_group_id = :name')
@@ -15,13 +15,17 @@ _MEMBERS = ('FROM securitygroupportbindings b JOIN ports p ON p.id = b.port_id '
 COPIED = {model.GROUP: 'securitygroups', model.ROUTER: 'routers'}
 _PARENTS = {model.SUBNET: ('subnets', 'network_id', model.NETWORK),
             model.PORT: ('ports', 'network_id', model.NETWORK),
-            model.FLOATING_IP: ('floatingips', 'fixed_port_id', model.PORT)}
+            model.FLOATING_IP: ('floatingips', 'fixed_port_id', model.PORT),
+            model.BALANCER: ('portforwardings', 'internal_neutron_port_id', model.PORT)}
 
 
 def holders(db: Snapshot, key: Key) -> set[str]:
     if key.kind in _PARENTS:
         table, column, kind = _PARENTS[key.kind]
         parent = getattr(db.row(table, id=key.name), column, None)
+        if not parent and key.kind == model.FLOATING_IP:
+            return {project for row in forwardings.of(db, key.name)
+                    for project in holders(db, Key(model.BALANCER, row.id))}
         return holders(db, Key(kind, parent)) if parent else set()
     if key.kind == model.ROUTER:
         return routers.projects(db, key.name) or holders(db, Key(model.SUBNET, key.name))
@@ -82,7 +86,12 @@ def reached_by(db: Snapshot, marked: Iterable[Key]) -> set[Key]:
     keys |= {Key(model.PORT, port.id) for port in db.rows_of('ports', 'network_id', dual)}
     floating = db.rows_of('floatingips', 'fixed_port_id', names(model.PORT))
     floating += db.rows_of('floatingips', 'router_id', names(model.ROUTER))
-    return keys | {Key(model.SUBNET, name) for name in subnets} | {Key(model.FLOATING_IP, row.id) for row in floating}
+    keys |= {Key(model.FLOATING_IP, row.id) for row in floating}
+    keys |= {Key(model.FLOATING_IP, row.floatingip_id)
+             for row in db.rows_of('portforwardings', 'internal_neutron_port_id', names(model.PORT))}
+    keys |= {Key(model.BALANCER, row.id)
+             for row in db.rows_of('portforwardings', 'floatingip_id', names(model.FLOATING_IP))}
+    return keys | {Key(model.SUBNET, name) for name in subnets}
 
 
 def range_listers(db: Snapshot, keys: set[Key]) -> set[Key]:

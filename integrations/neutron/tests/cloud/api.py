@@ -30,7 +30,8 @@ class Project:
         if LONG_RUN and not token:
             project, token = keystone.new_project()
         self.id, self.token, self._url = project or uuid.uuid4().hex, token, f'http://127.0.0.1:{port}/v2.0/'
-        self._headers = {'X-Auth-Token': token, 'X-Project-Id': self.id, 'X-User-Id': 'user', 'X-Roles': 'admin'}
+        self._headers = {'X-Auth-Token': token, 'X-Project-Id': self.id, 'X-User-Id': 'user',
+                         'X-Roles': 'admin,member,reader,service'}
 
     def call(self, method, path, body=None):
         answer = requests.request(method, self._url + path, json=body, headers=self._headers, timeout=PATIENCE)

@@ -14,7 +14,7 @@ def start():
                f'--tmpdir={FOLDER}']  # Each MariaDB that starts deletes the temporary tables that it finds.
     run('mariadb-install-db', *options, '--skip-name-resolve', '--skip-test-db')
     Daemon('mariadb', '/usr/sbin/mariadbd', *options, '--user=root', f'--socket={SOCKET}', '--skip-networking',
-           '--max-connections=500').await_ready(_listens)
+           '--skip-ssl', '--max-connections=500').await_ready(_listens)
 
 
 def _listens():

@@ -4,10 +4,14 @@ import uuid
 import requests
 
 from tests.cloud import database
-from tests.cloud.processes import FOLDER, PATIENCE, Daemon, answers, run
+from tests.cloud.hypervisors import CONTROL
+from tests.cloud.processes import FOLDER, PATIENCE, Daemon, answers, run, uwsgi
 
-URL = 'http://127.0.0.1:5000/v3'
+URL = f'http://{CONTROL}:5000/v3'
 PASSWORD = uuid.uuid4().hex
+# How one service's configuration lets it call another.
+LOGIN = (f'auth_type = password\nauth_url = {URL}\nusername = admin\npassword = {PASSWORD}\nproject_name = admin\n'
+         'user_domain_id = default\nproject_domain_id = default\nregion_name = RegionOne\n')
 
 
 def start(**endpoints):
@@ -23,9 +27,12 @@ def start(**endpoints):
     run(*manage, 'db_sync')
     run(*manage, 'fernet_setup', '--keystone-user', 'root', '--keystone-group', 'root')
     run(*manage, 'bootstrap', '--bootstrap-password', PASSWORD, '--bootstrap-region-id', 'RegionOne',
-        '--bootstrap-public-url', URL, '--bootstrap-admin-url', URL)
-    Daemon('keystone', 'keystone-wsgi-public', '--host', '127.0.0.1', '--port', 5000,
-           OS_KEYSTONE_CONFIG_FILES=str(settings)).await_ready(lambda: answers(URL))
+        '--bootstrap-public-url', URL, '--bootstrap-admin-url', URL, '--bootstrap-internal-url', URL)
+    setup = 'from keystone.server import wsgi; application = wsgi.initialize_public_application()'
+    Daemon('keystone', *uwsgi(':5000', setup), OS_KEYSTONE_CONFIG_FILES=str(settings)).await_ready(lambda: answers(URL))
+    admin = describe(token())
+    for role in _call('GET', 'roles?name=service').json()['roles']:  # Later releases let only a service bind a port.
+        _call('PUT', f"projects/{admin['project']['id']}/users/{admin['user']['id']}/roles/{role['id']}")
     for kind, url in endpoints.items():
         service = _call('POST', 'services', service={'type': kind, 'name': kind})
         _call('POST', 'endpoints', endpoint={'service_id': service.json()['service']['id'], 'url': url,

@@ -1,10 +1,14 @@
 """Commands, daemons and waiting."""
+import importlib.metadata
 import os
 import pathlib
+import shlex
 import signal
 import subprocess
+import sys
 import time
 
+import psutil
 import requests
 
 FOLDER = pathlib.Path(os.environ['STACK'])
@@ -12,6 +16,25 @@ DRIVER = pathlib.Path(__file__).parents[2]
 PATIENCE = 120
 # A long run has Keystone.
 LONG_RUN = 'LONG_RUN' in os.environ
+NEUTRON = int(importlib.metadata.version('neutron').partition('.')[0])
+
+
+def python(module, function='main', first=''):
+    """The command that calls a function. Debian has the scripts for these only in packages with services."""
+    return sys.executable, '-c', f'import {module} as module\n{first}\nexit(module.{function}())'
+
+
+def uwsgi(address, setup, processes=1, threads=4):
+    """The command that serves the `application` which some Python sets up."""
+    return ('uwsgi_python3', '--http-socket', address, '--master', '--processes', processes, '--threads', threads,
+            '--lazy-apps', '--need-app', '--disable-logging', '--buffer-size', 65535, '--add-header',
+            'Connection: close', '--set', f'start-time={int(time.time())}', '--eval', setup)
+
+
+def together(*commands):
+    """The command that runs these until one of them ends."""
+    script = ''.join(shlex.join(map(str, each)) + ' &\n' for each in commands) + 'wait -n'
+    return 'unshare', '--pid', '--fork', '--kill-child', '--mount-proc', 'bash', '-c', script
 
 
 def run(*command, check=True, **options):
@@ -50,5 +73,7 @@ class Daemon:
         assert self.process.poll() is None, self.log.read_text()[-4000:]
 
     def kill(self):
+        descendants = psutil.Process(self.process.pid).children(recursive=True)
         os.killpg(self.process.pid, signal.SIGKILL)
         self.process.wait()
+        psutil.wait_procs(descendants, PATIENCE)

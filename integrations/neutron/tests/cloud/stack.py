@@ -2,10 +2,13 @@
 import concurrent.futures
 import contextlib
 import functools
+import importlib.metadata
 import os
 import pathlib
+import re
 import shutil
 import sys
+import tempfile
 import unittest
 
 import psutil
@@ -13,77 +16,113 @@ from oslo_config import cfg
 
 from networking_tern import config
 from networking_tern.client import Unavailable
-from tests.cloud import api, database, keystone, nova
+from tests.cloud import api, database, hypervisors, keystone, nova
 from tests.cloud.machines import Guest, Machine
-from tests.cloud.processes import DRIVER, FOLDER, LONG_RUN, Daemon, answers, run, until
+from tests.cloud.processes import (
+    DRIVER, FOLDER, LONG_RUN, NEUTRON, Daemon, answers, python, run, together, until, uwsgi)
 from tests.cloud.tern import Cluster
 
 OUTSIDE = '203.0.113.1'
 _HERE = pathlib.Path(__file__).parent
 _INSTALLED = FOLDER / 'installed'
-_ENVIRONMENT = {**os.environ, 'PYTHONPATH': str(_INSTALLED)}
+ENVIRONMENT = {**os.environ, 'PYTHONPATH': str(_INSTALLED)}
 
 
-def make_database(name):
+def make_database(name, *options):
     database.create(name)
     settings = FOLDER / f'{name}-database.conf'
     settings.write_text(f'[database]\nconnection = {database.url(name)}\n')
-    run(sys.executable, '-c', 'from neutron.db.migration import cli; exit(cli.main())', '--config-file', settings,
-        'upgrade', 'heads', env=_ENVIRONMENT, cwd=FOLDER)
+    run(*python('neutron.db.migration.cli'), '--config-file', settings, *options, 'upgrade', 'heads', env=ENVIRONMENT,
+        cwd=FOLDER)
 
 
 class NeutronServer:
-    def __init__(self, tern, port=api.PORT, schema='neutron', user='root'):
+    def __init__(self, tern, port=api.PORT, schema='neutron', user='root', nova_login=nova.LOGIN):
         self.port, self.settings = port, FOLDER / f'neutron-{port}.conf'
         self.settings.write_text((_HERE / 'neutron.conf').read_text().format(
-            here=_HERE, folder=FOLDER, port=port, database=database.url(schema, user), nova=nova.URL,
-            keystone=keystone.URL, auth_strategy='keystone' if LONG_RUN else 'noauth', password=keystone.PASSWORD,
+            here=_HERE, folder=FOLDER, port=port, database=database.url(schema, user), nova=nova_login,
+            auth_strategy='keystone' if LONG_RUN else 'noauth', login=keystone.LOGIN + 'interface = public',
             urls=','.join(tern.urls), ca=tern.ca))
 
-    def start(self, sabotage=''):
+    def configure(self, **options):
+        settings = self.settings.read_text()
+        for name, value in options.items():
+            settings = re.sub(f'(?m)^{name} = .*', f'{name} = {value}', settings)
+        self.settings.write_text(settings)
+
+    def start(self, sabotage='', with_driver=True):
         """`sabotage` is Python that runs first, for a test that needs a broken driver."""
-        self.daemon = Daemon(
-            f'neutron-{self.port}', sys.executable, '-c', f'from neutron.cmd.eventlet import server\n{sabotage}\n'
-            'server.main()', '--config-file', self.settings, **_ENVIRONMENT)
-        self.daemon.await_ready(lambda: answers(f'http://127.0.0.1:{self.port}') and self.worker('watching'))
+        if NEUTRON == 21:
+            command = *python('neutron.cmd.eventlet.server', first=sabotage), '--config-file', self.settings
+        else:
+            workers, = importlib.metadata.entry_points(name='neutron-periodic-workers')
+            setup = f'import neutron.wsgi\n{sabotage}\nfrom neutron.wsgi.api import application'
+            command = together(uwsgi(f':{self.port}', setup, processes=2),
+                               (*python(workers.module, workers.attr, sabotage), '--config-file', self.settings))
+        # Neutron keeps the time of its start in a temporary file, named by a process id that the next start has too.
+        self.daemon = Daemon(f'neutron-{self.port}', *command, **ENVIRONMENT | {
+            'OS_NEUTRON_CONFIG_FILES': str(self.settings), 'TMPDIR': tempfile.mkdtemp(dir=FOLDER)})
+        self.daemon.await_ready(lambda: answers(f'http://127.0.0.1:{self.port}')
+                                and (not with_driver or self.worker('watching')))
 
     def kill(self):
         self.daemon.kill()
 
     def worker(self, job):
-        for child in psutil.Process(self.daemon.process.pid).children():
+        for child in psutil.Process(self.daemon.process.pid).children(recursive=True):
             with contextlib.suppress(psutil.NoSuchProcess):
-                if f'tern {job}' in ' '.join(child.cmdline()):
+                title = ' '.join(child.cmdline())
+                # In 26, both jobs are threads of neutron-periodic-workers.
+                if f'tern {job}' in title or (NEUTRON == 26 and 'periodic' in title and 'uwsgi' not in title):
                     return child
 
     def command(self, *arguments):
         return run(_INSTALLED / 'bin/neutron-tern', '--config-file', self.settings, *arguments,
-                   env=_ENVIRONMENT, check=False)
+                   env=ENVIRONMENT, check=False)
 
 
 class Stack:
+    endpoints, nova_login = {}, nova.LOGIN
+    migration_options = ()
+
     def __init__(self):
-        self.nova = nova.Nova()
+        hypervisors.lay_networks()
         with concurrent.futures.ThreadPoolExecutor() as pool:
             tern, installed = pool.submit(Cluster), pool.submit(self._install)
+            switches = pool.submit(hypervisors.on_each, self.start_switch)
             database.start()
             installed.result()
-            migrated = pool.submit(make_database, 'neutron')
+            migrated = pool.submit(make_database, 'neutron', *self.migration_options)
             if LONG_RUN:
-                keystone.start(network=f'http://127.0.0.1:{api.PORT}', compute=nova.URL)
+                keystone.start(network=f'http://{hypervisors.CONTROL}:{api.PORT}', **self.endpoints)
+            self.start_nova()
             migrated.result()
+            switches.result()
         self.tern = tern.result()
         self._token_id = self._issue_token('token')
-        self.neutron = NeutronServer(self.tern)
-        self.neutron.start()
+        self.neutron = NeutronServer(self.tern, nova_login=self.nova_login)
+        self.start_neutron()
         self.admin = api.Project()
         self.public = self.admin.create('network', name='public', **{
             'router:external': True, 'provider:network_type': 'flat', 'provider:physical_network': 'public'})
         self.first_range = self.admin.create('subnet', network_id=self.public['id'], name='public', ip_version=4,
                                              cidr='203.0.113.0/24', enable_dhcp=False)
         self.outside = Machine('hv-2')
-        self.outside.plug('uplink/' + self.public['id'])
+        self.plug_outside()
         self.outside.run('ip', 'address', 'add', OUTSIDE + '/24', 'dev', 'eth0')
+
+    def start_switch(self, name):
+        hypervisors.start(name)
+        hypervisors.on(name, hypervisors.ATTACH, *hypervisors.options(name))
+
+    def start_nova(self):
+        self.nova = nova.Nova()
+
+    def start_neutron(self):
+        self.neutron.start()
+
+    def plug_outside(self):
+        self.outside.plug('uplink/' + self.public['id'])
 
     @staticmethod
     def _install():
@@ -116,10 +155,10 @@ class Stack:
 
 
 @functools.cache
-def _started():
+def _started(stack_type):
     """A future, so that a start that has failed is not tried again for each test."""
     with concurrent.futures.ThreadPoolExecutor() as pool:
-        return pool.submit(Stack)
+        return pool.submit(stack_type)
 
 
 def await_delivery():
@@ -137,15 +176,17 @@ def with_room(send):
 
 
 class CloudTest(unittest.TestCase):
-    """Each test has a project of its own."""
+    """Each test has a project of its own. One run can have only one type of stack."""
+
+    stack_type = Stack
 
     def setUp(self):
-        self.stack = _started().result()
+        self.stack = _started(self.stack_type).result()
         self.tern, self.neutron = self.stack.tern, self.stack.neutron
         self.project = api.Project()
 
-    def router_with_gateway(self, project=None):
-        return (project or self.project).create('router', external_gateway_info={
+    def router_with_gateway(self, project=None, **fields):
+        return (project or self.project).create('router', **fields, external_gateway_info={
             'network_id': self.stack.public['id'], 'external_fixed_ips': [{'subnet_id': self.stack.first_range['id']}]})
 
     def floating_ip(self, port, project=None, **fields):

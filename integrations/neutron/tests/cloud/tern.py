@@ -13,12 +13,11 @@ TERN_DIR = FOLDER / 'tern'
 
 class Cluster:
     def __init__(self):
-        switches = hypervisors.start(3)
         self.command('up', '--small', '--tls', '--switches', 0, '--logical', 1, '--chassis', 1, '--inputs', 3)
         description = self._description()
         self.urls, self.ca, self._token = description['api'], description['ca'], description['token']
         self._session = requests.Session()
-        self.call('POST', 'changes', {'ops': switches})
+        self.call('POST', 'changes', {'ops': list(map(hypervisors.registration, hypervisors.NAMES))})
 
     @staticmethod
     def command(*arguments):

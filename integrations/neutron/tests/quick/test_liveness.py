@@ -39,13 +39,13 @@ class LivenessTest(CloudTest):
         with socket.create_server(('127.0.0.1', 0)) as listener, concurrent.futures.ThreadPoolExecutor() as pool:
             relay = pool.submit(relay_until_asked_to_sleep, listener)
             connection = self.connect(f'mysql+pymysql://root@127.0.0.1:{listener.getsockname()[1]}?read_timeout=99')
-            self.assertRaisesRegex(sa.exc.OperationalError, 'reset by peer', connection.execute, 'DO SLEEP(1)')
+            self.assertRaisesRegex(sa.exc.OperationalError, 'reset by peer', connection.exec_driver_sql, 'DO SLEEP(1)')
             relay.result()
 
     def test_a_silent_worker_loses_its_locks(self):
         connection = self.connect(database.url('neutron'))
         connection.begin()
-        connection.execute("UPDATE tern_cloud SET id = 'never committed'")
+        connection.exec_driver_sql("UPDATE tern_cloud SET id = 'never committed'")
         self.assertEqual(1, len(database.sql('SELECT id FROM tern_cloud FOR UPDATE')))
 
     def test_a_row_that_a_silent_server_has_locked_holds_up_no_other_status(self):

@@ -3,6 +3,7 @@ import contextlib
 
 from tests.cloud import database
 from tests.cloud.api import Project, Rejected, ip_of
+from tests.cloud.processes import NEUTRON
 from tests.cloud.stack import CloudTest, await_delivery
 
 
@@ -121,6 +122,7 @@ class RefusalTest(CloudTest):
         subnet, group = project.subnet(dns_nameservers=['0.0.0.0']), project.group()
         port = project.port(subnet, security_groups=[group['id']],
                             allowed_address_pairs=[{'ip_address': '10.0.0.77/24'}])
+        reserved = '224.0.0.18' if NEUTRON < 29 else '240.0.0.18'  # 29 refuses the first itself.
         for reason, fields in {
             '2 fixed IPs': {'fixed_ips': [{'subnet_id': subnet['id']}] * 2},
             '0 fixed IPs': {'fixed_ips': []},
@@ -128,7 +130,7 @@ class RefusalTest(CloudTest):
             'DHCP options': {'extra_dhcp_opts': [{'opt_name': 'tftp-server', 'opt_value': '10.0.0.9'}]},
             'vNIC type direct': {'binding:vnic_type': 'direct'},
             'reserved': {'mac_address': '0e:74:00:00:00:01'},
-            'not unicast': {'allowed_address_pairs': [{'ip_address': '224.0.0.18'}]},
+            'not unicast': {'allowed_address_pairs': [{'ip_address': reserved}]},
             'gateway address': {'fixed_ips': [{'ip_address': '10.0.0.1'}], 'binding:host_id': 'hv-0'},
             'lists it as a pair': {'allowed_address_pairs': [{'ip_address': '10.0.0.1/32'}]},
         }.items():
@@ -235,7 +237,8 @@ class RefusalTest(CloudTest):
             Project().subnet('10.0.1.0/24', router)
         with self.refused("subnet's gateway address"):
             project.attach(project.create('router'), port_id=project.port(subnet)['id'])
-        with self.refused("subnet's gateway address"):
+        with (self.refused("subnet's gateway address") if NEUTRON == 21
+              else self.assertRaisesRegex(Rejected, '^409 .*GatewayIpInUse')):  # Later releases refuse it themselves.
             project.update('subnet', subnet, gateway_ip=None)
         for reason, hops in ('several routes', ['10.0.0.8', '10.0.0.9']), ('not outside', ['203.0.113.1']):
             with self.refused(reason):

@@ -12,7 +12,11 @@ MANUAL = (DRIVER / '../../docs/openstack.md').read_text()
 LATER_RELEASE = '''
 import importlib.metadata
 version = importlib.metadata.version
-importlib.metadata.version = lambda name: '29.0.0' if name == 'neutron' else version(name)
+importlib.metadata.version = lambda name: '99.0.0' if name == 'neutron' else version(name)
+'''
+UNKNOWN_EXTENSION = '''
+from networking_tern.plugin import compatibility
+compatibility.EXTENSIONS.remove('subnet-service-types')
 '''
 FIND_BRIDGE = '''
 import sys, os_vif
@@ -26,10 +30,7 @@ print(os_vif._EXT_MANAGER['ovs'].obj.ovsdb.ovsdb.br_exists('br-int').execute(che
 class SetupTest(CloudTest):
     def start(self, sabotage='', **options):
         server = NeutronServer(self.tern, PORT + 1)
-        settings = server.settings.read_text()
-        for name, value in options.items():
-            settings = re.sub(f'(?m)^{name} = .*', f'{name} = {value}', settings)
-        server.settings.write_text(settings)
+        server.configure(**options)
         server.start(sabotage)
         self.addCleanup(server.kill)
         return Project(self.project.id, self.project.token, server.port)
@@ -41,7 +42,7 @@ class SetupTest(CloudTest):
                        extension_drivers='port_security,uplink_status_propagation')
 
     def test_it_names_a_release_that_it_does_not_know(self):
-        self.assertRaisesRegex(AssertionError, 'does not know Neutron 29.0.0', self.start, LATER_RELEASE)
+        self.assertRaisesRegex(AssertionError, 'does not know Neutron 99', self.start, LATER_RELEASE)
 
     def test_guests_boot_beside_all_that_the_manual_lists(self):
         plugins, drivers = (re.findall('`(.+?)`', re.search(rf'\| {what} \|(.*)', MANUAL)[1])
@@ -54,18 +55,20 @@ class SetupTest(CloudTest):
         subnet = project.subnet(router=router)
         one, two = Guest(project, subnet, 'hv-0'), Guest(project, subnet, 'hv-1')
         one.await_answer(two.ip)
-        floating = self.floating_ip({'id': None}, project)
-        self.addCleanup(project.delete, 'floatingip', floating)
         for path, body in {
-            f"floatingips/{floating['id']}/port_forwardings": {'port_forwarding': {
-                'protocol': 'tcp', 'external_port': 22, 'internal_port': 22, 'internal_port_id': one.port['id'],
-                'internal_ip_address': one.ip}},
             'local_ips': {'local_ip': {'local_port_id': one.port['id']}},
             'metering/metering-labels': {'metering_label': {'name': 'all'}},
             'log/logs': {'log': {'resource_type': 'security_group'}},
         }.items():
             with self.subTest(path):
                 self.assertRaisesRegex(Rejected, '^400 ', project.call, 'POST', path, body)
+        self.assertNotIn('l3_agent_scheduler', [each['alias'] for each in project.call('GET', 'extensions')],
+                         "a plugin has loaded Neutron's own routers")
+
+    def test_an_extension_that_it_does_not_know_is_not_offered(self):
+        project = self.start(UNKNOWN_EXTENSION)
+        with self.assertRaisesRegex(Rejected, '^400 .*Unrecognized attribute.*service_types'):
+            project.subnet(service_types=['compute:nova'])
 
     def test_novas_settings_in_the_manual_lead_its_plugging_library_to_the_bridge(self):
         settings = FOLDER / 'nova.conf'

@@ -5,19 +5,24 @@ import re
 import sys
 
 from tests.cloud import keystone
-from tests.cloud.compute import Compute
 from tests.cloud.processes import FOLDER, run
-from tests.cloud.stack import CloudTest
+from tests.nova.stack import NovaTest
 
 LIBRARIES = '/usr/lib/python3/dist-packages'
 
 TEMPEST = 'test_network_basic_ops', 'test_security_groups_basic_ops', 'test_network_v6'
 PLUGIN = ('test_basic', 'test_connectivity', 'test_dhcp', 'test_floatingip', 'test_internal_dns', 'test_ports',
-          'test_portsecurity', 'test_security_groups')
+          'test_port_forwardings', 'test_portsecurity', 'test_security_groups')
 
-# The first needs the internet, and the others end processes by name.
-NOT_RUN = ('test_ping_global_ip_from_vm_with_fip', 'test_established_tcp_session_after_re_attachinging_sg',
-           'test_multiple_ports_portrange_remote', 'test_overlapping_sec_grp_rules')
+NOT_RUN = (
+    'test_ping_global_ip_from_vm_with_fip',  # needs the internet
+    # These end processes by name.
+    'test_established_tcp_session_after_re_attachinging_sg', 'test_multiple_ports_portrange_remote',
+    'test_overlapping_sec_grp_rules',
+    # These need more of netcat than Debian's BusyBox has.
+    'test_port_forwarding_to_2_servers', 'test_port_forwarding_editing_and_deleting_udp_rule',
+    'test_connectivity_between_vms_using_different_sec_groups',
+    '[Ss]tateless(_sg|Network|SecGroup)')  # refused as they begin
 
 # These must fail, and on the driver's refusal with these words.
 REFUSED = {
@@ -26,6 +31,8 @@ REFUSED = {
     'test_port_security_': 'port security cannot be turned off',
     'test_boot_into_disabled_port_security_network_without_secgroup': 'port security cannot be turned off',
     'test_connectivity_through_2_routers': "an interface must have its subnet",
+    'test_port_forwarding_to_2_fixed_ips': 'it has 2 fixed IPs',
+    'test_nested_snat_external_ip': 'an interface must have its subnet',
     'test_extra_dhcp_opts': 'extra DHCP options are not supported',
 }
 
@@ -39,12 +46,11 @@ translate.fields = unfiltered
 '''
 
 
-class TempestTest(CloudTest):
+class TempestTest(NovaTest):
     def setUp(self):
         super().setUp()
-        if self.stack.nova.compute:
+        if (FOLDER / 'tempest.conf').exists():
             return
-        self.stack.nova.compute = Compute(self.stack)
         outside = self.stack.outside
         run('ip', 'link', 'add', 'outside', 'up', 'type', 'veth', 'peer', 'tempest', 'netns', outside.namespace)
         outside.run('sh', '-ec', 'ip address add 198.18.0.1/30 dev tempest; ip link set tempest up; '
@@ -53,12 +59,13 @@ class TempestTest(CloudTest):
         run('ip', 'route', 'add', self.stack.first_range['cidr'], 'via', '198.18.0.1')
         (FOLDER / 'tempest.conf').write_text(pathlib.Path(__file__).with_name('tempest.conf').read_text().format(
             folder=FOLDER, keystone=keystone.URL, password=keystone.PASSWORD, public=self.stack.public['id'],
+            image=self.stack.image, flavor=self.stack.flavor,
             extensions=','.join(each['alias'] for each in self.project.call('GET', 'extensions'))))
 
     def scenarios(self, package, pattern):
         """Gives each test's name, its result and what it printed."""
         output = run('stestr', '--test-path', f'{LIBRARIES}/{package}/scenario', '--top-dir', LIBRARIES,
-                     '--parallel-class', 'run', '--concurrency', 4, '--exclude-regex', '|'.join(NOT_RUN), pattern,
+                     'run', '--concurrency', 6, '--exclude-regex', '|'.join(NOT_RUN), pattern,
                      cwd=FOLDER, check=False, timeout=3600,
                      env={**os.environ, 'TEMPEST_CONFIG_DIR': str(FOLDER), 'PYTHON': sys.executable}).stdout
         (FOLDER / f'{self.id()}.{package}.log').write_text(output)

@@ -1,0 +1,1 @@
+"""For a cloud that comes from another backend, or goes back to it. All of this only reads."""

@@ -1,0 +1,1 @@
+"""Tests with real Nova, libvirt and QEMU."""

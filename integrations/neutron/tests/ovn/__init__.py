@@ -1,0 +1,1 @@
+"""A cloud with real Nova that begins on OVN."""
