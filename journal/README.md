@@ -140,7 +140,8 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [by-progress](by-progress.md) | A twin steps in when only it gets answers; inherited tables are read; empty switches are reserved |
 | [holding-devices-back](holding-devices-back.md) | A migration's destination and a tap's namesake get packets only once the right guest is heard |
 | [balancers](balancers.md) | Drawing a member by rules; pins that answers make; the two limits that stay |
-| [cached-flows](cached-flows.md) | No cached flows for each outside IPv4 address; reading an error's connection by matches |
+| [cached-flows](cached-flows.md) | No cached flows for each outside address or source port; fewer look-ups; the race with traffic; a floating IP with no tracker |
+| [base-rules](base-rules.md) | A switch holds a feature's base rules only while it uses the feature |
 | [ipv6](ipv6.md) | An IPv4 address as the alias of an IPv6 one; twins of the base rules; Packet Too Big |
 | [ipv6-guests](ipv6-guests.md) | One address by SLAAC and DHCPv6; advertisements after a change; two subnets of Neutron as one |
 | [guests](guests.md) | DHCP, the way out, live migration and shared addresses, with no more rules for a port |

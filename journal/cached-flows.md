@@ -7,18 +7,17 @@ An action that copies a field makes the cached flow match all the copied bits, a
 So each outside client had flows of its own. With 0.7.0, 2,000 clients of a floating IP made 20,000 flows, where OVN 23.03 had 15.
 While another tenant made 100 changes a second, their p99 was 28 ms on a quiet machine and 209 ms on a crowded one, against OVN's 2 and 10.
 
-## What changed
+## The first step
 
 1. **A port loads no outside address.** It has no identity and no groups, so only a `remote_cidr` needs it. A group with prefixes has one rule that copies
    the address as far as its longest prefix reaches, in eighths. That rule matches what the group's entries with prefixes have in common, so SSH from one `/32` costs the clients of port 80 nothing.
    It is the rule that groups with UDP ports already had. `ENTER` copies the source only for guests, and a SYN's direction is told from the port's own address.
 2. **A gateway matches the source** against the router's subnets, in place of copying it and looking it up. That takes one more rule for each routed subnet.
 
-The label's note for ICMP errors then has 0 for an outside address, and rules can change before the error comes. Open vSwitch skips actions that read such an error's connection,
-but **matches see it**. So `QUOTED_BITS` copies the address with 32 rules of one bit each. The label's layout and the tunnels' contents are as before.
+The label's note for ICMP errors then has 0 for an outside address. Reading it by matches [failed on the kernel](bugs/kernel-loses-errors-for-a-remote-cidr.md), so the agent does. The label's layout and the tunnels' contents are as before.
 Rules 7 take a 0 for no note, and judge the error by its own sender.
 
-The base rules go from 710 to 784. The two new rules of tenants count towards the limits from level 9 on.
+The base rules went from 710 to 784. The two new rules of tenants count towards the limits from level 9 on.
 
 ## Figures
 
@@ -43,7 +42,61 @@ Each step by itself, in new flows for each of 200 connections, on two hypervisor
 | source port, balanced | 0.76 | 0.77 | 0.76 |
 | source port, from a guest that lets in UDP by port | 1 | 1 | 1 |
 
-A switched packet consults 222 tables, as before, of which `COMPARE` is over half. On the kernel's datapath `CachedFlowsTest`, `GatewayTest` and `PairHeirsTest` pass, but [one case of `IcmpTest` fails](bugs/kernel-loses-errors-for-a-remote-cidr.md). Nothing else was run there.
+## The second step
+
+Each change has its own count, so they were not timed one by one.
+
+| Change | What it counts | Before | After |
+| --- | --- | --- | --- |
+| The agent gives four tables prefix trees for IPv6, and a gateway matches global sources as it does IPv4's | flows for each IPv6 address | 13 | 0 |
+| Groups are tried with no address, and then with each prefix length that they have, shortest first | flows for each client of a group that also has a `/32` | its own | 0 |
+| A group's rule for UDP matches the leading bits that its ports share | flows for each source port | 1 | 0 |
+| A balancer draws TCP by 8 bits of the port and 2 of the address, and UDP by 6 and 6 | flows for 8,000 clients | one each | 546 |
+| Address, protocol and port come from the headers, and matches on the tracker's tuple have tables of their own | flows that the translator to tc accepts, of 8 | 4 | 8 |
+| `COMPARE` finds a difference in 16 bits by 32 rules, in one look-up | tables for a switched packet | 222 | 113 |
+| Only groups with unaligned ranges spell the port, only errors visit `QUOTED`, and groups stop at the first that allows | the same | 113 | 98 |
+
+Four bits a step by equality would have taken 18 rules and 16 steps, and eight bits 258 rules. Drawing TCP by the port alone would have left 256 draws for all clients, too few to be even among many members.
+
+The packet model found two faults on the way. A later try of the groups kept the remote group that a shared address had left, and so let that address in as a member.
+And no range got its digits, since a match was asked for an `xreg` field, which it keeps as two registers.
+
+## Against OVN
+
+`tools/race traffic`, with OVN 23.03 and Open vSwitch 3.1, on four cores of a busy machine. These are medians of three alternating runs, with their ranges.
+
+| In user space | Tern | OVN |
+| --- | --- | --- |
+| Cached flows for 2,000 outside clients | 16 | 13 |
+| Their p99 while another tenant makes 95 changes a second, ms | 5.5 (4.1 to 5.5) | 5.7 (4.8 to 6.6) |
+| The slowest of their 20,000 datagrams, ms. None was lost | 33 (9 to 36) | 11 (8 to 14) |
+| Revalidators' cores meanwhile | 0.10 | 0.12 |
+| Connections a second, each from a new address: floating IP | 3,920 (3,749 to 4,068) | 3,814 (2,650 to 4,342) |
+| Source NAT, each to a new address | 4,368 (4,167 to 4,511) | 4,149 (3,695 to 4,761) |
+| A balancer | 3,913 (3,115 to 4,385) | 4,207 (4,171 to 4,469) |
+| Tables: switched; routed; balanced; floating IP | 98; 116; 114; 87 | 49; 128; 89; 131 |
+
+| On an emulated kernel | Tern | OVN |
+| --- | --- | --- |
+| Flows that the translator to tc accepts, of 8: switched, routed or balanced; through the gateway | 8; 6 | 8; 6 |
+| Connections a second on two cores, right after the start: floating IP | 271 (265 to 342) | 415 (408 to 494) |
+| The same: a balancer | 166 (155 to 199) | 479 (447 to 527) |
+
+The last two runs began while six emulated JVMs had only just started, and each balanced one must first fill an empty cache with some 550 flows.
+
+## A floating IP with no tracker
+
+`experiments/cached-flows/untracked.py` has the gateway set the address by an action, for whole TCP packets. Five alternating runs in user space gave:
+
+| | Connections a second | Switches' µs for each |
+| --- | --- | --- |
+| Tern | 3,609 (3,333 to 3,861) | 445 |
+| With no tracker at the gateway | 3,711 (3,602 to 3,828) | 436 |
+| OVN | 3,696 (3,160 to 3,974) | 436 |
+
+So the gain is within the noise, and far from twofold.
+
+It was not built. The gateway's entry is also what vouches for the outside when the guest's switch has forgotten a connection, and what translates ICMP errors and keeps a balancer's pins.
 
 ## Options that lost
 
@@ -51,12 +104,11 @@ These were reasoned, and not built.
 
 - **A stand-in for addresses that no rule names,** with two rules for each named prefix. Clients inside a `remote_cidr` would still cost flows each, and a stand-in in the note would misjudge errors after a change of rules.
 - **Allow rules that match the headers.** That is exact for any mix of prefixes, but a reply has the remote address in the other field, so each entry with a prefix needs two rules. It would halve what a tenant may have.
-- **Trying with no address first, and with all of it if that fails.** It needs no new rule, but trials fail all the time: each new UDP flow is tried as a reply.
+- **Trying with no address first, and with all of it if that fails.** Trials fail all the time: each new UDP flow is tried as a reply. The second step does so only where a group has asked.
 
 ## What is left
 
-- **IPv6 still costs 13 flows for each address.** Open vSwitch 3.1 has prefix trees only for IPv4 unless a table's `prefixes` is set in its database. So `ADMIT6` keeps 64 bits of both addresses, and `ROUTE` all of the destination.
-  The gateway also still copies the source for `SUBNET6`, and needs a twin of `INSIDE`.
-- A group's rule copies for all that its entries have in common. One with a `/32` for SSH and a UDP port that is open to all makes every client who calls in cost flows of its own.
-- A balancer's draw copies the client's address, and a group that lets in UDP by port costs a flow for each source port of its own datagrams.
-- No filtered connection can be offloaded, since flows match the tracker's tuple. `experiments/cached-flows/` has unfinished patches for that and for `COMPARE`.
+- A client that no rule lets in costs a flow for each value of the longest prefix that its service's groups have.
+- A group whose UDP ports lie on both sides of 32768, or begin at 0, still costs a flow for each source port of its guests' own datagrams.
+- Prefixes are rounded up to 4 bits, and to 16 in IPv6.
+- Nothing has entered tc or a network card: Debian's kernel cannot share recirculation with tc.

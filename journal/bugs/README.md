@@ -22,8 +22,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [forged-flood-holds-up-its-targets-strangers](forged-flood-holds-up-its-targets-strangers.md): A flood from forged addresses holds up its target's new associations and IPv6 errors
 - [giant-tables-take-long-to-read](giant-tables-take-long-to-read.md): After all chassis controllers restart, a very large tenant's own changes can pass 10 s
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
-- [heir-can-have-its-forerunners-identity](heir-can-have-its-forerunners-identity.md): One heir of an address pair in 65,535 has its forerunner's identity
-- [kernel-loses-errors-for-a-remote-cidr](kernel-loses-errors-for-a-remote-cidr.md): On the kernel datapath, an ICMP error does not reach a server that lets an outside client in by `remote_cidr`
+- [heir-can-have-its-forerunners-identity](heir-can-have-its-forerunners-identity.md): An heir of an address pair can have an earlier holder's identity
 - [kernel-loses-udp-lite](kernel-loses-udp-lite.md): On the kernel datapath, UDP-Lite passes no gateway
 - [late-replica-strikes-out-a-replugged-port](late-replica-strikes-out-a-replugged-port.md): A chassis controller on a lossy line can take a port out for a moment just after it is plugged in again
 - [later-router-strands-dhclient](later-router-strands-dhclient.md): A running dhclient guest never gets a router or a route that is added later
@@ -288,6 +287,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [kept-answer-ends-inputs](kept-answer-ends-inputs.md): One tenant's long answer, kept for its key, ends the input controllers
 - [kept-answers-outgrow-a-small-heap](kept-answers-outgrow-a-small-heap.md): The room for kept answers did not shrink with the heap
 - [kernel-drops-errors-to-the-outside](kernel-drops-errors-to-the-outside.md): On the kernel datapath, ICMP errors about a connection to the outside never left
+- [kernel-loses-errors-for-a-remote-cidr](kernel-loses-errors-for-a-remote-cidr.md): On the kernel datapath, an ICMP error did not reach a server that lets an outside client in by `remote_cidr`
 - [kernel-test-kills-a-process-of-the-host](kernel-test-kills-a-process-of-the-host.md): A test on the kernel datapath could end an unrelated process of the host
 - [labels-have-no-bound](labels-have-no-bound.md): One tenant's labels could fill the heap, and all tenants' could outgrow a snapshot's block
 - [lagging-member-shows-status-to-revoked-token](lagging-member-shows-status-to-revoked-token.md): A lagging member showed the status to a revoked token

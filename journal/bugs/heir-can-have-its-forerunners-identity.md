@@ -1,4 +1,4 @@
-# One heir of an address pair in 65,535 has its forerunner's identity
+# An heir of an address pair can have an earlier holder's identity
 
 Status: open
 
@@ -6,10 +6,17 @@ Status: open
 
 **How it would show.** A new port that takes over a pair gets the answers to the last holder's open flows. Both belong to one tenant, and the heir's egress rules must allow the flow.
 
-**Cause.** A connection's label has 16 bits for the holder, which are a hash of its key and its tenure. A port's next instance never meets its forerunner's in one round.
-Besides, a tenant with over 32,759 ports that have pairs is not taken into a new round, since one change in a few would then rewrite them all. There an old holder can still hide later ones.
+**Cause.** A connection's label has 16 bits for the holder, which were a hash of its key and its tenure. A port's next instance never meets its forerunner's in one round.
+Besides, a tenant with over 32,759 ports that have pairs was not taken into a new round, since one change in a few would then rewrite them all. There an old holder can still hide later ones.
 
-Two new ports are alike if, say, their keys are 377 apart and their tenures 24. Real packets show it there.
+Two new ports were alike if, say, their keys are 377 apart and their tenures 24. Real packets showed it there.
+
+**What is mended.** From level 9 a port stores a number with its tenure, and that is its identity. It is the tenure, counted from a start that follows from the cluster's id, which a restore draws anew.
+So holders that follow each other are never alike. A port keeps its number in a new round, so peers no longer forget its flows then. Ports that have no number keep their hash, so the upgrade forgets nothing.
+A tenant is now taken into a new round with up to 57,323 holders, which costs at most seven rewritten ports for each new tenure.
+
+**What is left.** One heir in 65,535 is alike to a holder from before level 9, to one that a restore has lost, or to one that came at least 8,000 tenures earlier; in a small tenant, 65,000.
+With more holders than 57,323, an old one can still hide later ones.
 
 **Two fixes that failed.** Both are in `experiments/tenure-alone.patch`, with the tests that they fail.
 
@@ -17,8 +24,6 @@ Two new ports are alike if, say, their keys are 377 apart and their tenures 24. 
 | --- | --- | --- |
 | Make the identity of the tenure alone | No two holders of one round are alike, and the heir gets no answer | A restore gives tenures out again. The first heir after it had the tenure of the first holder that was lost with it, so there a chance of one in 65,535 becomes the rule |
 | Take any tenant into a new round, if its holders fit | 35,519 holders stay in order | With 65,018 holders, 2,000 new ones rewrote 260,072 ports. Each time, peers forget the flows of all that tenant's pairs |
-
-The first could be completed if a restore drew a new round for every tenant, also for one that has had no tenure. It changes the rules, so each pair's flows would be forgotten once in the upgrade.
 
 | Rejected, by reasoning alone | Why |
 | --- | --- |
@@ -28,4 +33,4 @@ The first could be completed if a restore drew a new round for every tenant, als
 
 No fix can be whole with 16 bits: a flow has no greatest age, and one of 65,536 holders must repeat an identity.
 
-**Test.** `PairHeirsTest.anHeirGetsNoAnswersHoweverManyPortsCameBeforeIt` and `TenureRoundsTest.aTenantWithOverHalfARoundOfHoldersIsTakenIntoTheNextToo` are expected to fail.
+**Test.** `PairHeirsTest.anHeirGetsNoAnswersHoweverManyPortsCameBeforeIt` and `TenureRoundsTest.aTenantWithOverHalfARoundOfHoldersIsTakenIntoTheNextToo` failed before, and pass. `TenureRoundsTest.soIsATenantWithNearlyAWholeRound` is expected to fail.

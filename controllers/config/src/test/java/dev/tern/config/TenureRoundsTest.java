@@ -55,15 +55,50 @@ class TenureRoundsTest {
   }
 
   @Test
-  @KnownBug("heir-can-have-its-forerunners-identity")
   void aTenantWithOverHalfARoundOfHoldersIsTakenIntoTheNextToo() {
     Driver driver = atTheEndOfARound(FeatureLevel.TOP, TENURES_IN_A_ROUND / 2);
 
     driver.accept(holder("acme/newest"));
 
     List<Port> holders = ports(driver, "acme/elder", "acme/newest");
+    assertThat(holders).map(port -> port.tenure() % TENURES_IN_A_ROUND).isSorted();
+  }
+
+  @Test
+  @KnownBug("heir-can-have-its-forerunners-identity")
+  void soIsATenantWithNearlyAWholeRound() {
+    Driver driver = atTheEndOfARound(FeatureLevel.TOP, 60_000);
+    driver.accept(holder("acme/newest"));
+    List<Port> holders = ports(driver, "acme/elder", "acme/newest");
     KnownBugs.demand(
         () -> assertThat(holders).map(port -> port.tenure() % TENURES_IN_A_ROUND).isSorted());
+  }
+
+  @Test
+  void eachHolderGetsAnotherNumberAndKeepsItInANewRound() {
+    Driver driver = atTheEndOfARound(FeatureLevel.TOP, 20_000);
+    List<Port> before =
+        driver.machine.resourcesOf(ports(driver, "acme/elder").getFirst().tenant()).stream()
+            .filter(Port.class::isInstance)
+            .map(Port.class::cast)
+            .toList();
+    assertThat(before.stream().map(Port::holder).filter(number -> number != 0).distinct().count())
+        .isEqualTo(before.stream().filter(port -> port.tenure() != 0).count());
+    int elder = ports(driver, "acme/elder").getFirst().holder();
+    driver.accept(holder("acme/newest"), "patch port acme/elder {enabled: false}");
+    driver.reload();
+    assertThat(ports(driver, "acme/elder")).extracting(Port::holder).containsExactly(elder);
+  }
+
+  @Test
+  void anHeirUnderARestoresIdHasNotTheNumberOfAHolderThatWasLost() {
+    Driver lost = new Driver(0x1234_5678L << 32).addTenants();
+    lost.accept(holder("acme/lost"));
+    Driver restored = new Driver(0x1234_5678L << 32).addTenants();
+    restored.machine.takeId(0x7654_3210L << 32);
+    restored.accept(holder("acme/heir"));
+    assertThat(ports(restored, "acme/heir").getFirst().holder())
+        .isNotEqualTo(ports(lost, "acme/lost").getFirst().holder());
   }
 
   private static Driver atTheEndOfARound(int level) {

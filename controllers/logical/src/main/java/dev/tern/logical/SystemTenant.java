@@ -5,7 +5,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.model.SwitchAddress;
 import dev.tern.node.Endpoint;
-import dev.tern.pipeline.Pipeline;
+import dev.tern.pipeline.BaseRules;
 import dev.tern.universal.ChassisRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Comparator;
@@ -60,7 +60,7 @@ final class SystemTenant {
   Consumer<RoutedRecords> snapshot(IntPredicate held, Long2ObjectMap<@Nullable Resource> earlier) {
     List<Switch> now = List.copyOf(switches.values());
     return out -> {
-      Pipeline.BASE.forEach(rule -> out.add(new ChassisRecord.RuleAdd(rule)));
+      BaseRules.ALL.forEach(out::add);
       UndoLog.undo(now.stream(), earlier)
           .filter(saved -> held.test(saved.key()))
           .sorted(Comparator.comparingInt(Resource::key))

@@ -16,7 +16,10 @@ import dev.tern.node.Json;
 import dev.tern.node.Shard;
 import dev.tern.node.Shards;
 import dev.tern.node.sim.Seeds;
+import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Rule;
+import dev.tern.pipeline.BaseRules;
 import dev.tern.pipeline.CompiledTenant;
 import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
@@ -217,7 +220,7 @@ class IncrementalCompilerTest {
     for (Resource resource : machine.capture().resources()) {
       byTenant.computeIfAbsent(resource.tenant(), _ -> new ArrayList<>()).add(resource);
       if (resource instanceof Switch node && !node.deleted()) {
-        tables.put(node.key(), new HashSet<>(Pipeline.BASE.stream().map(r -> r.on(0)).toList()));
+        tables.put(node.key(), new HashSet<>());
       }
     }
     for (List<Resource> resources : byTenant.values()) {
@@ -226,6 +229,7 @@ class IncrementalCompilerTest {
       checkTheMeasureOfWork(resources);
       checkTheFrozenEstimate(resources, rules);
     }
+    tables.values().forEach(table -> table.addAll(BaseRules.beside(table)));
     return tables;
   }
 
@@ -252,7 +256,8 @@ class IncrementalCompilerTest {
     for (Resource resource : resources) {
       if (resource instanceof SecurityGroup group && RuleEstimate.later(group) > 0) {
         laterGroups.add(group.key());
-      } else if (resource instanceof SecurityGroup group
+      }
+      if (resource instanceof SecurityGroup group
           && group.rules().stream().anyMatch(IncrementalCompilerTest::ingressUdpPorts)) {
         shortGroups.add(group.key());
       }
@@ -265,24 +270,27 @@ class IncrementalCompilerTest {
     for (int key : rules.span()) {
       long leftOut = enforced.get(key).stream().filter(shortGroups::contains).count();
       List<EncodedRule> table = rules.on(key);
+      List<Rule> needs =
+          table.stream()
+              .filter(rule -> rule.table() == Table.GROUP.id())
+              .map(rule -> rule.decode().orElseThrow())
+              .filter(rule -> (int) rule.match().value(Register.GROUP.slice().field()) > 0)
+              .toList();
       assertThat(
-              table.stream()
-                  .filter(rule -> rule.table() == Table.GROUP.id())
-                  .filter(
-                      rule ->
-                          (int)
-                                  rule.decode()
-                                      .orElseThrow()
-                                      .match()
-                                      .value(Register.GROUP.slice().field())
-                              > 0)
-                  .count())
-          .isEqualTo(leftOut + enforced.get(key).stream().filter(laterGroups::contains).count());
+              needs.stream().filter(rule -> rule.actions().contains(Table.SERVICE.call())).count())
+          .isEqualTo(leftOut);
+      assertThat(needs.stream().filter(IncrementalCompilerTest::wantsAPrefix).count())
+          .isEqualTo(enforced.get(key).stream().filter(laterGroups::contains).count());
       assertThat(table.size() - leftOut)
           .isLessThanOrEqualTo(estimate.perSwitch() + estimate.laterPerSwitch());
       inAll += table.size() - leftOut;
     }
     assertThat(inAll).isLessThanOrEqualTo(estimate.inAll() + estimate.laterInAll());
+  }
+
+  private static boolean wantsAPrefix(Rule rule) {
+    return IntStream.range(0, Register.WANTED.slice().bits())
+        .anyMatch(bit -> rule.actions().contains(Action.set(Register.WANTED.bits(bit, 1), 1)));
   }
 
   private static boolean ingressUdpPorts(SecurityGroup.Rule rule) {

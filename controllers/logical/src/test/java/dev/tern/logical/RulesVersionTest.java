@@ -30,14 +30,14 @@ class RulesVersionTest {
 
   /** A part of the output, and its digest. Blank lines let changes to neighbours merge. */
   enum Feature {
-    ADMISSION("6aa082a219b80c5f", Table.ENTER, Table.ADMIT),
+    ADMISSION("3d3a084549796186", Table.ENTER, Table.ADMIT),
 
-    DHCP("6a330f345746151f", Table.LEASE, Table.DHCP, Table.MTU),
+    DHCP("a2837369fc9fcae3", Table.LEASE, Table.DHCP, Table.MTU),
 
-    METADATA_AND_NAMES("60161c2929b1446e", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
+    METADATA_AND_NAMES("6ef14b17f8abc7b", Table.ASKER, Table.TO_SERVICES, Table.FROM_SERVICES),
 
     SWITCHING(
-        "ca8681ed4cd479e3",
+        "f9fded5a9a63e9ed",
         Table.ARP,
         Table.ARP_REPLY,
         Table.FORWARD,
@@ -47,21 +47,21 @@ class RulesVersionTest {
         Table.CLAIM,
         Table.ADDRESSES),
 
-    ROUTING("c8ceb1b8ea47dd78", EnumSet.range(Table.ROUTER, Table.ECHO)),
+    ROUTING("30a31fa41330ca86", EnumSet.range(Table.ROUTER, Table.ECHO)),
 
-    DELIVERY_AND_MIGRATION("ed53f7b0a2c26c66", Table.LOCATE, Table.DELIVER, Table.PASSED),
+    DELIVERY_AND_MIGRATION("b97ec873ff5917fc", Table.LOCATE, Table.DELIVER, Table.PASSED),
 
-    SHARED_ADDRESSES("3f800a6aabfc4a3c", EnumSet.range(Table.SHARER, Table.HOLDER)),
+    SHARED_ADDRESSES("15c4322189c429c3", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
-        "96e5d96bc2ac8055", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
+        "4f4b8006048191b4", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
-    SIZES("23bff543ca4025f4", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
+    SIZES("4ee9a933bbfdeada", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 
-    QUESTIONS("1d2d4e057a6677f6", Table.ASK, Table.ASKED, Table.RESUME),
+    QUESTIONS("c5bcbe94c16c6b7f", Table.ASK, Table.ASKED, Table.RESUME),
 
     WAY_OUT(
-        "f178ee478bd8c85d",
+        "324ba6c0e5107fdf",
         Table.OUTSIDE,
         Table.ENTRANCE,
         Table.FLOATING,
@@ -75,12 +75,12 @@ class RulesVersionTest {
         Table.SENDER,
         Table.ORPHAN),
 
-    IPV6("a266640d5ce2f50a", EnumSet.range(Table.ADMIT6, Table.TARGET)),
+    IPV6("b73939c72af3c442", EnumSet.range(Table.ADMIT6, Table.TARGET)),
 
-    BALANCERS("621c89b2399bad68", EnumSet.range(Table.PINNED, Table.STAY)),
+    BALANCERS("ea40406ed7db81d9", EnumSet.range(Table.PINNED, Table.STAY)),
 
     /** Every table that no other feature names. */
-    CONNECTIONS("b2b8afa1b9be568c"),
+    CONNECTIONS("f8ea4a8b89e3d0ba"),
 
     /** Records that neither add nor remove a rule. */
     SPANS("af03011671cca84f");
@@ -147,6 +147,7 @@ class RulesVersionTest {
     return switch (ChassisRecord.decode(record)) {
       case ChassisRecord.RuleAdd add -> Feature.of(tableOf(add.rule()));
       case ChassisRecord.GroupRuleAdd add -> Feature.of(add.rule().table());
+      case ChassisRecord.BaseRule base -> Feature.of(base.rule().table());
       case ChassisRecord.RuleRemove _, ChassisRecord.GroupRuleRemove _ ->
           featureOf(additionUndoneBy(record));
       default -> Feature.SPANS;

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.node.Digests;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.universal.ChassisRecord;
+import dev.tern.universal.SwitchFeature;
 import dev.tern.universal.UniversalRule;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,8 @@ final class StrictChassis {
   private final Map<GroupId, Set<Integer>> hosts = new HashMap<>();
   private final Map<Integer, ChassisRecord.SwitchPut> switches = new HashMap<>();
   private final Map<Integer, Set<Integer>> holds = new HashMap<>();
+
+  private final List<ChassisRecord.BaseRule> base = new ArrayList<>();
 
   StrictChassis(IntPredicate self) {
     this.self = self;
@@ -67,6 +71,7 @@ final class StrictChassis {
     switch (decoded) {
       case ChassisRecord.RuleAdd(UniversalRule rule) ->
           assertThat(rulesOf(rule.tenant()).put(Digests.of(record), rule)).isNull();
+      case ChassisRecord.BaseRule rule -> base.add(rule);
       case ChassisRecord.RuleRemove(int tenant, int _, long id) ->
           assertThat(rulesOf(tenant).remove(id)).isNotNull();
       case ChassisRecord.GroupRuleAdd(int tenant, int group, EncodedRule rule) ->
@@ -113,17 +118,25 @@ final class StrictChassis {
 
   /** Each live switch's table. Fails if two rules would take the same place in one. */
   Map<Integer, Set<EncodedRule>> tables() {
-    assertThat(rules.keySet()).allMatch(tenant -> tenant == 0 || spans.containsKey(tenant));
+    assertThat(rules.keySet()).allMatch(spans::containsKey);
     return switches.values().stream()
         .filter(put -> !put.deleted())
         .collect(Collectors.toMap(ChassisRecord.SwitchPut::key, put -> table(put.key())));
   }
 
   private Set<EncodedRule> table(int switchKey) {
-    return new HashSet<>(
+    List<EncodedRule> ofTenants =
         rules.keySet().stream()
-            .filter(tenant -> tenant == 0 || spans.get(tenant).contains(switchKey))
+            .filter(tenant -> spans.get(tenant).contains(switchKey))
             .flatMap(tenant -> rulesOn(switchKey, tenant))
+            .toList();
+    int used = SwitchFeature.inUse(ofTenants.stream().mapToLong(SwitchFeature::uses).sum());
+    return new HashSet<>(
+        Stream.concat(
+                ofTenants.stream(),
+                base.stream()
+                    .filter(each -> SwitchFeature.includes(used, each.features()))
+                    .map(ChassisRecord.BaseRule::rule))
             .collect(Collectors.toMap(EncodedRule::key, rule -> rule))
             .values());
   }

@@ -26,6 +26,9 @@ public record Cidr(IpAddress first, int prefix) {
   public static final List<Cidr> UNROUTED =
       List.of(new Cidr(IpAddress.v6(0, 0), 64), LINK_LOCAL, MULTICAST6);
 
+  /** IPv6's global unicast addresses. */
+  public static final Cidr GLOBAL6 = new Cidr(IpAddress.v6(1L << 61, 0), 3);
+
   /** Stored where an IPv4 range has its prefix. */
   private static final int V6_FOLLOWS = -1;
 

@@ -49,11 +49,15 @@ public record Port(
   private static final int FORERUNNERS_TAG = 15;
   private static final int TENURE_TAG = 16;
   private static final int NETWORK_NAMES_TAG = 17;
+  private static final int HOLDER_TAG = 18;
 
   /**
    * A rule's priority orders tenures, and so only those of one round. Stored logs depend on this.
    */
   public static final int TENURES_IN_A_ROUND = 65_519;
+
+  /** A connection remembers a holder of an address pair by a number from 1 to this. */
+  public static final int HOLDERS = 0xffff;
 
   /**
    * What many ports lack, and then need no memory for.
@@ -62,9 +66,11 @@ public record Port(
    * @param ip6 set just if its subnet has IPv6
    * @param tenure higher than that of each port of its tenant whose guest came to its address pairs
    *     earlier, or 0 for none
+   * @param holder the number that it got with its tenure, or 0 below feature level 9
    */
-  public record Options(Instance instance, RateLimits limits, @Nullable IpAddress ip6, int tenure) {
-    public static final Options NONE = new Options(Instance.NONE, RateLimits.NONE, null, 0);
+  public record Options(
+      Instance instance, RateLimits limits, @Nullable IpAddress ip6, int tenure, int holder) {
+    public static final Options NONE = new Options(Instance.NONE, RateLimits.NONE, null, 0, 0);
   }
 
   public Port(
@@ -222,11 +228,24 @@ public record Port(
                     its.hostname(), its.id(), its.project(), its.networkNamesOnly(), count),
                 limits(),
                 ip6(),
-                tenure()));
+                tenure(),
+                holder()));
   }
 
   public Port withTenure(int tenure) {
-    return tenure == tenure() ? this : with(new Options(instance(), limits(), ip6(), tenure));
+    return tenure == tenure()
+        ? this
+        : with(new Options(instance(), limits(), ip6(), tenure, holder()));
+  }
+
+  public Port withHolder(int holder) {
+    return holder == holder()
+        ? this
+        : with(new Options(instance(), limits(), ip6(), tenure(), holder));
+  }
+
+  public int holder() {
+    return options.holder;
   }
 
   public int tenure() {
@@ -351,6 +370,9 @@ public record Port(
     if (instance().networkNamesOnly()) {
       out.writeByte(NETWORK_NAMES_TAG);
     }
+    if (holder() != 0) {
+      out.writeByte(HOLDER_TAG).writeShort(holder());
+    }
   }
 
   static Port read(int tenant, int key, String name, long revision, ByteBuf in) {
@@ -388,16 +410,23 @@ public record Port(
               pairs,
               migratingTo,
               Stream.concat(sources.stream(), Wire.readList(in, Binding::read).stream()).toList());
-      case INSTANCE_TAG -> with(new Options(Instance.read(in), limits(), ip6(), tenure()));
-      case LIMITS_TAG -> with(new Options(instance(), RateLimits.read(in), ip6(), tenure()));
+      case INSTANCE_TAG ->
+          with(new Options(Instance.read(in), limits(), ip6(), tenure(), holder()));
+      case LIMITS_TAG ->
+          with(new Options(instance(), RateLimits.read(in), ip6(), tenure(), holder()));
       case IP6_TAG ->
           with(
               new Options(
-                  instance(), limits(), IpAddress.read(IpAddress.Family.IPV6, in), tenure()));
+                  instance(),
+                  limits(),
+                  IpAddress.read(IpAddress.Family.IPV6, in),
+                  tenure(),
+                  holder()));
       case FORERUNNERS_TAG -> withForerunners(in.readInt());
       case TENURE_TAG -> withTenure(in.readInt());
+      case HOLDER_TAG -> withHolder(in.readUnsignedShort());
       case NETWORK_NAMES_TAG ->
-          with(new Options(instance().withNetworkNamesOnly(), limits(), ip6(), tenure()));
+          with(new Options(instance().withNetworkNamesOnly(), limits(), ip6(), tenure(), holder()));
       default -> null;
     };
   }

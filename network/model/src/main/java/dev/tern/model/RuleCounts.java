@@ -8,27 +8,14 @@ package dev.tern.model;
  * @param portLocal for a bound port, on its own switch
  * @param onePort for an entry of a security group that names one port, or all
  * @param anyRange for one that names a range, at the most
- * @param perGroup what a group may have once, besides the rules of its entries
  */
 public record RuleCounts(
-    int base,
-    int portShared,
-    int portLocal,
-    int subnet,
-    int route,
-    int onePort,
-    int anyRange,
-    int perGroup) {
+    int base, int portShared, int portLocal, int subnet, int route, int onePort, int anyRange) {
 
   /** For an entry of a security group, on each switch with a member. */
   public int entry(int portMin, int portMax) {
     return portMin == 0 && portMax == SecurityGroup.Rule.LAST_PORT
         ? onePort
         : Math.min(anyRange, (portMax - portMin + 1) * onePort);
-  }
-
-  /** For a whole security group, given the sum for its entries. */
-  public int group(int forEntries) {
-    return forEntries == 0 ? 0 : forEntries + perGroup;
   }
 }

@@ -107,6 +107,11 @@ public record Subnet(
     return Kind.SUBNET;
   }
 
+  /** Whether it has a router, and an IPv6 prefix of the kind that the Internet's clients have. */
+  public boolean routesGlobal6() {
+    return routed() && cidr6 != null && Cidr.GLOBAL6.contains(cidr6.first());
+  }
+
   public boolean routed() {
     return router != NO_KEY;
   }

@@ -18,6 +18,7 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.pipeline.core.Asking;
+import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
@@ -57,14 +58,17 @@ final class Associations {
     return List.of(
         Table.PROTOCOLS.rule(IP.with(MatchField.IP_PROTO, Association.DCCP), unread),
         Table.PROTOCOLS.rule(IP.with(MatchField.IP_PROTO, Association.UDP_LITE), unread),
-        Table.PROTOCOLS.rule(
+        // A match on the tracker's fields would be cached for all that pass its table.
+        Table.PROTOCOLS.rule(sctp, Table.TRACKED_PROTOCOLS.call()),
+        Table.PROTOCOLS.rule(1, Packets.IP6.with(Fragment.LATER), Table.TRACKED_PROTOCOLS.call()),
+        Table.TRACKED_PROTOCOLS.rule(
             1,
             sctp.with(MatchField.CT_NW_PROTO, Association.SCTP).with(MatchField.CT_TP_DST, 0),
             unread),
-        Table.PROTOCOLS.rule(sctp, before(unread, Register.PORTS_SEEN.set(1))),
-        Table.PROTOCOLS.rule(2, laterFragment6(Association.DCCP), unread),
-        Table.PROTOCOLS.rule(2, laterFragment6(Association.UDP_LITE), unread),
-        Table.PROTOCOLS.rule(2, laterFragment6(Association.SCTP), unread));
+        Table.TRACKED_PROTOCOLS.rule(sctp, before(unread, Register.PORTS_SEEN.set(1))),
+        Table.TRACKED_PROTOCOLS.rule(2, laterFragment6(Association.DCCP), unread),
+        Table.TRACKED_PROTOCOLS.rule(2, laterFragment6(Association.UDP_LITE), unread),
+        Table.TRACKED_PROTOCOLS.rule(2, laterFragment6(Association.SCTP), unread));
   }
 
   /** Only the tracker tells its protocol. */

@@ -13,30 +13,40 @@ import java.util.List;
 
 /**
  * Sets {@link Register#DIFFERENT} unless two registers are equal, and uses them up. OpenFlow
- * matches only against constants, so the table shifts both down for as long as their low bits
- * agree. That nests 32 calls, of the 64 that Open vSwitch allows.
+ * matches only against constants. So two rules for each low bit find a difference there, and the
+ * table shifts both registers down for as long as none does.
  */
 final class Comparison {
-  private static final int STEP = 2;
+  private static final int STEP = 16;
   private static final int REST = Long.SIZE - STEP;
 
   private Comparison() {}
 
   static List<Rule> base() {
     List<Rule> rules = new ArrayList<>();
-    rules.add(Table.COMPARE.rule(2, LEFT.is(0).and(RIGHT.is(0))));
-    for (int low = 0; low < 1 << STEP; low++) {
-      rules.add(
-          Table.COMPARE.rule(
-              1,
-              Match.ANY.with(LEFT.lowBits(STEP), low).with(RIGHT.lowBits(STEP), low),
-              LEFT.copyFrom(LEFT.bits(STEP, REST)),
-              Action.set(LEFT.bits(REST, STEP), 0),
-              RIGHT.copyFrom(RIGHT.bits(STEP, REST)),
-              Action.set(RIGHT.bits(REST, STEP), 0),
-              Table.COMPARE.call()));
+    for (int bit = 0; bit < STEP; bit++) {
+      for (int left = 0; left <= 1; left++) {
+        rules.add(
+            Table.COMPARE.rule(
+                2,
+                Match.ANY.with(LEFT.bits(bit, 1), left).with(RIGHT.bits(bit, 1), 1 - left),
+                Register.DIFFERENT.set(1)));
+      }
     }
-    rules.add(Table.COMPARE.rule(Match.ANY, Register.DIFFERENT.set(1)));
+    rules.add(
+        Table.COMPARE.rule(
+            1,
+            Match.ANY.with(LEFT.bits(STEP, REST), 0).with(RIGHT.bits(STEP, REST), 0),
+            LEFT.set(0),
+            RIGHT.set(0)));
+    rules.add(
+        Table.COMPARE.rule(
+            Match.ANY,
+            LEFT.copyFrom(LEFT.bits(STEP, REST)),
+            Action.set(LEFT.bits(REST, STEP), 0),
+            RIGHT.copyFrom(RIGHT.bits(STEP, REST)),
+            Action.set(RIGHT.bits(REST, STEP), 0),
+            Table.COMPARE.call()));
     return rules;
   }
 }

@@ -209,7 +209,6 @@ final class Connections {
         Register.PROTOCOL.set(Packets.TCP),
         Register.ADDRESS.copyFrom(remote),
         Register.SERVICE_PORT.copyFrom(service),
-        Table.DIGITS.call(),
         Table.GROUPS.call(),
         Table.VERDICT.call());
   }
@@ -285,7 +284,6 @@ final class Connections {
         Register.FIRST_INBOUND.set(firstInbound),
         Register.INGRESS.set(firstInbound ^ reversed),
         Table.REMOTE_END.call(),
-        Table.QUOTED.call(),
         Table.RECALL.call());
   }
 
@@ -295,24 +293,8 @@ final class Connections {
    */
   private static List<Rule> recall() {
     return List.of(
-        Table.RECALL.rule(
-            VALID,
-            Table.MARKED.call(),
-            Register.PROTOCOL.copyFrom(MatchField.CT_NW_PROTO),
-            LEFT.set(0),
-            RIGHT.set(0),
-            LEFT.copyFrom(OWNER),
-            RIGHT.copyFrom(Tracking.MARKED_OWNER),
-            Table.COMPARE.call(),
-            UNKNOWN.copyFrom(DIFFERENT),
-            Register.GROUP.set(0),
-            IDENTITY.set(0),
-            Table.ADDRESSES.call(),
-            LEFT.copyFrom(IDENTITY),
-            RIGHT.copyFrom(LABEL),
-            Action.set(RIGHT.bits(IN_TRANSIT.offset(), 1), 0),
-            Table.REMOTE.call(),
-            Table.ROLE.call()),
+        recalling(0, VALID, MatchField.CT_NW_PROTO),
+        recalling(1, Tracking.PLAIN, MatchField.IP_PROTO),
         Table.REMOTE.rule(1, Match.ANY.with(LABEL, 0)),
         Table.REMOTE.rule(1, INBOUND.is(1).and(Register.INGRESS.is(0)).with(IN_TRANSIT, 1)),
         // An appliance may speak for the outside.
@@ -327,5 +309,27 @@ final class Connections {
             Register.SURE.set(1),
             LEFT.copyFrom(MatchField.ETH_DST),
             Table.COMPARE.call()));
+  }
+
+  private static Rule recalling(int priority, Match match, MatchField protocol) {
+    return Table.RECALL.rule(
+        priority,
+        match,
+        Table.MARKED.call(),
+        Register.PROTOCOL.copyFrom(protocol),
+        LEFT.set(0),
+        RIGHT.set(0),
+        LEFT.copyFrom(OWNER),
+        RIGHT.copyFrom(Tracking.MARKED_OWNER),
+        Table.COMPARE.call(),
+        UNKNOWN.copyFrom(DIFFERENT),
+        Register.GROUP.set(0),
+        IDENTITY.set(0),
+        Table.ADDRESSES.call(),
+        LEFT.copyFrom(IDENTITY),
+        RIGHT.copyFrom(LABEL),
+        Action.set(RIGHT.bits(IN_TRANSIT.offset(), 1), 0),
+        Table.REMOTE.call(),
+        Table.ROLE.call());
   }
 }

@@ -24,10 +24,7 @@ record GroupRecipe(SecurityGroup group) implements Recipe {
         rules.putIfAbsent(rule.encode(), entry);
       }
     }
-    for (IpAddress.Family family : IpAddress.Family.values()) {
-      SecurityGroups.loading(group, family)
-          .ifPresent(loading -> rules.put(loading.rule().encode(), loading.entry()));
-    }
+    GroupNeeds.rules(group, (rule, entry) -> rules.put(rule.encode(), entry));
     return rules;
   }
 
@@ -39,12 +36,13 @@ record GroupRecipe(SecurityGroup group) implements Recipe {
   @Override
   public int mostEnforced() {
     int rules = 0;
-    boolean ipv6 = false;
+
     for (SecurityGroup.Rule rule : group.rules()) {
       rules += RuleCensus.COUNTS.entry(rule.portMin(), rule.portMax());
-      ipv6 |= rule.family() == IpAddress.Family.IPV6;
     }
-    return RuleCensus.COUNTS.group(rules) + (ipv6 ? SecurityGroups.MOST_PER_GROUP6 : 0);
+    return rules
+        + GroupNeeds.count(group, IpAddress.Family.IPV4)
+        + GroupNeeds.count(group, IpAddress.Family.IPV6);
   }
 
   @Override

@@ -22,6 +22,7 @@ import dev.tern.pipeline.core.Register;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.Twins;
+import dev.tern.universal.Balanced;
 import dev.tern.universal.Question;
 import dev.tern.universal.Quote;
 import java.util.ArrayList;
@@ -67,26 +68,36 @@ final class IcmpErrors {
   }
 
   /**
-   * The note has no address from outside: see {@link RemoteAddresses}. But a match sees what an
-   * action cannot, so each visit of the table copies one more bit of the tracker's.
+   * The note has no address from outside: see {@link RemoteAddresses}. On the kernel's datapath not
+   * even a match sees the tracker's. So if no rule allows the error without it, the agent reads the
+   * flow as it does for a balancer, and the error is judged again.
    */
   static List<Rule> fromOutside() {
     Match leftOut = UNREADABLE.and(INBOUND.is(1)).and(ADDRESS.is(RemoteAddresses.NOT_LOADED));
     List<Rule> rules = new ArrayList<>();
     for (int reversed = 0; reversed <= 1; reversed++) {
       var noted = new Bits(1L << (notedFor(reversed).offset() - Long.SIZE), 0);
-      rules.add(
-          Table.QUOTED_END.rule(
-              1, leftOut.with(MatchField.CT_LABEL, noted, noted), Table.QUOTED_BITS.call()));
+      rules.add(Table.QUOTED_END.rule(1, leftOut.with(MatchField.CT_LABEL, noted, noted)));
     }
-    for (int bit = 0; bit < Integer.SIZE; bit++) {
-      rules.add(
-          Table.QUOTED_BITS.rule(
-              bit,
-              UNREADABLE.with(MatchField.CT_NW_SRC.slice(bit, 1), 1).with(ADDRESS.bits(bit, 1), 0),
-              Action.set(ADDRESS.bits(bit, 1), 1),
-              Table.QUOTED_BITS.call()));
-    }
+    Match read = Register.QUOTE_READ.is(1);
+    rules.add(
+        Table.VERDICT.rule(
+            0,
+            leftOut
+                .and(Register.ALLOWED.is(0))
+                .and(Register.QUOTE_READ.is(0))
+                .and(Register.FRAGMENTED.is(0)),
+            List.of(Register.QUOTE_READ.set(1), Register.BALANCED.set(0)),
+            Asking.ask(Question.BALANCED)));
+    rules.add(
+        Table.RESUME.rule(
+            1,
+            read.and(Register.QUESTION.is(Question.BALANCED.code())),
+            new Action.Push(Balanced.CLIENT_ADDRESS),
+            Register.QUESTION.set(0),
+            Register.SURE.set(0),
+            Table.FILTER.call()));
+    rules.add(Table.QUOTED.rule(1, UNREADABLE.and(read), new Action.Pop(ADDRESS.slice())));
     return rules;
   }
 
@@ -119,7 +130,6 @@ final class IcmpErrors {
         READ.and(Register.INGRESS.is(ingress)),
         LOAD_QUOTE,
         SERVICE_PORT.copyFrom(service),
-        Table.DIGITS.call(),
         Table.GROUPS.call());
   }
 
@@ -136,7 +146,6 @@ final class IcmpErrors {
             UNREADABLE.and(NOTED.is(1)),
             PROTOCOL.copyFrom(NOTED_PROTOCOL),
             SERVICE_PORT.copyFrom(NOTED_SERVICE),
-            Table.DIGITS.call(),
             Table.GROUPS.call()),
         // Only a rule for every protocol can allow this one.
         Table.CHECK.rule(
@@ -171,7 +180,6 @@ final class IcmpErrors {
                 .with(Fragment.NOT_LATER),
             PROTOCOL.copyFrom(NOTED_PROTOCOL),
             SERVICE_PORT.copyFrom(MatchField.CT_LABEL.slice(offset, Short.SIZE)),
-            Table.DIGITS.call(),
             Table.GROUPS.call()));
   }
 

@@ -46,8 +46,6 @@ final class PairHolders {
   /** Stands in the label for an address that no port has. {@link WaysBack} has its low bits. */
   private static final long NOBODY = Packets.GATEWAY_MAC | 0x04_0000;
 
-  private static final int IDENTITIES = 0xffff;
-
   /** Keeps a port's identities far from those that it had in the last rounds. */
   private static final int ROUND_STRIDE = 0x3c6f;
 
@@ -194,9 +192,13 @@ final class PairHolders {
             port, identity, (tenure == 0 ? Table.HOLDER : Table.FORMER).call()));
   }
 
+  /** A port whose tenure is from before feature level 9 has no number, and gets a hash. */
   private static int holder(Port port) {
+    if (port.holder() != 0) {
+      return port.holder();
+    }
     long spread = (long) port.key() * AddressBook.STRIDE + (long) round(port) * ROUND_STRIDE;
-    return (int) ((spread + rank(port)) % IDENTITIES + 1);
+    return (int) ((spread + rank(port)) % Port.HOLDERS + 1);
   }
 
   private static int round(Port port) {

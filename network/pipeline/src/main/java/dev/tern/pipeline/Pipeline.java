@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * yield rules with the same table, priority and match on one switch.
  */
 public final class Pipeline {
-  /** The rules that every switch holds. They belong to the system tenant. */
+  /** The system tenant's rules. {@link BaseRules} says which of them a switch holds. */
   public static final List<UniversalRule> BASE =
       shared(
           Resource.SYSTEM_TENANT,

@@ -37,8 +37,8 @@ public final class PlainCompiler {
   }
 
   /**
-   * Compiles all the resources of one tenant, given in any order. A switch holds {@link
-   * Pipeline#BASE} besides its tenants' rules.
+   * Compiles all the resources of one tenant, given in any order. A switch holds {@link BaseRules}
+   * besides its tenants' rules.
    */
   public static CompiledTenant compile(Collection<? extends Resource> resources) {
     List<UniversalRule> rules = new ArrayList<>();

@@ -5,6 +5,7 @@ import static dev.tern.pipeline.core.Register.SERVICE_PORT;
 import static dev.tern.pipeline.core.Register.TALLIES;
 import static dev.tern.pipeline.core.Register.TALLY;
 
+import dev.tern.model.SecurityGroup;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
@@ -32,12 +33,36 @@ final class PortRanges {
       spell.add(Table.UNARY.call());
       spell.add(Action.move(TALLY.slice(), TALLIES.bits(place * RADIX, RADIX)));
     }
+    spell.add(DIGIT.set(0));
     List<Rule> rules = new ArrayList<>();
     rules.add(new Rule(Table.DIGITS.id(), 0, Match.ANY, spell));
     for (int digit = 1; digit < RADIX; digit++) {
       rules.add(Table.UNARY.rule(DIGIT.is(digit), TALLY.set((1 << digit) - 1)));
     }
     return rules;
+  }
+
+  /** Whether the range's {@link #cover} reads what {@link Table#DIGITS} writes. */
+  static boolean needsDigits(int min, int max) {
+    return min != max
+        && max - min != SecurityGroup.Rule.LAST_PORT
+        && cover(min, max).stream().anyMatch(PortRanges::readsDigits);
+  }
+
+  private static boolean readsDigits(Match match) {
+    return match.terms().stream().anyMatch(term -> term.field() != SERVICE_PORT.slice().field());
+  }
+
+  /** The mask of the leading bits that all ports of the range share. */
+  static int commonBits(int min, int max) {
+    int differing = Integer.SIZE - Integer.numberOfLeadingZeros(min ^ max);
+    return SecurityGroup.Rule.LAST_PORT >> differing << differing;
+  }
+
+  /** The smallest aligned block that holds the range. */
+  static Match around(int min, int max) {
+    return block(
+        min & commonBits(min, max), Integer.lowestOneBit(commonBits(min, max) | (1 << Short.SIZE)));
   }
 
   /** Matches that together cover the range exactly. */

@@ -88,6 +88,13 @@ final class PublicPrefixes {
                     Action.set(HOP_HIGH, 0)),
                 lookingUp(IPV6_DST, Table.TRANSLATE.call())),
             Table.INWARD.rule(IP6, lookingUp(IPV6_SRC, Table.SOURCE.call())),
+            // Loading a client's address would cache flows for each.
+            Table.INWARD.rule(
+                1,
+                Packets.within(IP6, IPV6_SRC, Cidr.GLOBAL6),
+                Register.NETWORK.set(0),
+                Table.INSIDE.call(),
+                Table.SOURCE.call()),
             Table.RESUME.rule(
                 0,
                 OUT.and(Register.QUESTION.is(Question.ERROR.code())),
@@ -240,6 +247,14 @@ final class PublicPrefixes {
             Register.QUESTION
                 .is(Question.SOLICITED.code())
                 .and(Register.RIGHT.is(Packets.GATEWAY_MAC))));
+  }
+
+  /** For a subnet whose prefix is a global one, be it routed outside or not. */
+  static Rule inside(Subnet subnet) {
+    return Table.INSIDE.rule(
+        Packets.within(
+            IP6.and(Register.ROUTER.is(subnet.router())), IPV6_SRC, requireNonNull(subnet.cidr6())),
+        Register.NETWORK.set(subnet.network()));
   }
 
   private static List<Action> hop(MatchField address) {

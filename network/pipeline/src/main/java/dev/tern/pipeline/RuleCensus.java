@@ -66,8 +66,7 @@ public final class RuleCensus {
         Pipeline.recipe(router).spanRules(List.of()).size(),
         onePort,
         // Neither end is aligned to anything.
-        compile(Protocol.TCP, 1, SecurityGroup.Rule.LAST_PORT - 1),
-        compile(Protocol.UDP, 1, 1) - onePort);
+        PortRanges.cover(1, SecurityGroup.Rule.LAST_PORT - 1).size());
   }
 
   private static int compile(Protocol protocol, int portMin, int portMax) {

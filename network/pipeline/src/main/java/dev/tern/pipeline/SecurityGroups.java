@@ -15,13 +15,11 @@ import dev.tern.openflow.Slice;
 import dev.tern.pipeline.core.Aliases;
 import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
-import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Tracking;
 import dev.tern.pipeline.core.Twins;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Allow rules. They name groups and never members: a packet is tried once for each pair of a group
@@ -32,29 +30,13 @@ import java.util.Optional;
  * families.
  */
 final class SecurityGroups {
-  /**
-   * The trial of each new UDP flow as a reply. Reading its source port would cost the switch a
-   * cache miss for every flow, so that is left to the groups that have a use for it.
-   */
-  private static final Match SUPPOSED_DATAGRAM =
-      Register.SUPPOSING.is(1).and(Register.INGRESS.is(1)).and(Register.PROTOCOL.is(Packets.UDP));
-
   static final Slice ICMP_TYPE = Register.SERVICE_PORT.bits(Byte.SIZE, Byte.SIZE);
   static final Slice ICMP_CODE = Register.SERVICE_PORT.lowBits(Byte.SIZE);
 
   /** Of {@link IcmpErrors} in {@link Table#CHECK}. */
   static final int ERROR_PRIORITY = 2;
 
-  /** What a group may have once for IPv6, besides the rules of its entries. */
-  static final int MOST_PER_GROUP6 = 1;
-
   private static final Slice FOR_IPV6 = Register.GROUP.bits(Integer.SIZE - 1, 1);
-
-  /** In {@link Table#GROUP}. */
-  private static final int ABOVE_GROUPS = 2 * (RemoteAddresses.PARTS + 1);
-
-  private static final List<Action> TRY =
-      List.of(Register.REMOTE_GROUP.set(0), Table.ALLOW.call(), Table.ADDRESSES.call());
 
   private SecurityGroups() {}
 
@@ -65,9 +47,8 @@ final class SecurityGroups {
             List.of(
                 Table.CHECK.rule(ERROR_PRIORITY + 1, Register.FILTERED.is(0), allow),
                 Table.CHECK.rule(ERROR_PRIORITY + 1, Packets.IP.with(Fragment.LATER), allow),
-                Table.CHECK.rule(1, SUPPOSED_DATAGRAM, Table.GROUPS.call()),
+                GroupNeeds.supposingNoPort(),
                 Table.CHECK.rule(Match.ANY, Table.SERVICE.call(), Table.GROUPS.call()),
-                Table.SUPPOSED.rule(SUPPOSED_DATAGRAM, Table.SERVICE.call()),
                 service(0, MatchField.CT_TP_DST),
                 service(1, MatchField.CT_TP_SRC),
                 Table.SERVICE.rule(
@@ -75,9 +56,11 @@ final class SecurityGroups {
                     Tracking.VALID.and(Register.PROTOCOL.is(Packets.ICMP)),
                     Action.move(MatchField.CT_TP_SRC.slice(0, Byte.SIZE), ICMP_TYPE),
                     Action.move(MatchField.CT_TP_DST.slice(0, Byte.SIZE), ICMP_CODE)),
-                Table.GROUP.rule(0, Match.ANY, TRY)));
+                Table.GROUP.rule(Match.ANY, Register.REMOTE_GROUP.set(0), Table.ALLOW.call()),
+                Table.GROUP.rule(1, GroupNeeds.FIRST_TRY, GroupNeeds.TRY)));
     Match related = Packets.IP6.withCtState(CtState.RELATED, 0);
     Match error = Twins.twin(Tracking.VALID).withCtState(CtState.RELATED | CtState.REPLY, 0);
+    rules.add(Table.GROUP.rule(GroupNeeds.PRIORITY + 5, Register.ALLOWED.is(1)));
     rules.add(asIpv6(0, Packets.IP6, List.of()));
     rules.add(asIpv6(1, related.and(Register.INBOUND.is(0)), MatchField.IPV6_DST));
     rules.add(asIpv6(1, related.and(Register.INBOUND.is(1)), MatchField.IPV6_SRC));
@@ -85,6 +68,12 @@ final class SecurityGroups {
     rules.add(asIpv6(2, error.and(Register.FIRST_INBOUND.is(1)), MatchField.CT_IPV6_SRC));
     rules.add(asIpv6(3, IcmpErrors.READ, List.of()));
     for (int ingress = 0; ingress <= 1; ingress++) {
+      Match opener = Register.INGRESS.is(ingress).and(Register.INBOUND.is(ingress));
+      Match server = Register.INGRESS.is(ingress).and(Register.INBOUND.is(1 - ingress));
+      rules.add(inHeader(opener, Packets.TCP, MatchField.TCP_DST));
+      rules.add(inHeader(server, Packets.TCP, MatchField.TCP_SRC));
+      rules.add(inHeader(opener, Packets.UDP, MatchField.UDP_DST));
+      rules.add(inHeader(server, Packets.UDP, MatchField.UDP_SRC));
       for (int firstInbound = 0; firstInbound <= 1; firstInbound++) {
         rules.add(
             Table.JUDGE.rule(
@@ -104,7 +93,7 @@ final class SecurityGroups {
 
   private static Rule asIpv6(int rank, Match match, List<Action> load) {
     return Table.GROUP.rule(
-        ABOVE_GROUPS + rank,
+        GroupNeeds.PRIORITY + 1 + rank,
         match.with(FOR_IPV6, 0),
         load,
         Action.set(FOR_IPV6, 1),
@@ -113,17 +102,23 @@ final class SecurityGroups {
 
   private static Rule service(int reversed, MatchField port) {
     return Table.SERVICE.rule(
-        Tracking.VALID.and(Register.REVERSED.is(reversed)),
-        Register.SERVICE_PORT.copyFrom(port),
-        Table.DIGITS.call());
+        Tracking.VALID.and(Register.REVERSED.is(reversed)), Register.SERVICE_PORT.copyFrom(port));
+  }
+
+  private static Rule inHeader(Match sender, int protocol, MatchField port) {
+    return Table.SERVICE.rule(
+        2,
+        Tracking.PLAIN.with(MatchField.IP_PROTO, protocol).and(sender),
+        Register.SERVICE_PORT.copyFrom(port));
   }
 
   static Rule membership(Port port, int seat) {
-    List<Action> actions = new ArrayList<>(2 * port.securityGroups().size());
+    List<Action> actions = new ArrayList<>(2 * port.securityGroups().size() + 1);
     for (int group : port.securityGroups()) {
       actions.add(Register.GROUP.set(group));
       actions.add(Table.GROUP.call());
     }
+    actions.add(Table.FURTHER.call());
     return new Rule(Table.GROUPS.id(), 0, Register.SEAT.is(seat), actions);
   }
 
@@ -132,10 +127,7 @@ final class SecurityGroups {
     Match match = service(group, rule);
     Cidr remote = rule.remoteCidr();
     if (remote != null) {
-      match =
-          rule.family() == IpAddress.Family.IPV6
-              ? match.and(Aliases.loadedWithin(remote))
-              : Packets.within(match, Register.ADDRESS.slice().field(), remote);
+      match = match.and(RemoteAddresses.within(remote));
     }
     if (rule.remoteGroup() != Resource.NO_KEY) {
       match = match.and(Register.REMOTE_GROUP.is(rule.remoteGroup()));
@@ -147,12 +139,12 @@ final class SecurityGroups {
     return rules;
   }
 
-  private static Match own(SecurityGroup group, IpAddress.Family family) {
+  static Match own(SecurityGroup group, IpAddress.Family family) {
     return Register.GROUP.is(group.key() | (family == IpAddress.Family.IPV6 ? FOR_IPV6.mask() : 0));
   }
 
   /** What a rule asks for, apart from ports and the remote end. */
-  private static Match service(SecurityGroup group, SecurityGroup.Rule rule) {
+  static Match service(SecurityGroup group, SecurityGroup.Rule rule) {
     boolean ingress = rule.direction() == SecurityGroup.Direction.INGRESS;
     boolean ipv6 = rule.family() == IpAddress.Family.IPV6;
     Match match = own(group, rule.family()).and(Register.INGRESS.is(ingress ? 1 : 0));
@@ -171,74 +163,5 @@ final class SecurityGroups {
           match.and(Register.SUPPOSING.is(0)); // A reply is tried as a first packet with no port.
     }
     return match;
-  }
-
-  /**
-   * The one rule that loads what the group's entries of a family need beyond the usual: the port of
-   * a supposed datagram, or the remote address. It matches what those entries have in common, so
-   * that a prefix for one service costs the clients of another nothing.
-   */
-  static Optional<Loading> loading(SecurityGroup group, IpAddress.Family family) {
-    List<Match> needs = new ArrayList<>();
-    int first = -1;
-    boolean port = false;
-    int parts = 0;
-    for (int entry = 0; entry < group.rules().size(); entry++) {
-      SecurityGroup.Rule rule = group.rules().get(entry);
-      if (rule.family() != family) {
-        continue;
-      }
-      if (!port && letsInUdpByPort(rule)) {
-        port = true;
-        needs.add(SUPPOSED_DATAGRAM.and(own(group, family)));
-      }
-      Cidr remote = rule.remoteCidr();
-      if (remote != null && remote.prefix() > 0) {
-        parts = Math.max(parts, RemoteAddresses.partsFor(remote));
-        Match service = service(group, rule);
-        PortRanges.cover(rule.portMin(), rule.portMax())
-            .forEach(ports -> needs.add(service.and(ports)));
-      }
-      if (first < 0 && !needs.isEmpty()) {
-        first = entry;
-      }
-    }
-    List<Action> actions = new ArrayList<>(port ? List.of(Table.SUPPOSED.call()) : List.of());
-    actions.addAll(
-        parts == 0
-            ? TRY
-            : Steps.keeping(
-                Steps.of(RemoteAddresses.load(parts), TRY.toArray(Action[]::new)),
-                Register.ADDRESS.slice()));
-    // Rules with other actions get other keys, so that one can go while the other comes.
-    int priority = 2 * parts + (port ? 1 : 0);
-    int entry = first;
-    return needs.stream()
-        .reduce(SecurityGroups::common)
-        .map(match -> new Loading(Table.GROUP.rule(priority, match, actions), entry));
-  }
-
-  /**
-   * @param entry the place of the first entry that needs the rule
-   */
-  record Loading(Rule rule, int entry) {}
-
-  private static boolean letsInUdpByPort(SecurityGroup.Rule rule) {
-    return rule.direction() == SecurityGroup.Direction.INGRESS
-        && rule.protocol().equals(SecurityGroup.Protocol.UDP)
-        && !rule.allPorts();
-  }
-
-  /** The bits of registers on which both agree. */
-  private static Match common(Match one, Match other) {
-    Match common = Match.ANY;
-    for (Match.Term term : one.terms()) {
-      Match.Term theirs = other.term(term.field());
-      if (theirs != null) {
-        long mask = term.mask() & theirs.mask() & ~(term.value() ^ theirs.value());
-        common = common.with(term.field(), term.value() & mask, mask);
-      }
-    }
-    return common;
   }
 }

@@ -37,6 +37,9 @@ record SubnetRecipe(Subnet subnet) implements Recipe {
     if (subnet.routed() && subnet.cidr6() != null) {
       rules.addAll(Routing.attachment6(subnet, subnet.cidr6()));
     }
+    if (subnet.routesGlobal6()) {
+      rules.add(PublicPrefixes.inside(subnet));
+    }
     return Pipeline.shared(subnet.tenant(), rules.stream());
   }
 
@@ -61,6 +64,7 @@ record SubnetRecipe(Subnet subnet) implements Recipe {
   public int mostShared() {
     return RuleCensus.COUNTS.subnet()
         + (subnet.services().any() ? GuestServices.MOST_SHARED : 0)
-        + (subnet.cidr6() == null ? 0 : Routing.MOST_SHARED6);
+        + (subnet.cidr6() == null ? 0 : Routing.MOST_SHARED6)
+        + (subnet.routesGlobal6() ? 1 : 0);
   }
 }

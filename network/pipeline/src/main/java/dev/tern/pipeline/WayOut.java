@@ -31,7 +31,6 @@ import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * Source NAT and floating IPs, on the tenant's gateway switch. Ports filter these packets like any
@@ -135,12 +134,17 @@ final class WayOut {
     Match udp = IP.and(LEAVING.is(1)).with(MatchField.IP_PROTO, Packets.UDP);
     Match fragment =
         udp.with(Fragment.FIRST).and(Tracking.VALID).with(MatchField.CT_NW_PROTO, Packets.UDP);
-    return Stream.of(
-            udp.with(MatchField.UDP_DST, Packets.GENEVE),
-            fragment.withCtState(0, CtState.REPLY).with(MatchField.CT_TP_DST, Packets.GENEVE),
-            fragment.withCtState(CtState.REPLY, 0).with(MatchField.CT_TP_SRC, Packets.GENEVE))
-        .map(match -> Table.TRANSLATED.rule(Translations.REFUSAL_PRIORITY + 2, match))
-        .toList();
+    // A match on the tracker's fields would be cached for all that pass its table.
+    return List.of(
+        Table.TRANSLATED.rule(
+            Translations.REFUSAL_PRIORITY + 2, udp.with(MatchField.UDP_DST, Packets.GENEVE)),
+        Table.CONNECTION.rule(
+            7, udp.with(Fragment.FIRST).and(Tracking.VALID), Table.FIRST_TO_LEAVE.call()),
+        Table.FIRST_TO_LEAVE.rule(Match.ANY, Table.TRANSLATED.call()),
+        Table.FIRST_TO_LEAVE.rule(
+            1, fragment.withCtState(0, CtState.REPLY).with(MatchField.CT_TP_DST, Packets.GENEVE)),
+        Table.FIRST_TO_LEAVE.rule(
+            1, fragment.withCtState(CtState.REPLY, 0).with(MatchField.CT_TP_SRC, Packets.GENEVE)));
   }
 
   /** A router's last route, which has no next hop, and where that leads. */

@@ -81,13 +81,28 @@ final class BitFlow {
 
   private Set<Held> run(Table table, List<Action> actions, Held start) {
     Set<Held> now = Set.of(start);
-    for (Action action : actions) {
+    for (int at = 0; at < actions.size(); at++) {
+      Action action = actions.get(at);
+      int end = endOfKeeping(actions, at);
+      if (end > at) {
+        List<Action> between = actions.subList(at + 1, end);
+        now.forEach(held -> run(table, between, held));
+        at = end;
+        continue;
+      }
       now =
           now.stream()
               .flatMap(held -> run(table, action, held).stream())
               .collect(Collectors.toSet());
     }
     return now;
+  }
+
+  /** Where the bit is put back, if this action saves it. Otherwise -1. */
+  private int endOfKeeping(List<Action> actions, int at) {
+    return actions.get(at) instanceof Action.Push(Slice saved) && overlap(saved, bit)
+        ? actions.lastIndexOf(new Action.Pop(saved))
+        : -1;
   }
 
   private Set<Held> run(Table table, Action action, Held held) {

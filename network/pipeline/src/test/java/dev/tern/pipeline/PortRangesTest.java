@@ -11,6 +11,12 @@ import org.junit.jupiter.api.Test;
 
 class PortRangesTest {
   @Test
+  void onlyAnUnalignedRangeNeedsTheDigits() {
+    assertThat(PortRanges.needsDigits(1, 2000)).isTrue();
+    assertThat(PortRanges.needsDigits(1024, 2047)).isFalse();
+  }
+
+  @Test
   void aRangeIsCoveredExactlyByAtMostSevenMatches() {
     var random = new Random(1);
     assertCovered(1, 65_534);

@@ -24,7 +24,9 @@ class ReferencePageTest {
               "| `%s` | `%s` | %s |"
                   .formatted(register, spell(register.slice()), register.meaning()));
     }
-    assertThat(page).contains("| " + Pipeline.BASE.size() + " base rules |");
+    assertThat(page)
+        .contains("| " + BaseRules.forFeatures(0).size() + " base rules |")
+        .contains(Pipeline.BASE.size() + " with all |");
   }
 
   private static String spell(Slice slice) {

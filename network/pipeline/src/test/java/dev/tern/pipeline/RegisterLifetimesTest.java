@@ -53,14 +53,11 @@ class RegisterLifetimesTest {
               "ALLOW PARTNER ARRIVE",
               "SIZED"),
           new Lifetime(
-              Register.MEASURED_IN,
-              "SIZED ARRIVE",
-              "FILTER",
-              "ADDRESSES SHARED GROUP FILTER FORWARD"),
+              Register.MEASURED_IN, "SIZED ARRIVE", "FILTER", "ADDRESSES SHARED GROUP FILTER"),
           new Lifetime(
               Register.SERVICE_PORT,
               "GATEWAY CONNECTION VERDICT ROLE CHECK SERVICE READ_FLOW ARRIVE LISTENER TARGET_PORT SERVED STAY",
-              "PING ALLOW DIGITS NOTE LISTENER TARGET_PORT WRITE_FLOW MIRROR",
+              "PING GROUP ALLOW DIGITS NOTE LISTENER TARGET_PORT WRITE_FLOW MIRROR",
               "MTU SIZE TRANSLATED"),
           new Lifetime(
               Register.MTU,
@@ -68,23 +65,18 @@ class RegisterLifetimesTest {
               "REWRITE",
               "CHECK CONNECTION ROLE SERVICE VERDICT ARRIVE READ_FLOW STAY GATEWAY"),
           new Lifetime(Register.TALLY, "DIGITS UNARY", "DIGITS", ""),
-          new Lifetime(Register.ERROR_FOR, "RESUME", "ROLE", "DIGITS VERDICT"),
+          new Lifetime(Register.WANTED, "GROUP FURTHER DIGITS VERDICT", "FURTHER", ""),
+          new Lifetime(Register.ERROR_FOR, "RESUME", "ROLE", "DIGITS FURTHER VERDICT"),
           new Lifetime(
               Register.LABEL_MARK,
               "FROM_INTERFACE DELIVER LOCATE TO_SERVICES",
-              "ADMIT6 LINK FLOATING RESUME TO_INTERFACE",
+              "ADMIT ADMIT6 LINK FLOATING RESUME TO_INTERFACE",
               ""),
-          // These follow a match in OUTSIDE, which sets ROUTER. UNCLAIMED then calls nothing.
-          new Lifetime(
-              Register.LABEL_MARK,
-              "FROM_INTERFACE DELIVER LOCATE TO_SERVICES",
-              "ADMIT",
-              "FILTER ARRIVE REWRITE PREFIX DEPART MIRROR CHOSEN SERVED SHARER SIZED ROUTE ENTRANCE GROUP FORMER WAY_BACK"),
           new Lifetime(
               Register.LABEL_MARK,
               "FROM_INTERFACE DELIVER LOCATE",
               "DHCP OUTSIDE PREFIXES ENTRANCE",
-              "PREFIX DEPART ENTRANCE FILTER FORWARD INWARD REWRITE ROUTE SHARER SIZED SOURCE TRACKED CHOSEN SERVED GROUP MIRROR CHECK TRANSLATED REMOTE FORMER ARRIVE WAY_BACK SAME_WAY"),
+              "DEPART ENTRANCE FILTER FORWARD INWARD REWRITE ROUTE SHARER SIZED SOURCE TRACKED CHOSEN SERVED GROUP PREFIX MIRROR CHECK TRANSLATED REMOTE FORMER ARRIVE WAY_BACK SAME_WAY"),
           new Lifetime(
               Register.LEFT,
               "ARP ASKER FORWARD SHARER TRACKED CONNECTION RECALL REMOTE ROLE COMPARE PEERS INWARD TRANSLATED REWRITE NARROWER NOTE SIZED CHOSEN OWN_ADDRESS ONWARD MIRROR SERVED FORMER ARRIVE OTHER_WAY SAME_WAY",
@@ -99,12 +91,12 @@ class RegisterLifetimesTest {
           new Lifetime(Register.LEFT, "QUOTED CHECK", "RESUME QUOTED CHECK", ""),
 
           // An address is also looked up while no group is being tried, and then no allow rule
-          // matches. A group with no prefix loads nothing, and none of its rules reads it.
+          // matches.
           new Lifetime(
               Register.LEFT,
               "GROUP CHECK PREFIX",
               "ALLOW",
-              "ARP FORWARD ENTRANCE FILTER LOCATE PEERS ROLE SHARER SIZED TRACKED CHOSEN SERVED INWARD SOURCE REWRITE DELIVER TRANSLATED MIRROR REMOTE ROUTE FORMER ARRIVE WAY_BACK SAME_WAY"));
+              "ENTRANCE FILTER LOCATE PEERS ROLE SHARER SIZED TRACKED CHOSEN SERVED INWARD SOURCE REWRITE DELIVER TRANSLATED MIRROR REMOTE ROUTE FORMER ARRIVE WAY_BACK SAME_WAY"));
 
   /** A MAC is the low part of an identity, and no value of its own. */
   private static final Set<Register> ONE_VALUE = Set.of(Register.IDENTITY, Register.MAC);
@@ -144,11 +136,12 @@ class RegisterLifetimesTest {
 
   @Test
   void noOtherTableWritesOverAValueThatIsStillNeeded() {
-    for (Lifetime each : LIFETIMES) {
-      assertThat(each.spoilers(RULES))
-          .as("tables that write over %s", each.register)
-          .isEqualTo(tables(each.crossers));
-    }
+    assertThat(LIFETIMES)
+        .allSatisfy(
+            each ->
+                assertThat(each.spoilers(RULES))
+                    .as("tables that write over %s", each.register)
+                    .containsExactlyInAnyOrderElementsOf(tables(each.crossers)));
   }
 
   @Test

@@ -80,7 +80,7 @@ class RuleBoundsTest {
           .forEach(rule -> rule.appendTo(text));
     }
     assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
-        .isEqualTo("b76054bc2bb30807");
+        .isEqualTo("e00f51dc9beabb1a");
   }
 
   /** Stored logs were accepted and refused by these figures. */

@@ -6,7 +6,8 @@ import dev.tern.openflow.Slice;
 /**
  * What the rules and the agent agree on for a load balancer's fragments and ICMP errors, whose
  * ports no rule can reach. Such a packet visits the agent twice: to have its flow read, and to be
- * rewritten as the rules have then decided.
+ * rewritten as the rules have then decided. A port has the flow of an error read too, for its
+ * client's address.
  */
 public final class Balanced {
   /** It goes from a member to a client. */
@@ -33,7 +34,7 @@ public final class Balanced {
   /** What a member is drawn by: the end of the client's address, and some bits of its port. */
   public static final Slice CLIENT_ADDRESS = MatchField.XREG7.slice(0, 32);
 
-  /** Each value costs a switch one cache miss for each client. */
+  /** Each value costs a switch a cached flow. */
   public static final Slice CLIENT_PORT = MatchField.XREG7.slice(32, 8);
 
   /** The client's port and the server's, as they were read. */

@@ -5,6 +5,7 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.universal.ChassisRecord.BaseRule;
 import dev.tern.universal.ChassisRecord.Enforce;
 import dev.tern.universal.ChassisRecord.GroupRuleAdd;
 import dev.tern.universal.ChassisRecord.GroupRuleRemove;
@@ -42,6 +43,7 @@ final class ChassisRecordCodec {
   private static final int LIFT = 12;
   private static final int HOLD = 13;
   private static final int HELD_PART = 14;
+  private static final int BASE_RULE = 15;
 
   private ChassisRecordCodec() {}
 
@@ -61,6 +63,8 @@ final class ChassisRecordCodec {
         writeRule(out, located.atHome());
         writeRule(out, located.elsewhere());
       }
+      case BaseRule base ->
+          writeRule(begin(out, BASE_RULE, base.tenant(), base.features()), base.rule());
       case RuleRemove(int tenant, int switchKey, long id) ->
           begin(out, REMOVE, tenant, switchKey).writeLong(id);
       case GroupRuleAdd(int tenant, int group, EncodedRule rule) ->
@@ -99,6 +103,7 @@ final class ChassisRecordCodec {
       case ADD_SHARED -> new RuleAdd(new Shared(tenant, readRule(in)));
       case ADD_LOCAL -> new RuleAdd(new Local(tenant, key, readRule(in)));
       case ADD_LOCATED -> new RuleAdd(new Located(tenant, key, readRule(in), readRule(in)));
+      case BASE_RULE -> new BaseRule(key, readRule(in));
       case REMOVE -> new RuleRemove(tenant, key, in.readLong());
       case ADD_TO_GROUP -> new GroupRuleAdd(tenant, key, readRule(in));
       case REMOVE_FROM_GROUP -> new GroupRuleRemove(tenant, key, in.readLong());

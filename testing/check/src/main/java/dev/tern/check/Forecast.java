@@ -25,14 +25,18 @@ public final class Forecast {
   /** In the last stretch's folder: the last group, and how many switches there have been. */
   private static final String END = "end";
 
-  /** Three numbers for each step: its group, and how it changes the digest and the size. */
+  /**
+   * Four numbers for each step: its group, and how it changes the digest, the uses and the size.
+   */
   private static final class Steps implements Expecting {
     private final LongArrayList numbers = new LongArrayList();
 
     @Override
-    public synchronized void expect(Effect effect, long digestChange, int sizeChange) {
+    public synchronized void expect(
+        Effect effect, long digestChange, long usesChange, int sizeChange) {
       numbers.add(effect.group);
       numbers.add(digestChange);
+      numbers.add(usesChange);
       numbers.add(sizeChange);
     }
   }
@@ -111,8 +115,8 @@ public final class Forecast {
   private static void read(Path file, Expecting audit) {
     try {
       long[] numbers = BinIO.loadLongs(file.toFile());
-      for (int i = 0; i < numbers.length; i += 3) {
-        audit.expect(new Effect(numbers[i]), numbers[i + 1], (int) numbers[i + 2]);
+      for (int i = 0; i < numbers.length; i += 4) {
+        audit.expect(new Effect(numbers[i]), numbers[i + 1], numbers[i + 2], (int) numbers[i + 3]);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the forecast " + file, e);

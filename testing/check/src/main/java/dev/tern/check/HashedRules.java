@@ -15,18 +15,20 @@ import java.util.function.IntConsumer;
 final class HashedRules {
   /** Told of each switch on which two versions differ. */
   interface Difference {
-    void on(int switchKey, long digestChange, int added, int deleted);
+    void on(int switchKey, long digestChange, long usesChange, int added, int deleted);
   }
 
   private static final class Exceptions {
     final LongArrayList own = new LongArrayList();
     final LongArrayList replaced = new LongArrayList();
     long digest;
+    long uses;
   }
 
   private final LongOpenHashSet common = new LongOpenHashSet();
   private final Int2ObjectMap<Exceptions> span = new Int2ObjectOpenHashMap<>();
   private long commonDigest;
+  private long commonUses;
 
   void addToSpan(int switchKey) {
     span.computeIfAbsent(switchKey, _ -> new Exceptions());
@@ -39,8 +41,11 @@ final class HashedRules {
     return empty;
   }
 
-  void addCommon(long rule) {
-    commonDigest += common.add(rule) ? rule : 0;
+  void addCommon(long rule, long uses) {
+    if (common.add(rule)) {
+      commonDigest += rule;
+      commonUses += uses;
+    }
   }
 
   void forEachInSpan(IntConsumer switchKeys) {
@@ -55,10 +60,11 @@ final class HashedRules {
     return span.containsKey(switchKey);
   }
 
-  void addOwn(int switchKey, long rule) {
+  void addOwn(int switchKey, long rule, long uses) {
     Exceptions exceptions = span.get(switchKey);
     exceptions.own.add(rule);
     exceptions.digest += rule;
+    exceptions.uses += uses;
   }
 
   void replace(int switchKey, long commonRule, long ownRule) {
@@ -66,7 +72,7 @@ final class HashedRules {
       Exceptions exceptions = span.get(switchKey);
       exceptions.replaced.add(commonRule);
       exceptions.digest -= commonRule;
-      addOwn(switchKey, ownRule);
+      addOwn(switchKey, ownRule, 0);
     }
   }
 
@@ -82,6 +88,7 @@ final class HashedRules {
             difference.on(
                 key,
                 digestChange,
+                usesOn(key) - before.usesOn(key),
                 countNotIn(before, key, newCommon),
                 before.countNotIn(this, key, oldCommon));
           }
@@ -91,6 +98,11 @@ final class HashedRules {
   private long digestOn(int switchKey) {
     Exceptions exceptions = span.get(switchKey);
     return exceptions == null ? 0 : commonDigest + exceptions.digest;
+  }
+
+  private long usesOn(int switchKey) {
+    Exceptions exceptions = span.get(switchKey);
+    return exceptions == null ? 0 : commonUses + exceptions.uses;
   }
 
   private int commonButNotIn(HashedRules other) {

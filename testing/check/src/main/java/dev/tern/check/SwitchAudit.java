@@ -14,7 +14,7 @@ import java.util.List;
  */
 final class SwitchAudit implements Expecting {
   /** One tenant's part in one group, on this switch. */
-  private record Step(Effect effect, long digestChange, int sizeChange) {}
+  private record Step(Effect effect, long digestChange, long usesChange, int sizeChange) {}
 
   private final String name;
   private final LogCursor cursor;
@@ -26,6 +26,7 @@ final class SwitchAudit implements Expecting {
   private boolean bullied;
   private long expectedDigest;
   private int expectedSize;
+  private long uses;
 
   private final SharedRules shared;
   private final LoggedTable table;
@@ -51,8 +52,9 @@ final class SwitchAudit implements Expecting {
 
   /** Not during {@link #readThrough}. */
   @Override
-  public synchronized void expect(Effect effect, long digestChange, int sizeChange) {
-    unsorted.add(new Step(effect, digestChange, sizeChange));
+  public synchronized void expect(
+      Effect effect, long digestChange, long usesChange, int sizeChange) {
+    unsorted.add(new Step(effect, digestChange, usesChange, sizeChange));
   }
 
   @Override
@@ -127,8 +129,11 @@ final class SwitchAudit implements Expecting {
     long digest = table.digest();
     while (!due.isEmpty() && due.element().effect().group <= entry.to) {
       Step step = due.remove();
-      expectedDigest += step.digestChange();
-      expectedSize += step.sizeChange();
+      BaseTable before = BaseTable.of(uses);
+      uses += step.usesChange();
+      BaseTable after = BaseTable.of(uses);
+      expectedDigest += step.digestChange() + after.digest() - before.digest();
+      expectedSize += step.sizeChange() + after.size() - before.size();
       bullied |= step.effect().bullying;
       step.effect().installedAt(name, entry.timeUs, bullied, excused(entry.timeUs));
     }

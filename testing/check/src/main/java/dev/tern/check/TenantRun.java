@@ -5,9 +5,10 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.pipeline.Pipeline;
+import dev.tern.pipeline.BaseRules;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.Recipe.Source;
+import dev.tern.universal.SwitchFeature;
 import dev.tern.universal.UniversalRule;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -99,7 +100,7 @@ final class TenantRun implements Runnable {
         excerpts.apply(version.records());
         HashedRules after = compileExcerpt(ids);
         tell(version.effect(), before, after);
-        after.compareWith(before, (key, change, _, _) -> sinceWhole.addTo(key, change));
+        after.compareWith(before, (key, change, _, _, _) -> sinceWhole.addTo(key, change));
       }
     }
     reconcile();
@@ -108,7 +109,7 @@ final class TenantRun implements Runnable {
   /** Throws unless the excerpts' differences add up to that of the whole tenant. */
   private void reconcile() {
     HashedRules now = compileWhole();
-    now.compareWith(whole, (key, change, _, _) -> sinceWhole.addTo(key, -change));
+    now.compareWith(whole, (key, change, _, _, _) -> sinceWhole.addTo(key, -change));
     if (sinceWhole.values().longStream().anyMatch(rest -> rest != 0)) {
       throw new IllegalStateException(
           "cannot judge: tenant "
@@ -130,10 +131,10 @@ final class TenantRun implements Runnable {
     }
     after.compareWith(
         before,
-        (switchKey, digestChange, added, deleted) -> {
+        (switchKey, digestChange, usesChange, added, deleted) -> {
           effect.touches(Math.max(added, deleted));
           Objects.requireNonNull(audits.get(switchKey))
-              .expect(effect, digestChange, added - deleted);
+              .expect(effect, digestChange, usesChange, added - deleted);
         });
   }
 
@@ -161,7 +162,7 @@ final class TenantRun implements Runnable {
 
   private HashedRules compile(Collection<Resource> some, HashedRules rules) {
     if (tenant == Resource.SYSTEM_TENANT) {
-      Pipeline.BASE.forEach(rule -> add(rule, rules));
+      BaseRules.forFeatures(0).forEach(rule -> rules.addCommon(hash(rule), 0));
     } else if (rules.hasSpan()) {
       PlainCompiler.compile(some, (rule, _) -> add(rule, rules));
     }
@@ -170,15 +171,16 @@ final class TenantRun implements Runnable {
 
   private void add(UniversalRule universal, HashedRules rules) {
     switch (universal) {
-      case UniversalRule.Shared shared -> rules.addCommon(hash(shared.rule()));
+      case UniversalRule.Shared shared ->
+          rules.addCommon(hash(shared.rule()), SwitchFeature.uses(shared.rule()));
       case UniversalRule.Local local -> {
         if (rules.spans(local.switchKey())) {
-          rules.addOwn(local.switchKey(), hash(local.rule()));
+          rules.addOwn(local.switchKey(), hash(local.rule()), SwitchFeature.uses(local.rule()));
         }
       }
       case UniversalRule.Located located -> {
         long elsewhere = hash(located.elsewhere());
-        rules.addCommon(elsewhere);
+        rules.addCommon(elsewhere, 0);
         if (rules.spans(located.homeSwitch())) {
           rules.replace(located.homeSwitch(), elsewhere, hash(located.atHome()));
         }

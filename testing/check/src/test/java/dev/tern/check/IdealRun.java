@@ -14,9 +14,9 @@ import dev.tern.load.RecordFolder;
 import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
-import dev.tern.pipeline.Pipeline;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.pipeline.BaseRules;
 import dev.tern.pipeline.PlainCompiler;
-import dev.tern.universal.UniversalRule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,11 +24,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -161,14 +161,8 @@ final class IdealRun {
 
   private Set<String> table(int number) {
     int key = machine.resource(Caller.OPERATOR, ResourceName.ofSwitch("hv-" + number)).key();
-    List<UniversalRule> rules = new ArrayList<>(Pipeline.BASE);
-    var tenant = PlainCompiler.compile(machine.resourcesOf(1));
-    if (tenant.span().contains(key)) {
-      rules.addAll(tenant.rules());
-    }
-    return rules.stream()
-        .map(rule -> rule.on(key))
-        .filter(Objects::nonNull)
+    List<EncodedRule> rules = PlainCompiler.compile(machine.resourcesOf(1)).on(key);
+    return Stream.concat(BaseRules.beside(rules).stream(), rules.stream())
         .map(Object::toString)
         .collect(Collectors.toCollection(TreeSet::new));
   }

@@ -101,7 +101,9 @@ class TenantExcerptsTest {
     var audits = new HashMap<Integer, Expecting>();
     for (int i = 0; i <= SWITCHES; i++) {
       int key = i;
-      audits.put(key, (effect, digest, size) -> told.add(List.of(effect.group, key, digest, size)));
+      audits.put(
+          key,
+          (effect, digest, uses, size) -> told.add(List.of(effect.group, key, digest, uses, size)));
     }
     var run = new TenantRun(1, new Long2ObjectOpenHashMap<>(), audits, byExcerpts);
     var effects = new ArrayList<Effect>();

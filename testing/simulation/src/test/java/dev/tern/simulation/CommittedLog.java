@@ -9,8 +9,8 @@ import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.map.ShardMap;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.pipeline.BaseRules;
 import dev.tern.pipeline.CompiledTenant;
-import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -101,10 +101,8 @@ final class CommittedLog {
       if (resource instanceof Switch node) {
         var byTenant = new HashMap<Integer, Set<EncodedRule>>();
         if (!node.deleted()) {
-          byTenant.put(
-              0,
-              Pipeline.BASE.stream().map(rule -> rule.on(node.key())).collect(Collectors.toSet()));
           tenants.forEach((key, rules) -> byTenant.put(key, Set.copyOf(rules.on(node.key()))));
+          byTenant.put(0, Set.copyOf(BaseRules.beside(new Table(node.key(), byTenant).rules())));
         }
         tables.put(node.datapathId(), new Table(node.key(), byTenant));
       }

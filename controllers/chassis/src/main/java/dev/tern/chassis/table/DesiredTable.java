@@ -3,6 +3,7 @@ package dev.tern.chassis.table;
 import dev.tern.node.Digests;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.universal.ChassisRecord.SwitchPut;
+import dev.tern.universal.SwitchFeature;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -19,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class DesiredTable {
   final int key;
   final Int2ObjectMap<TenantRules> tenants = new Int2ObjectLinkedOpenHashMap<>();
+  private final FeatureRules featureRules;
+
+  /** Without the {@link #featureRules}, which may be loaded last. */
   private long digest;
+
+  private long uses;
 
   /** Null while only spans name the switch: its own record comes on another stream. */
   @Nullable SwitchPut record;
@@ -27,8 +33,9 @@ public final class DesiredTable {
   /** Null unless a waiting part may write the switch. */
   @Nullable ParkedChanges parking;
 
-  DesiredTable(int key) {
+  DesiredTable(int key, FeatureRules featureRules) {
     this.key = key;
+    this.featureRules = featureRules;
   }
 
   static long digestOf(EncodedRule rule) {
@@ -47,17 +54,33 @@ public final class DesiredTable {
         }
       }
       case Update update -> {
+        int before = features();
         digest += update.moved();
+        uses += update.uses();
         if (listener != null && record != null) {
-          listener.updated(key, update);
+          listener.updated(key, withFeatureRules(update, before));
         }
       }
     }
   }
 
+  private int features() {
+    return SwitchFeature.inUse(uses);
+  }
+
+  /** A feature's rules come with its first use, and go with its last. */
+  private Update withFeatureRules(Update update, int before) {
+    int after = features();
+    return after == before
+        ? update
+        : update.and(
+            featureRules.edits(before, after),
+            featureRules.digest(after) - featureRules.digest(before));
+  }
+
   boolean sameAs(@Nullable DesiredTable other) {
     return other != null
-        && digest == other.digest
+        && digest() == other.digest()
         && Objects.equals(record, other.record)
         && tenants.keySet().equals(other.tenants.keySet());
   }
@@ -73,7 +96,7 @@ public final class DesiredTable {
   }
 
   public long digest() {
-    return digest;
+    return digest + featureRules.digest(features());
   }
 
   public IntSet tenants() {
@@ -82,7 +105,7 @@ public final class DesiredTable {
 
   /** Behind a frontier, this is only about right. */
   public int size() {
-    int size = 0;
+    int size = featureRules.edits(0, features()).stream().mapToInt(RuleEdit::size).sum();
     for (TenantRules tenant : tenants.values()) {
       size += tenant.sizeOn(key);
     }
@@ -91,7 +114,7 @@ public final class DesiredTable {
 
   /** The edits that, merged, fill an empty table. Later groups do not change them. */
   public List<RuleEdit> fill() {
-    var edits = new ArrayList<RuleEdit>();
+    var edits = new ArrayList<>(featureRules.edits(0, features()));
     tenants.values().forEach(tenant -> tenant.addFill(key, edits));
     if (parking != null) {
       parking.addUndo(edits);

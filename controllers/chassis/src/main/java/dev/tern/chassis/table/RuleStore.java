@@ -6,6 +6,7 @@ import static dev.tern.universal.UniversalRule.SYSTEM_TENANT;
 import dev.tern.node.Digests;
 import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord;
+import dev.tern.universal.ChassisRecord.BaseRule;
 import dev.tern.universal.ChassisRecord.Enforce;
 import dev.tern.universal.ChassisRecord.GroupRuleAdd;
 import dev.tern.universal.ChassisRecord.GroupRuleRemove;
@@ -61,6 +62,7 @@ public final class RuleStore {
   private final Int2ObjectMap<DesiredTable> tables = new Int2ObjectLinkedOpenHashMap<>();
   private final Set<TenantRules> changed = new LinkedHashSet<>();
   private final WaitingLines waiting = new WaitingLines();
+  private final FeatureRules featureRules = new FeatureRules();
 
   /** For the switches whose keys pass the test. */
   public RuleStore(IntPredicate holds) {
@@ -221,6 +223,7 @@ public final class RuleStore {
   private void apply(ChassisRecord record, byte[] bytes, Group group) {
     switch (record) {
       case RuleAdd(UniversalRule rule) -> changing(rule.tenant()).add(Digests.of(bytes), rule);
+      case BaseRule base -> addBase(Digests.of(bytes), base);
       case RuleRemove(int tenant, int switchKey, long id) -> changing(tenant).remove(switchKey, id);
       case GroupRuleAdd add -> changing(add.tenant()).add(Digests.of(bytes), add);
       case GroupRuleRemove remove -> changing(remove.tenant()).remove(remove);
@@ -231,6 +234,14 @@ public final class RuleStore {
       case SwitchPut put -> put(put, group);
       case SwitchDrop(int key) -> drop(table(key), group);
       case Hold _, HeldPart _ -> {} // Only while loading, when the part itself follows.
+    }
+  }
+
+  private void addBase(long id, BaseRule base) {
+    if (base.features() == 0) {
+      changing(SYSTEM_TENANT).add(id, new UniversalRule.Shared(SYSTEM_TENANT, base.rule()));
+    } else {
+      featureRules.add(id, base);
     }
   }
 
@@ -245,7 +256,7 @@ public final class RuleStore {
     DesiredTable table = table(record.key());
     group.change(table, new TableChange.Registration(record));
     group.change(
-        table, new Update(group.number, SYSTEM_TENANT, 0, List.of(), 1, Update.Span.STAYS));
+        table, new Update(group.number, SYSTEM_TENANT, 0, 0, List.of(), 1, Update.Span.STAYS));
     boolean live = table.tenants.containsKey(SYSTEM_TENANT);
     if (live && record.deleted()) {
       leave(SYSTEM_TENANT, table, group);
@@ -287,7 +298,7 @@ public final class RuleStore {
     if (!holds.test(switchKey)) {
       throw new IllegalStateException("switch " + switchKey + " is not on this node");
     }
-    return tables.computeIfAbsent(switchKey, DesiredTable::new);
+    return tables.computeIfAbsent(switchKey, key -> new DesiredTable(key, featureRules));
   }
 
   /** Passes on the changes of one group, or of one waiting part of it. */

@@ -21,6 +21,11 @@ final class TenantOnSwitch {
   /** The sum of those two, at the last flush. */
   long flushedDigest;
 
+  /** The uses of features by the local rules, now and at the last flush. */
+  long uses;
+
+  long flushedUses;
+
   @Nullable DesiredTable table;
   boolean joining;
   boolean changed;

@@ -6,6 +6,7 @@ import dev.tern.chassis.table.Update.Span;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.PortDirectory;
+import dev.tern.universal.SwitchFeature;
 import dev.tern.universal.UniversalRule;
 import dev.tern.universal.UniversalRule.Local;
 import dev.tern.universal.UniversalRule.Located;
@@ -46,6 +47,11 @@ final class TenantRules {
   /** The shared digest at the last flush. */
   private long flushedDigest;
 
+  /** The uses of features by the shared rules, now and at the last flush. */
+  private long uses;
+
+  private long flushedUses;
+
   private int span;
 
   TenantRules(int key, IntPredicate holds) {
@@ -82,9 +88,15 @@ final class TenantRules {
 
   private void count(UniversalRule rule, int sign) {
     switch (rule) {
-      case Shared everywhere -> sharedDigest += sign * digestOf(own(everywhere.rule()));
-      case Local local ->
-          changing(local.switchKey()).localDigest += sign * digestOf(own(local.rule()));
+      case Shared everywhere -> {
+        sharedDigest += sign * digestOf(own(everywhere.rule()));
+        uses += sign * SwitchFeature.uses(everywhere.rule());
+      }
+      case Local local -> {
+        TenantOnSwitch share = changing(local.switchKey());
+        share.localDigest += sign * digestOf(own(local.rule()));
+        share.uses += sign * SwitchFeature.uses(local.rule());
+      }
       case Located located -> {
         long elsewhere = digestOf(own(located.elsewhere()));
         sharedDigest += sign * elsewhere;
@@ -147,7 +159,13 @@ final class TenantRules {
     output.change(
         table,
         new Update(
-            output.number(), key, -flushedDigest - share.flushedDigest, edits, span, Span.LEAVES));
+            output.number(),
+            key,
+            -flushedDigest - share.flushedDigest,
+            -flushedUses - share.flushedUses,
+            edits,
+            span,
+            Span.LEAVES));
     for (GroupRules group : share.groups) {
       group.forget(share);
       forgetIfUnused(group);
@@ -168,7 +186,9 @@ final class TenantRules {
     RuleEdit edit = shared.takeEdit();
     if (sharedDigest != flushedDigest) {
       long moved = sharedDigest - flushedDigest;
-      var common = new Update(output.number(), key, moved, List.of(edit), span, Span.STAYS);
+      var common =
+          new Update(
+              output.number(), key, moved, uses - flushedUses, List.of(edit), span, Span.STAYS);
       for (TenantOnSwitch share : shares.values()) {
         if (!share.changed && share.table != null) {
           output.change(share.table, common);
@@ -180,6 +200,7 @@ final class TenantRules {
     }
     changedShares.clear();
     flushedDigest = sharedDigest;
+    flushedUses = uses;
     if (shares.size() > span) {
       shares.values().removeIf(s -> s.table == null && s.homeDigest == 0 && s.local.size() == 0);
     }
@@ -194,14 +215,19 @@ final class TenantRules {
     if (share.joining) {
       List<RuleEdit> all = whole(share, UnaryOperator.identity(), output);
       output.change(
-          table, new Update(output.number(), key, sharedDigest + own, all, width, Span.JOINS));
+          table,
+          new Update(
+              output.number(), key, sharedDigest + own, uses + share.uses, all, width, Span.JOINS));
     } else {
       long moved = sharedDigest - flushedDigest + own - share.flushedDigest;
       if (moved != 0) {
-        output.change(table, new Update(output.number(), key, moved, edits, width, Span.STAYS));
+        long used = uses - flushedUses + share.uses - share.flushedUses;
+        output.change(
+            table, new Update(output.number(), key, moved, used, edits, width, Span.STAYS));
       }
     }
     share.flushedDigest = own;
+    share.flushedUses = share.uses;
     share.joining = false;
   }
 

@@ -1,5 +1,7 @@
 package dev.tern.chassis.table;
 
+import dev.tern.universal.SwitchFeature;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ public final class Update implements TableChange {
   private final long group;
   private final int tenant;
   private final long moved;
+  private final long uses;
   private final List<RuleEdit> edits;
   private final int width;
   private final Span span;
@@ -28,10 +31,12 @@ public final class Update implements TableChange {
   /** Threads that race work out the same. */
   private @Nullable Delta delta;
 
-  Update(long group, int tenant, long moved, List<RuleEdit> edits, int width, Span span) {
+  Update(
+      long group, int tenant, long moved, long uses, List<RuleEdit> edits, int width, Span span) {
     this.group = group;
     this.tenant = tenant;
     this.moved = moved;
+    this.uses = uses;
     this.edits = edits;
     this.width = width;
     this.span = span;
@@ -46,6 +51,21 @@ public final class Update implements TableChange {
     this.added = adds;
     this.removed = removals;
     this.maskable = inPages;
+  }
+
+  /** The same for one switch, with more edits. */
+  Update and(List<RuleEdit> more, long movedByThose) {
+    var all = new ArrayList<>(edits);
+    while (all.size() < 2) {
+      all.add(RuleEdit.NONE);
+    }
+    all.addAll(more);
+    return new Update(group, tenant, moved + movedByThose, uses, all, width, span);
+  }
+
+  /** By how much it moves the table's uses of {@link SwitchFeature}s. */
+  long uses() {
+    return uses;
   }
 
   public long group() {
@@ -64,7 +84,7 @@ public final class Update implements TableChange {
 
   /**
    * The edit of the span-wide rules, then that of the switch's local rules, then those of security
-   * groups, then {@link Pages}. Any may be left out from the end.
+   * groups, then {@link Pages}, then {@link FeatureRules}. Any may be left out from the end.
    */
   public List<RuleEdit> edits() {
     return edits;

@@ -512,7 +512,8 @@ final class RewriteEstimate {
    */
   private boolean sameRules(Resource before, Resource after) {
     return before
-            instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _, Port.Options(_, _, _, _))
+            instanceof
+            Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _, Port.Options(_, _, _, _, _))
         ? sameAddress((Port) before, (Port) after) && sameLocation((Port) before, (Port) after)
         : store.sameFields(before, after);
   }

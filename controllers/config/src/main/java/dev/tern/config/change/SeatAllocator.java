@@ -114,7 +114,7 @@ public final class SeatAllocator {
         draft.continued() instanceof Port was
             ? written.withForerunners(was.instance().forerunners() + (old == null ? 1 : 0))
             : written;
-    port = port.pairs().isEmpty() ? port : port.withTenure(tenure(port, old));
+    port = port.pairs().isEmpty() ? port : withTenure(port, old);
     String given = draft.fields().get(PortSchema.IFACE_ID);
     String ifaceId = given != null ? given : identities.ifaceId(port.key(), revision);
     Binding wanted = port.binding();
@@ -157,19 +157,26 @@ public final class SeatAllocator {
   }
 
   /** A port's tenure begins anew whenever its guest comes to an address pair. */
-  private int tenure(Port port, @Nullable Port old) {
+  private Port withTenure(Port port, @Nullable Port old) {
     if (old != null && old.subnet() == port.subnet() && ranges(old).containsAll(ranges(port))) {
-      return old.tenure();
+      return port.withTenure(old.tenure()).withHolder(old.holder());
     }
     int latest = lastTenures.getOrDefault(port.tenant(), tenures.getOrDefault(port.tenant(), 0));
     if (!Feature.TENURES.at(level) || latest == Integer.MAX_VALUE) {
-      return 0;
+      return port;
     }
     lastTenures.put(port.tenant(), latest + 1);
     if ((latest + 1) % Port.TENURES_IN_A_ROUND == 0 && Feature.TENURE_ROUNDS.at(level)) {
       roundsEnded.put(port.tenant(), 0);
     }
-    return latest + 1;
+    return port.withTenure(latest + 1).withHolder(holder(port.tenant(), latest + 1));
+  }
+
+  /** A restore gives tenures out again, so each history counts from another number. */
+  private int holder(int tenant, int tenure) {
+    return Feature.NUMBERED_HOLDERS.at(level)
+        ? (tenure % Port.HOLDERS + identities.draw(tenant, Port.HOLDERS)) % Port.HOLDERS + 1
+        : 0;
   }
 
   private static List<Cidr> ranges(Port port) {

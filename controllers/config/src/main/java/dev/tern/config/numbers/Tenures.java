@@ -18,7 +18,7 @@ public record Tenures(Cursors last) implements Section {
   private static final int ROUNDS = 32_000;
 
   /** More would leave so little of a round that they were rewritten time and again. */
-  private static final int MOST_RENEWED = TENURES_IN_A_ROUND / 2;
+  private static final int MOST_RENEWED = TENURES_IN_A_ROUND / 8 * 7;
 
   /** Those that have used up their first round. */
   public List<Integer> pastTheFirstRound() {

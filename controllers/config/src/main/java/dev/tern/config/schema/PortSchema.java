@@ -321,7 +321,8 @@ public final class PortSchema extends Schema<Port> {
                 it.fields().getOr(NETWORK_NAMES_ONLY, false)),
             limits(it.fields().getOr(LIMITS, Fields.EMPTY)),
             it.fields().get(IP6),
-            /* tenure= */ 0));
+            /* tenure= */ 0,
+            /* holder= */ 0));
   }
 
   private static RateLimits limits(Fields given) {

@@ -186,7 +186,7 @@ public final class RuleEstimate {
   /** The rules that a resource has gained since the other counts were frozen. */
   public static int later(Resource resource) {
     return switch (resource) {
-      case Subnet subnet -> subnet.routed() ? 1 : 0;
+      case Subnet subnet -> (subnet.routed() ? 1 : 0) + (subnet.routesGlobal6() ? 1 : 0);
       case SecurityGroup group -> namesAnIpv4Prefix(group) ? 1 : 0;
       default -> 0;
     };

@@ -5,6 +5,7 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import dev.tern.pipeline.BaseRules;
 import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
@@ -22,7 +23,7 @@ import java.util.stream.Collectors;
 /**
  * What a change would do to the switches' tables, found by compiling what it affects, before and
  * after. A rule counts once on each switch, and a rule whose actions change counts as removed and
- * added.
+ * added. The base rules of a feature depend on other tenants too, and are left out.
  */
 final class RuleImpact {
   private record Identity(Kind kind, int key) {}
@@ -80,12 +81,12 @@ final class RuleImpact {
     for (Switch old : deleted) {
       Integer heir = made.remove(old.datapathId());
       if (heir == null) {
-        count(old.key(), 0, Pipeline.BASE.size());
+        count(old.key(), 0, BaseRules.forFeatures(0).size());
       } else {
         formerKeys.put(heir, old.key());
       }
     }
-    made.values().forEach(key -> count(key, Pipeline.BASE.size(), 0));
+    made.values().forEach(key -> count(key, BaseRules.forFeatures(0).size(), 0));
   }
 
   private void countTenant(List<Resource> saved, List<ConfigRecord> records) {

@@ -35,18 +35,20 @@ final class BalancedPackets {
     var outer = EditedPacket.in(first.frame());
     boolean error = outer.isIcmp() && DatagramPiece.in(first.frame()).isWhole();
     EditedPacket flow = error ? outer.quote() : outer;
-    if (!flow.hasPorts()
-        || (error && !flow.address(Side.SOURCE).equals(outer.address(Side.DESTINATION)))) {
+    if (error
+        ? !flow.address(Side.SOURCE).equals(outer.address(Side.DESTINATION))
+        : !flow.hasPorts()) {
       return _ -> {};
     }
     Side server = error ? serverIn(first).other() : serverIn(first);
     ByteBuf client = flow.address(server.other());
-    int portBits = flow.port(server.other()) >>> Balanced.FIRST_PORT_BIT;
+    int service = flow.hasPorts() ? flow.port(server) : 0;
+    int clientPort = flow.hasPorts() ? flow.port(server.other()) : 0;
+    int portBits = clientPort >>> Balanced.FIRST_PORT_BIT;
     Action[] found = {
       Action.set(Balanced.PROTOCOL, flow.protocol()),
-      Action.set(Balanced.SERVICE, flow.port(server)),
-      Action.set(
-          Balanced.PORTS, (long) flow.port(server.other()) << Short.SIZE | flow.port(server)),
+      Action.set(Balanced.SERVICE, service),
+      Action.set(Balanced.PORTS, (long) clientPort << Short.SIZE | service),
       Action.set(Balanced.CLIENT_ADDRESS, client.getUnsignedInt(client.capacity() - Integer.BYTES)),
       Action.set(Balanced.CLIENT_PORT, portBits % (1 << Balanced.CLIENT_PORT.bits()))
     };

@@ -18,7 +18,7 @@ final class DatabaseMirror {
       Map.of(
           "Bridge",
               columns(
-                  "name datapath_type datapath_version fail_mode protocols external_ids ports controller"),
+                  "name datapath_type datapath_version fail_mode protocols flow_tables external_ids ports controller"),
           "Port", columns("interfaces"),
           "Interface", columns(Interface.COLUMNS),
           "Controller", columns("target"),
@@ -81,6 +81,7 @@ final class DatabaseMirror {
         (type.isEmpty() || type.equals("system")) && !NO_MODULE.contains(version),
         Datum.text(row.path("fail_mode")),
         Datum.texts(row.path("protocols")),
+        Datum.keys(row.path("flow_tables")),
         Datum.map(row.path("external_ids")),
         Datum.uuids(row.path("ports")).stream()
             .flatMap(port -> ports.getOrDefault(port, List.of()).stream())

@@ -3,6 +3,8 @@ package dev.tern.agent.ovs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the database's notation for values. An optional value is a set of at most one. */
@@ -13,6 +15,13 @@ final class Datum {
     var map = new HashMap<String, String>();
     datum.path(1).forEach(pair -> map.put(pair.path(0).asString(), pair.path(1).asString()));
     return Map.copyOf(map);
+  }
+
+  static Set<String> keys(JsonNode map) {
+    return map.path(1)
+        .valueStream()
+        .map(pair -> pair.path(0).asString())
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   static List<String> uuids(JsonNode datum) {

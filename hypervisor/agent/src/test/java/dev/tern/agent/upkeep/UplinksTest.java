@@ -38,6 +38,7 @@ class UplinksTest {
         /* onKernel= */ true,
         "secure",
         List.of(),
+        Set.of(),
         Map.of(),
         rows,
         List.of(),

@@ -16,6 +16,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import dev.tern.pipeline.core.Packets;
 import dev.tern.pipeline.core.Register;
+import dev.tern.pipeline.core.Steps;
 import dev.tern.pipeline.core.Table;
 import dev.tern.pipeline.core.Twins;
 import dev.tern.universal.Balanced;
@@ -63,14 +64,18 @@ final class Draws {
                         Action.set(EVEN_IF_DOWN, 0),
                         member),
                     Table.KEEP.rule(0, hasPin, pinned, member))));
-    for (Carrier carrier : Carrier.ALL) {
+    Carrier.ALL.forEach(carrier -> rules.add(client(carrier)));
+    for (int protocol : List.of(Packets.TCP, Packets.UDP)) {
+      int address = addressBits(protocol);
+      int port = portBits(protocol);
       rules.add(
           Table.CLIENT.rule(
-              carrier.whole(),
-              move(carrier.source().slice(0, Integer.SIZE), Balanced.CLIENT_ADDRESS),
-              move(
-                  carrier.sourcePort().slice(Balanced.FIRST_PORT_BIT, Balanced.CLIENT_PORT.bits()),
-                  Balanced.CLIENT_PORT)));
+              1,
+              Register.BY_AGENT.is(1).and(Register.PROTOCOL.is(protocol)),
+              Steps.keeping(
+                  List.of(Register.RIGHT.set(0)),
+                  low(Balanced.CLIENT_ADDRESS, address),
+                  low(Balanced.CLIENT_PORT, port))));
     }
     List<Action> rounds = new ArrayList<>();
     List<Action> tries = new ArrayList<>();
@@ -84,6 +89,31 @@ final class Draws {
     rules.add(Table.ROUNDS.rule(0, Match.ANY, rounds, new Action.Pop(ETH_SRC.all())));
     rules.add(Table.ROUND.rule(0, TO_A_BALANCER, tries));
     return rules;
+  }
+
+  private static Rule client(Carrier carrier) {
+    int address = addressBits(carrier.protocol());
+    int port = portBits(carrier.protocol());
+    return Table.CLIENT.rule(
+        carrier.whole(),
+        Register.RIGHT.set(0),
+        move(carrier.source().slice(0, address), low(Balanced.CLIENT_ADDRESS, address)),
+        move(
+            carrier.sourcePort().slice(Balanced.FIRST_PORT_BIT, port),
+            low(Balanced.CLIENT_PORT, port)));
+  }
+
+  /** A switch caches a flow for each value of the bits that are drawn by. */
+  private static int addressBits(int protocol) {
+    return protocol == Packets.TCP ? 2 : 6; // Many UDP clients send from one well-known port.
+  }
+
+  private static int portBits(int protocol) {
+    return protocol == Packets.TCP ? Balanced.CLIENT_PORT.bits() : 6;
+  }
+
+  private static Slice low(Slice of, int bits) {
+    return of.field().slice(of.offset(), bits);
   }
 
   /** A balancer's rules for one of its addresses. */

@@ -161,7 +161,6 @@ final class MemberSide {
                 INGRESS.set(1),
                 Register.ADDRESS.copyFrom(MatchField.IP_SRC),
                 Register.SERVICE_PORT.copyFrom(tcp.destinationPort()),
-                Table.DIGITS.call(),
                 Table.GROUPS.call(),
                 Table.VERDICT.call()),
             Table.CONNECTION.rule(

@@ -68,7 +68,7 @@ public enum Register {
   STRANGER(Association.STRANGER, "Such a packet may be refused, and its sender has had no answer"),
   QUOTE_READ(
       MatchField.REG4.slice(26, 1),
-      "It is an IPv6 error, and the stack holds the connection that it quotes"),
+      "It is an error, and the stack holds what the agent has read in its quote"),
   BALANCED(Balanced.ANSWER, "A member gets it from a load balancer, or answers through one"),
   MAYBE_BALANCED(
       MatchField.REG4.slice(28, 1),
@@ -105,8 +105,11 @@ public enum Register {
   COUNTED(
       MatchField.REG9.slice(15, 1),
       "It was cut from a fragment, which an unfiltered port has counted"),
-  DIGIT(MatchField.REG9.slice(4, 4), "One hexadecimal digit of the port number"),
+  DIGIT(
+      MatchField.REG9.slice(4, 4),
+      "One hexadecimal digit of the port number. While groups are tried, how many eighths of the remote address are loaded"),
   TALLY(MatchField.REG9.slice(16, 16), "That digit in unary"),
+  WANTED(MatchField.REG9.slice(16, 8), "The lengths of the prefixes that are yet to be tried"),
   ERROR_FOR(MatchField.REG9.slice(16, 16), "The zone of the port whose packet an error quotes"),
   TALLIES(
       MatchField.XREG5.all(),

@@ -6,9 +6,11 @@ import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Lease6;
 import dev.tern.universal.NameNotes;
+import dev.tern.universal.PrefixTables;
 import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
 import dev.tern.universal.ServedPort;
+import dev.tern.universal.SwitchFeature;
 import java.util.List;
 
 /**
@@ -30,7 +32,7 @@ public enum Table {
   FORWARD(NameNotes.DOMAINS, "Routes what is addressed to the gateway MAC; switches the rest"),
   READDRESS(19, "Sends a switched packet to the port that has its destination IP now"),
   ROUTER(11, "Finds the router of the sender's subnet"),
-  ROUTE(12, "Longest prefix among gateways, subnets and static routes"),
+  ROUTE(PrefixTables.ROUTE, "Longest prefix among gateways, subnets and static routes"),
   GATEWAY(13, "Accepts ICMP to the router"),
   HOP(14, "Checks and lowers the TTL; notes the source network in the source MAC"),
   NEXT_HOP(15, "Finds the network of the next hop"),
@@ -88,7 +90,7 @@ public enum Table {
   SIZE(65, "Measures a packet against the MTU of the network that it enters"),
   SIZED(66, "Passes it on, unless it is too large for that network"),
   UPLINK(67, "Sends the packet to its next hop outside, unless it is too large"),
-  ON_LINK(68, "Makes a destination on the external network its own next hop"),
+  ON_LINK(PrefixTables.ON_LINK, "Makes a destination on the external network its own next hop"),
   DEPART(69, "Finds the port that sent a packet that is leaving"),
   ASK(70, "Checks that the agent has not been asked too often"),
   ASKED(71, "Hands the packet to the agent"),
@@ -99,12 +101,14 @@ public enum Table {
   PROTOCOLS(76, "Flags the protocols whose ports the tracker may not have read"),
   ORPHAN(77, "Asks the agent to forget the flow of a former owner, if its ports are unread"),
   ADMIT6(
-      78,
+      SwitchFeature.ADMIT6,
       "As `ADMIT`, for IPv6. Keeps neighbour discovery and link-local traffic from other ports"),
   ALIAS(NameNotes.ALIASES, "Loads the IPv4 address of whoever has an IPv6 address on a network"),
   LINK(
       Lease6.TABLE, "Hands a solicitation or a DHCPv6 request to the agent, with the port's lease"),
-  SUBNET6(81, "Finds the network and the alias of an IPv6 address among a router's subnets"),
+  SUBNET6(
+      SwitchFeature.SUBNET6,
+      "Finds the network and the alias of an IPv6 address among a router's subnets"),
   HOP6(82, "Routes to the alias of an IPv6 next hop"),
   PREFIXES(Question.PREFIXES, "Finds the router that has an IPv6 prefix on an uplink"),
   TARGET(84, "Looks up the address that a neighbour solicitation asks for"),
@@ -114,7 +118,7 @@ public enum Table {
   PINNED(90, "Adds the flow's pin to a load balancer's identity, and to a request's frame"),
   REPIN(91, "Pins a gateway's connection to the member that answers, unless nobody vouches for it"),
   READ_FLOW(92, "Loads a balanced packet's protocol and server's port, or asks the agent to"),
-  LISTENER(93, "Finds the balancer and the target port of a request"),
+  LISTENER(SwitchFeature.LISTENER, "Finds the balancer and the target port of a request"),
   KEEP(94, "Tries the pinned member"),
   DRAW(95, "Draws a member if none is chosen yet, and at last takes the first"),
   CLIENT(96, "Loads the client's address and some bits of its port"),
@@ -146,10 +150,13 @@ public enum Table {
   SAME_WAY(121, "Has the connection remembered anew, if that one has changed"),
   UNCLAIMED(122, "Leads a frame for an outside MAC to `ADMIT`, if no outside address took it"),
   REMOTE_END(123, "Loads the remote address, unless it is outside"),
-  PREFIX(124, "Loads as much of a remote address as a group's prefixes need"),
-  SUPPOSED(125, "Loads the port number of a datagram that is tried as a reply"),
-  QUOTED_BITS(126, "Reads an error's remote address bit by bit, if the note leaves it out"),
-  INSIDE(127, "Finds the router's subnet that has the source of a packet from outside"),
+  PREFIX(124, "Loads the first digits of the remote address"),
+  FURTHER(125, "Tries the groups again with more of those, while a prefix may still allow"),
+  TRACKED_PROTOCOLS(126, "As `PROTOCOLS`, for packets of which only the tracker can tell"),
+  INSIDE(
+      PrefixTables.INSIDE,
+      "Finds the router's subnet that has the source of a packet from outside"),
+  FIRST_TO_LEAVE(128, "Drops a first fragment that leaves for the tunnels' port"),
   FROM_INTERFACE(InterfaceMap.FROM, "The agent's. Loads the mark of an interface's label"),
   TO_INTERFACE(InterfaceMap.TO, "The agent's. Sends the packet to the interface with the mark"),
   NEIGHBOURS(Question.NEIGHBOURS, "The agent's. Loads the MAC of an address behind an uplink"),

@@ -1,6 +1,7 @@
 package dev.tern.pipeline.core;
 
 import static dev.tern.openflow.CtState.INVALID;
+import static dev.tern.openflow.CtState.RELATED;
 import static dev.tern.openflow.CtState.TRACKED;
 import static dev.tern.pipeline.core.Packets.IP;
 import static dev.tern.pipeline.core.Register.LEFT;
@@ -8,6 +9,7 @@ import static dev.tern.pipeline.core.Register.ZONE;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Bits;
+import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -18,6 +20,9 @@ import java.util.List;
 public final class Tracking {
   /** What a rule must match to read the tracker's addresses and ports. */
   public static final Match VALID = IP.withCtState(TRACKED, INVALID);
+
+  /** A whole packet that is no error. Its headers have all that the tracker could tell. */
+  public static final Match PLAIN = VALID.withCtState(0, RELATED).with(Fragment.NO);
 
   public static final Match NOT_VALID = Match.ANY.withCtState(TRACKED | INVALID, 0);
 

@@ -26,9 +26,20 @@ class CachedFlowsTest extends AtAGateway {
   private static final String A6 = "2001:db8:100:a::";
   private static final String B6 = "2001:db8:100:b::";
 
+  private static final String UDP = ">udp";
+
   private static final String SERVE =
       """
-      import socket
+      import socket, threading
+      def answer():
+          udp = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
+          udp.bind(('::', 80))
+          udp.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, 1)
+          udp.setsockopt(socket.SOL_IP, 15, 1)  # IP_FREEBIND
+          while True:
+              data, called, _, peer = udp.recvmsg(1, 100)
+              udp.sendmsg([data], called, 0, peer)
+      threading.Thread(target=answer).start()
       server = socket.socket(socket.AF_INET6)
       server.setsockopt(socket.SOL_IP, 19, 1)  # IP_TRANSPARENT
       server.bind(('::', 80))
@@ -42,17 +53,20 @@ class CachedFlowsTest extends AtAGateway {
       """
       import socket, sys
       for pair in sys.argv[1:]:
-          source, target = pair.split('>')
-          with socket.socket(socket.AF_INET6 if ':' in target else socket.AF_INET) as client:
+          source, target, *udp = pair.split('>')
+          source, _, port = source.partition('@')
+          family = socket.AF_INET6 if ':' in target else socket.AF_INET
+          with socket.socket(family, socket.SOCK_DGRAM if udp else socket.SOCK_STREAM) as client:
+              client.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
               client.settimeout(30)
               client.setsockopt(socket.SOL_IP, 15, 1)  # IP_FREEBIND
-              client.bind((source, 0))
+              client.bind((source, int(port or 0)))
               client.connect((target, 80))
               client.send(b'x')
               client.recv(1)
       """;
 
-  /** On all switches together, for each connection. Fractions are dropped. */
+  /** On all switches together, for each connection. Fractions under a half are dropped. */
   private record Cost(int flows, int upcalls) {}
 
   private static final Cost NOTHING = new Cost(0, 0);
@@ -119,11 +133,65 @@ class CachedFlowsTest extends AtAGateway {
     assertThat(costOfFloatingIp()).isEqualTo(NOTHING);
   }
 
-  /** Open vSwitch keeps all bits of any IPv6 prefix that a table compares with. */
   @Test
-  void anotherIpv6AddressOutsideCostsBoundedFlows() {
-    assertThat(cost(client.device(), n -> ">" + far6(n)).flows).isLessThanOrEqualTo(13);
-    assertThat(cost(Outside.MACHINE, n -> far6(n) + ">" + B6 + 2).flows).isLessThanOrEqualTo(13);
+  void aClientCostsByTheShortestPrefixThatLetsItIn() {
+    String monitor = Rules.allInFrom("198.19.250.1/32");
+    server.port().allow(ALL_OUT, monitor, in("udp", 53), Rules.allInFrom("198.19.0.0/16"));
+    assertThat(costOfFloatingIp()).isEqualTo(NOTHING);
+    server.port().allow(ALL_OUT, monitor, in("udp", 53), in("tcp", 80));
+    assertThat(costOfFloatingIp()).isEqualTo(NOTHING);
+  }
+
+  @Test
+  void anotherIpv6AddressOutsideCostsNothing() {
+    assertThat(cost(client.device(), n -> ">" + far6(n))).isEqualTo(NOTHING);
+    assertThat(cost(Outside.MACHINE, n -> far6(n) + ">" + B6 + 2)).isEqualTo(NOTHING);
+    server
+        .port()
+        .allow(
+            six(ALL_OUT),
+            Rules.allInFrom("2001:db8:f0::/48"),
+            Rules.allInFrom("2001:db8:1::1/128"));
+    assertThat(cost(Outside.MACHINE, n -> far6(n) + ">" + B6 + 2)).isEqualTo(NOTHING);
+  }
+
+  @Test
+  void anotherUdpSourcePortCostsNothingThoughTheSenderLetsInUdpByPort() {
+    String[] rules = {ALL_OUT, six(ALL_OUT), in("udp", 80), in("udp", 53), six(in("udp", 80))};
+    List.of(client, server).forEach(vm -> vm.port().allow(rules));
+    for (String target : List.of("10.0.2.2", B6 + 2, far4(0), far6(0))) {
+      assertThat(cost(client.device(), _ -> ">" + target + UDP)).as(target).isEqualTo(NOTHING);
+    }
+    assertThat(cost(Outside.MACHINE, n -> far4(n) + ">" + FLOATING + UDP)).isEqualTo(NOTHING);
+  }
+
+  /** One client's port is as good as another's, so there are only so many draws. */
+  @Test
+  void anotherClientOfABalancerCostsNothing() {
+    guest("member", "10.0.2.3", B6, "hv-2");
+    site.port("red", "vip", "10.0.2.100", in("tcp", 80));
+    site.install(
+        """
+        {'op':'put','kind':'load_balancer','tenant':'red','name':'vip','port':'vip',
+         'members':['server','member'],'listeners':[{'protocol':'tcp','port':80}]}""");
+    outside.floatTo("vip");
+    assertThat(cost(Outside.MACHINE, n -> far4(n) + "@" + (4000 + n % 4) + ">" + FLOATING))
+        .isEqualTo(NOTHING);
+  }
+
+  /** The kernel's tc, and so a network card, has no match for the tracker's addresses or ports. */
+  @Test
+  void noFlowOfAnOpenConnectionMatchesTheTrackersTuple() {
+    for (String target : List.of("10.0.2.2", B6 + 2, far4(0), far6(0))) {
+      call(client.device(), Stream.of(">" + target));
+    }
+    call(Outside.MACHINE, Stream.of(far4(0) + ">" + FLOATING, far6(0) + ">" + B6 + 2));
+    assertThat(
+            Rack.SWITCHES.stream()
+                .flatMap(name -> site.rack().appctl(name, "dpctl/dump-flows").lines())
+                .filter(flow -> flow.contains("+trk") && flow.contains("-new")))
+        .isNotEmpty()
+        .noneMatch(flow -> flow.contains("ct_tuple"));
   }
 
   private static String far4(int n) {
@@ -157,13 +225,20 @@ class CachedFlowsTest extends AtAGateway {
         () -> site.rack().run(machine, List.of("cat", "/proc/net/tcp6")).contains(":0050 "));
   }
 
-  /** The first connection finds the neighbours. A pair is a source, if any, and a target. */
+  /**
+   * The first connection finds the neighbours. A pair is a source, if any, with its port after '@',
+   * and a target.
+   */
   private static Cost cost(String machine, IntFunction<String> pair) {
-    call(machine, Stream.of(pair.apply(0)));
+    call(machine, Stream.of(pair.apply(CONNECTIONS)));
     site.forgetCachedVerdicts();
     int before = upcalls();
     call(machine, IntStream.range(0, CONNECTIONS).mapToObj(pair));
-    return new Cost(flows() / CONNECTIONS, (upcalls() - before) / CONNECTIONS);
+    return new Cost(each(flows()), each(upcalls() - before));
+  }
+
+  private static int each(int total) {
+    return Math.round((float) total / CONNECTIONS);
   }
 
   private static void call(String machine, Stream<String> pairs) {

@@ -64,7 +64,6 @@ class PairHeirsTest extends AtAGateway {
 
   /** Identities meet where keys are 377 apart and tenures 24. */
   @Test
-  @KnownBug("heir-can-have-its-forerunners-identity")
   void anHeirGetsNoAnswersHoweverManyPortsCameBeforeIt() {
     Vm peer = silent("routed", "10.0.2.3", "hv-2", ALL_IN);
     Vm vm = holder("vm", "10.0.1.2", "hv-0", ALL_OUT);
@@ -75,8 +74,7 @@ class PairHeirsTest extends AtAGateway {
     comeAndGo(376 - 23, "");
     Vm heir = holder("heir", "10.0.1.2", "hv-0", ALL_OUT);
     call(heir, BEHIND, 29, peer).isOpen();
-    boolean answered = call(heir, BEHIND, 9, peer).answers().passes();
-    KnownBugs.demand(() -> assertThat(answered).isFalse());
+    assertThat(call(heir, BEHIND, 9, peer).answers().passes()).isFalse();
   }
 
   /** Each port that comes to a pair takes one. */
