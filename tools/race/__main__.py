@@ -16,6 +16,7 @@ import client
 import hypervisor
 import plan
 import report
+import traffic
 from host import Host, serve_centrally
 from ovn import Ovn
 from tern import Tern
@@ -64,6 +65,12 @@ def arguments():
     reporting = steps.add_parser("report", help="print a line of JSON for each load")
     reporting.add_argument("plan", type=folder)
     reporting.add_argument("results", type=folder, help="a folder with every host's results below it")
+
+    sending = steps.add_parser("traffic", help="send real packets under both systems in turn, with Debian's OVN; needs root and no plan")
+    sending.add_argument("measures", nargs="+", choices=traffic.MEASURES)
+    sending.add_argument("--kernel", action="store_true", help="on the kernel's datapath, in QEMU")
+    sending.add_argument("--rounds", type=int, default=3)
+    sending.add_argument("--base-port", type=int, default=8400)
     return parser.parse_args()
 
 
@@ -89,6 +96,8 @@ def main():
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     if args.step == "plan":
         return SYSTEMS[args.system](plan.make(args)).prepare()
+    if args.step == "traffic":
+        return traffic.run(args.measures, args.kernel, args.rounds, args.base_port)
     run = plan.Plan(args.plan)
     match args.step:
         case "local":
