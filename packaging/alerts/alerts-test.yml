@@ -22,6 +22,7 @@ tests:
       - {series: 'tern_http_responses_total{code="429"}', values: 0+600x10 7200+1200x20}
       - {series: 'tern_log_leader_changes_total{instance="input-1"}', values: 1x10 2+1x20}
       - {series: 'tern_log_snapshots_total{result="failed", instance="input-1"}', values: 0x10 1x20}
+      - {series: 'tern_disk_trouble{instance="input-1"}', values: 0x10 1x20}
       - {series: 'tern_chassis_bundles_total{result="repaired"}', values: 0x10 1x20}
       - {series: 'tern_certificate_expiry_timestamp_seconds{instance="input-1"}', values: 7776900x30}
     promql_expr_test:
@@ -40,6 +41,7 @@ tests:
           - {labels: '{alertname="TernInstallsSlow"}', value: 1}
           - {labels: '{alertname="TernOverloaded"}', value: 1}
           - {labels: '{alertname="TernLeaderUnstable"}', value: 1}
+          - {labels: '{alertname="TernDiskTrouble"}', value: 1}
           - {labels: '{alertname="TernSnapshotsFailing"}', value: 1}
           - {labels: '{alertname="TernTablesEdited"}', value: 1}
           - {labels: '{alertname="TernCertificateExpiring"}', value: 1}

@@ -81,6 +81,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: The input controllers keep electing leaders.}
 
+      - alert: TernDiskTrouble
+        expr: tern_disk_trouble > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, slow or failing."}
+
       - alert: TernSnapshotsFailing
         expr: increase(tern_log_snapshots_total{result="failed"}[30m]) > 0
         labels: {severity: ticket}

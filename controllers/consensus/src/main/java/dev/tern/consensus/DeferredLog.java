@@ -1,13 +1,16 @@
 package dev.tern.consensus;
 
 import dev.tern.consensus.Rejection.Kind;
+import dev.tern.node.DiskTrouble;
 import dev.tern.node.Member;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log for those who must be built before it: its own state machine, and the ports at which its
@@ -126,6 +129,17 @@ public final class DeferredLog<R> implements ReplicatedLog<R> {
   @Override
   public boolean witnessed() {
     return ask(ReplicatedLog::witnessed, false);
+  }
+
+  @Override
+  public @Nullable DiskTrouble diskTrouble() {
+    return ask(it -> Optional.ofNullable(it.diskTrouble()), Optional.<DiskTrouble>empty())
+        .orElse(null);
+  }
+
+  @Override
+  public @Nullable String lackOfRoom() {
+    return ask(it -> Optional.ofNullable(it.lackOfRoom()), Optional.<String>empty()).orElse(null);
   }
 
   @Override

@@ -10,6 +10,7 @@ import com.google.protobuf.Message;
 import dev.tern.consensus.Rejection.Kind;
 import dev.tern.consensus.StateMachine.Opening;
 import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.disk.DiskWatch;
 import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.LogEnd;
@@ -29,6 +30,7 @@ import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
 import dev.tern.consensus.net.Pong;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.DiskTrouble;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Fatal;
 import dev.tern.node.Host;
@@ -79,6 +81,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final GroupPace pace;
   private final Executor applyThread;
   private final DataFolder folder;
+  private final DiskWatch disk;
+  private final FullDisks fullDisks = new FullDisks();
   private final NodeImpl node;
   private final DirectAppends appends;
   private final SnapshotSchedule schedule;
@@ -144,6 +148,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       var marks = new LogMarks(node);
       applier = new Applier<>(self, machine, folder, node, marks, schedule, new Applied());
       applier.start();
+      disk = new DiskWatch(folder, settings.segmentBytes(), applier::snapshotBytes);
       laggards = new SnapshotLaggards(loop::nanoTime, () -> applier.snapshotEnd().index());
       electionTimer =
           new ElectionTimer(
@@ -222,6 +227,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           peers.noteLog(folder.promises().log());
           peers.raise(folder.doubt());
           receiptGuard.start();
+          disk.start();
           loop.every(settings.tickNanos(), this::tick);
         });
   }
@@ -276,6 +282,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     peers.noteVoters(members, availability.joined());
     peers.noteLog(folder.promises().log());
     membership.tick(members);
+    fullDisks.heard(self, disk.full());
+    fullDisks.tick(members, name -> name.equals(self) || peers.link(name) != null);
     roundTrips.tick(members, peers.congested());
     int timeoutMillis =
         Math.max(
@@ -560,6 +568,16 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public @Nullable DiskTrouble diskTrouble() {
+    return disk.trouble();
+  }
+
+  @Override
+  public @Nullable String lackOfRoom() {
+    return fullDisks.refusal();
+  }
+
+  @Override
   public long era() {
     return Eras.of(applier.applied().term());
   }
@@ -583,6 +601,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     CompletableFuture.runAsync(peers::stop, loop).join();
     try {
       node.join();
+      disk.close();
       folder.close();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -693,7 +712,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           leads,
           availability.problem() == null ? roundTrips.delayNanos() : 0,
           stall.heldUp() || applier.loadingAtStart(),
-          availability.diskHangs());
+          availability.diskHangs(),
+          disk.full());
     }
 
     @Override
@@ -701,6 +721,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       roundTrips.answered(from.name(), roundTripNanos, pong.delayNanos());
       stall.heard(from.name(), pong.heldUp());
       availability.heard(from.name(), pong.diskHangs());
+      fullDisks.heard(from.name(), pong.diskFull());
       if (pong.leads()) {
         alive(from);
       }

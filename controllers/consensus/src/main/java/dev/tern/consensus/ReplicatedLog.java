@@ -2,6 +2,7 @@ package dev.tern.consensus;
 
 import dev.tern.consensus.jraft.RaftNodes;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.DiskTrouble;
 import dev.tern.node.Host;
 import dev.tern.node.Member;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One input controller's membership in the Raft group. Every method may be called from any thread.
@@ -124,6 +126,12 @@ public interface ReplicatedLog<R> extends AutoCloseable {
 
   /** Whether it has lately been able to leave its receipts with some lower controller. */
   boolean witnessed();
+
+  /** What is wrong with this member's disk, if anything. */
+  @Nullable DiskTrouble diskTrouble();
+
+  /** Why callers' changes should be refused, so that the disks' last room lasts; or null. */
+  @Nullable String lackOfRoom();
 
   /** A number for the history that this member has applied. A new one has a higher number. */
   long era();

@@ -1,6 +1,7 @@
 package dev.tern.daemon;
 
 import dev.tern.node.ClusterFile;
+import dev.tern.node.DiskTrouble;
 import dev.tern.node.Json;
 import dev.tern.node.NettyHost;
 import dev.tern.node.http.AdminRoutes;
@@ -22,6 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class LowerNode {
   private final NettyHost host;
   private final BiFunction<NettyHost, MapPost, AdminRoutes> starter;
+  private final ReceiptKeeper receipts;
   private final MapLinks maps;
   private @Nullable NettyHost controllerHost;
   private volatile AdminRoutes controller;
@@ -38,13 +40,14 @@ final class LowerNode {
     host = new NettyHost(cluster, name);
     // The witness listens first, since an input controller asks each node that calls it.
     var links = new CompletableFuture<MapLinks>();
-    ReceiptKeeper.start(
-        host,
-        cluster,
-        name,
-        data,
-        input -> links.join().answeredAsFiled(input),
-        leader -> links.join().calledBy(leader));
+    receipts =
+        ReceiptKeeper.start(
+            host,
+            cluster,
+            name,
+            data,
+            input -> links.join().answeredAsFiled(input),
+            leader -> links.join().calledBy(leader));
     maps = new MapLinks(host.newLoop("map"), cluster, name, this::start);
     links.complete(maps);
   }
@@ -66,6 +69,7 @@ final class LowerNode {
 
   private ObjectNode status() {
     ObjectNode status = Json.MAPPER.valueToTree(controller.status().get());
+    status.putPOJO(DiskTrouble.MEMBER, receipts.trouble());
     String misfit = maps.misfit();
     return misfit == null ? status : status.put("ready", false).put("detail", misfit);
   }

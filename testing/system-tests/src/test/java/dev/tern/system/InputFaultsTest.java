@@ -3,7 +3,6 @@ package dev.tern.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tern.client.Answer;
 import dev.tern.client.TernClient;
@@ -191,45 +190,6 @@ class InputFaultsTest {
     cluster.cli("members", "trust-disk", follower.name(), "--force").ok();
     cluster.local().awaitReady(inputs());
     assertThat(Path.of(third.output())).content().contains("is damaged");
-  }
-
-  @Test
-  void aFullDiskStopsThatControllerOnly() throws IOException, InterruptedException {
-    List<String> unshare = List.of("unshare", "--map-root-user", "--mount", "sh", "-c");
-    var probe = new ArrayList<>(unshare);
-    probe.add("true");
-    assumeTrue(new ProcessBuilder(probe).start().waitFor() == 0, "needs a mount namespace");
-
-    kill(follower);
-    var command = new ArrayList<>(unshare);
-    command.add("mount -t tmpfs -o size=4m tmpfs \"$0\" && exec \"$@\"");
-    command.add(follower.data());
-    command.addAll(follower.command());
-    Path output = scratch.resolve("output");
-    Process small =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(output.toFile())
-            .start();
-    try {
-      assertThat(Waiting.until(LIMIT, () -> cluster.local().page(follower, "/readyz").isPresent()))
-          .isTrue();
-      Path filler = Path.of("/proc/" + small.pid() + "/root" + follower.data(), "filler");
-      assertThatThrownBy(() -> Files.write(filler, new byte[4 << 20]))
-          .hasMessageContaining("space");
-      assertThat(
-              Waiting.until(
-                  LIMIT,
-                  () -> {
-                    ledger.write(200);
-                    return !small.isAlive();
-                  }))
-          .isTrue();
-    } finally {
-      small.destroyForcibly().waitFor();
-    }
-    assertThat(output).content().contains("cannot use the data folder", "No space left on device");
-    ledger.write(1);
   }
 
   @Test

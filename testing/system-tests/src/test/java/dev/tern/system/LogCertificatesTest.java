@@ -296,7 +296,7 @@ class LogCertificatesTest {
 
               @Override
               public Pong pong(String peer) {
-                return new Pong(false, 0, false, false);
+                return new Pong(false, 0, false, false, false);
               }
 
               @Override

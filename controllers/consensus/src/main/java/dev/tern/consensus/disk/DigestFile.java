@@ -36,10 +36,12 @@ public final class DigestFile {
 
   /** Call before a snapshot replaces the entries. */
   public void save() throws IOException {
-    try (var file = FileChannel.open(path, CREATE, WRITE)) {
+    try (var file = Reserve.using(path, () -> FileChannel.open(path, CREATE, WRITE))) {
       for (int left = unsaved.size(); left > 0; left--) {
         Slot slot = unsaved.element();
-        file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, slot.value), slot.offset);
+        Reserve.using(
+            path,
+            () -> file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, slot.value), slot.offset));
         unsaved.remove();
       }
       file.force(false);

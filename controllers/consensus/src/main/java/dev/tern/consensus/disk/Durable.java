@@ -2,10 +2,10 @@ package dev.tern.consensus.disk;
 
 import dev.tern.node.Disk;
 import java.io.ByteArrayInputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.IOUtils;
@@ -46,25 +46,35 @@ final class Durable {
   static void createFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       createFolder(folder.resolve("..").normalize());
-      Files.createDirectories(folder);
+      Reserve.using(folder, () -> Files.createDirectories(folder));
       Disk.syncParent(folder);
     }
   }
 
   /** An unbuffered stream whose content is on disk once it is closed. */
   static OutputStream create(Path file) throws IOException {
-    var target = new FileOutputStream(file.toFile());
+    Reserve.using(file, () -> Files.write(file, new byte[0]));
+    // Unlike a channel, this is not closed by an interrupt.
+    var target = new RandomAccessFile(file.toFile(), "rw");
     return new OutputStream() {
+      private long written;
       private long unsynced;
 
       @Override
       public void write(int b) throws IOException {
-        target.write(b);
+        write(new byte[] {(byte) b}, 0, 1);
       }
 
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
-        target.write(bytes, offset, length);
+        Reserve.using(
+            file,
+            () -> {
+              target.seek(written);
+              target.write(bytes, offset, length);
+              return length;
+            });
+        written += length;
         unsynced += length;
         if (unsynced >= PIECE_BYTES) {
           target.getFD().sync();

@@ -23,8 +23,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link DataFolder} behind JRaft's storage interfaces. The first failure, such as a full disk,
- * is reported, and every later write fails too: what a failed sync left on disk is unknown.
+ * A {@link DataFolder} behind JRaft's storage interfaces. The first failure is reported, and every
+ * later write fails too: what a failed sync left on disk is unknown.
  */
 final class RaftStorage implements JRaftServiceFactory {
   private static final Histogram APPEND_SECONDS =

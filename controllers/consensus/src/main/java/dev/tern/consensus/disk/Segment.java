@@ -138,7 +138,8 @@ final class Segment implements Closeable {
     }
     records.flip();
     for (long start = bytes(); records.hasRemaining(); ) {
-      writer.write(records, start + records.position());
+      long at = start + records.position();
+      Reserve.using(path, () -> writer.write(records, at));
     }
     writer.force(false);
     synchronized (this) {

@@ -114,7 +114,7 @@ final class SegmentLog implements Closeable {
         return last;
       }
     }
-    // The disk may have been full when the spare was due, and have room again.
+    // The disk may have failed when the spare was due, and be well again.
     Segment next = Segment.create(spare.exceptionally(_ -> fillSpare()).join(), index);
     segments.put(index, next);
     spare = CompletableFuture.supplyAsync(this::fillSpare, background);

@@ -79,7 +79,9 @@ public record SnapshotFile(Path path, Header header, long imageBytes, List<Snaps
           || !SnapshotPart.holds(previous.path.resolveSibling(known.name()), known.description())) {
         parts.add(SnapshotPart.create(folder, part));
       } else {
-        Files.createLink(folder.resolve(known.name()), previous.path.resolveSibling(known.name()));
+        Path link = folder.resolve(known.name());
+        Reserve.using(
+            link, () -> Files.createLink(link, previous.path.resolveSibling(known.name())));
         parts.add(known);
       }
     }

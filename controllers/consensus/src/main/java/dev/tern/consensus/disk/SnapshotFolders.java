@@ -81,6 +81,11 @@ final class SnapshotFolders extends LocalSnapshotStorage {
 
   @Override
   public @Nullable SnapshotWriter create() {
+    try {
+      Reserve.makeRoom(folder.snapshots());
+    } catch (IOException e) {
+      LOG.warn("cannot make room for a snapshot: {}", e.toString());
+    }
     SnapshotWriter plain = super.create();
     if (plain == null) {
       return null;
@@ -88,7 +93,7 @@ final class SnapshotFolders extends LocalSnapshotStorage {
     return new LocalSnapshotWriter(plain.getPath(), this, options) {
       @Override
       public boolean sync() throws IOException {
-        boolean synced = super.sync();
+        boolean synced = Reserve.using(Path.of(getPath()), super::sync);
         long newest = getLastSnapshotIndex();
         lists.keySet().retainAll(Set.of(newest));
         if (getSnapshotIndex() != newest) { // Otherwise JRaft keeps the snapshot that it has.

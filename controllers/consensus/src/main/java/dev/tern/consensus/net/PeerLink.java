@@ -315,7 +315,8 @@ public final class PeerLink implements LinkHandler {
                   out.writeBoolean(pong.leads())
                       .writeLong(pong.delayNanos())
                       .writeBoolean(pong.heldUp())
-                      .writeBoolean(pong.diskHangs()));
+                      .writeBoolean(pong.diskHangs())
+                      .writeBoolean(pong.diskFull()));
         }
       }
       case PONG -> {
@@ -325,7 +326,11 @@ public final class PeerLink implements LinkHandler {
               this,
               roundTripNanos,
               new Pong(
-                  frame.readBoolean(), frame.readLong(), frame.readBoolean(), frame.readBoolean()));
+                  frame.readBoolean(),
+                  frame.readLong(),
+                  frame.readBoolean(),
+                  frame.readBoolean(),
+                  frame.isReadable() && frame.readBoolean()));
         }
       }
       case CALL -> {

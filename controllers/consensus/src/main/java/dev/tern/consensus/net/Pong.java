@@ -9,5 +9,7 @@ package dev.tern.consensus.net;
  * @param heldUp whether the sender is loading its snapshot, or has entries to apply and gets
  *     nowhere
  * @param diskHangs whether the sender can save nothing
+ * @param diskFull whether it lives on its reserve. Release 0.7.0 does not say
  */
-public record Pong(boolean leads, long delayNanos, boolean heldUp, boolean diskHangs) {}
+public record Pong(
+    boolean leads, long delayNanos, boolean heldUp, boolean diskHangs, boolean diskFull) {}

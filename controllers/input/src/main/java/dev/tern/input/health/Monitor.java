@@ -20,6 +20,7 @@ import dev.tern.input.http.InputMetrics;
 import dev.tern.input.replica.AppliedState;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.replica.ForeignSwitches;
+import dev.tern.node.DiskTrouble;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import java.util.List;
@@ -193,6 +194,10 @@ public final class Monitor {
   /** Whether it cannot leave receipts with the lower layers. */
   public boolean unwitnessed() {
     return !log.witnessed();
+  }
+
+  public @Nullable DiskTrouble diskTrouble() {
+    return log.diskTrouble();
   }
 
   /** The names of the input controllers that vote. */

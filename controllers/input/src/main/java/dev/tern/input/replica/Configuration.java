@@ -257,6 +257,14 @@ public final class Configuration {
     return ofACaller ? saved.thenCompose(result -> witnessed(result, true)) : saved;
   }
 
+  /** Refuses a change while the disks' last room is kept for more pressing ones. */
+  public void requireRoom() {
+    String lack = log.lackOfRoom();
+    if (lack != null) {
+      throw new ApiException(503, lack + ", so only revocations are saved until space is freed");
+    }
+  }
+
   /** Gives a command's result once a caller may be told of it. */
   public CompletableFuture<Result> witnessed(Result result, boolean urgent) {
     return log.witnessBarrier(urgent)

@@ -2,6 +2,8 @@ package dev.tern.input.status;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.DiskTrouble;
+import dev.tern.node.Json;
 import dev.tern.node.Member;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.ShardMap;
@@ -34,6 +36,7 @@ record ControllerLayout(List<Place> places, List<String> voters, List<Runners> s
       String host,
       String zone,
       boolean serving,
+      @Nullable DiskTrouble disk,
       List<String> inTouch,
       List<String> unheard) {
     boolean hears(Place other) {
@@ -104,6 +107,9 @@ record ControllerLayout(List<Place> places, List<String> voters, List<Runners> s
         node.host(),
         zone,
         serves(report),
+        report == null
+            ? null
+            : Json.MAPPER.convertValue(report.get(DiskTrouble.MEMBER), DiskTrouble.class),
         names(report, "in_touch"),
         names(report, "unheard_logical"));
   }
@@ -169,6 +175,12 @@ record ControllerLayout(List<Place> places, List<String> voters, List<Runners> s
         .map(Place::zone)
         .findAny()
         .orElse(null);
+  }
+
+  /** Whether no majority should count on this node, since its disk is slow or full. */
+  boolean hasUnfitDisk(String name) {
+    return places.stream()
+        .anyMatch(it -> it.name.equals(name) && it.disk != null && it.disk.unfit());
   }
 
   /**

@@ -88,6 +88,16 @@ final class OperatorAdvice {
     return advice;
   }
 
+  static List<String> onDisks(ControllerLayout spread) {
+    List<String> advice = new ArrayList<>();
+    for (ControllerLayout.Place place : spread.places()) {
+      if (place.disk() != null) {
+        advice.add("Look after " + place.name() + ": " + place.disk().detail() + ".");
+      }
+    }
+    return advice;
+  }
+
   /** A cluster in one zone has no other to move to. */
   static Optional<String> onZones(ControllerLayout spread, SurvivalForecast survival) {
     return Optional.ofNullable(survival.majorityZone())

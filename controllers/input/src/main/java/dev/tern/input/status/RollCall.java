@@ -8,6 +8,7 @@ import dev.tern.input.health.Controllers;
 import dev.tern.input.health.Monitor;
 import dev.tern.input.health.NodeProbes;
 import dev.tern.input.http.InputMetrics;
+import dev.tern.node.DiskTrouble;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
 import dev.tern.node.map.ShardMap;
@@ -40,6 +41,7 @@ public record RollCall(
     return Json.MAPPER
         .<ObjectNode>valueToTree(own)
         .put("name", controllers.self())
+        .set(DiskTrouble.MEMBER, Json.MAPPER.valueToTree(monitor.diskTrouble()))
         .put(ControllerLayout.ZONE, controllers.file().member(controllers.self()).zoneOrHost());
   }
 

@@ -239,6 +239,7 @@ public record StatusRoutes(
     List<String> advice =
         new ArrayList<>(
             OperatorAdvice.on(nodes, outage, lacksShard, replaced, monitor.unwitnessed()));
+    advice.addAll(OperatorAdvice.onDisks(spread));
     OperatorAdvice.onZones(spread, survival).ifPresent(advice::add);
     return new Status(
         name,

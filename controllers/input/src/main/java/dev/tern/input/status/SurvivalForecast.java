@@ -79,8 +79,9 @@ record SurvivalForecast(
           .forEach(
               (name, lost) -> {
                 Predicate<String> left = node -> !lost.contains(node);
-                if (!spread.saves(left) || !spread.installs(left)) {
-                  fatal.add(new Fatal(kind, name, spread.saves(left) ? "installing" : "saving"));
+                boolean saves = spread.saves(left.and(node -> !spread.hasUnfitDisk(node)));
+                if (!saves || !spread.installs(left)) {
+                  fatal.add(new Fatal(kind, name, saves ? "installing" : "saving"));
                 }
               });
     }

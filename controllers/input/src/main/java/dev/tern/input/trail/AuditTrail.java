@@ -54,6 +54,10 @@ public final class AuditTrail implements AutoCloseable {
   private boolean loaded;
   private boolean failing;
   private @Nullable AuditFile open;
+
+  /** In all files, when the oldest were last deleted. */
+  private long bytesKept;
+
   private long openBytes;
   private long openEarliest;
   private long openLatest;
@@ -106,6 +110,9 @@ public final class AuditTrail implements AutoCloseable {
 
   private synchronized void attempt(boolean sync) {
     try {
+      if (bytesKept > room()) {
+        expire();
+      }
       append();
       if (sync && open != null) {
         Disk.sync(open.path());
@@ -215,23 +222,24 @@ public final class AuditTrail implements AutoCloseable {
   }
 
   /** The log needs the same disk, so the trail also takes at most a quarter of what that leaves. */
+  private long room() {
+    return Math.min(mostBytes, (bytesKept + folder.toFile().getUsableSpace()) / 4);
+  }
+
   private synchronized void expire() {
     try {
       List<AuditFile> files = AuditFile.in(folder);
-      long bytes = 0;
+      bytesKept = 0;
       for (AuditFile file : files) {
-        bytes += Files.size(file.path());
+        bytesKept += Files.size(file.path());
       }
-      long room =
-          files.isEmpty()
-              ? 0
-              : Math.min(mostBytes, (bytes + Files.getFileStore(folder).getUsableSpace()) / 4);
+      long room = room();
       long now = expiryClock.millis();
       for (int i = 0;
           i < files.size() - 1
-              && (bytes > room || beganLongAgo(files.subList(i + 1, files.size()), now));
+              && (bytesKept > room || beganLongAgo(files.subList(i + 1, files.size()), now));
           i++) {
-        bytes -= Files.size(files.get(i).path());
+        bytesKept -= Files.size(files.get(i).path());
         Files.delete(files.get(i).path());
       }
     } catch (IOException e) {

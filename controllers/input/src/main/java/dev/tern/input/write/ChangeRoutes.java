@@ -165,6 +165,9 @@ public record ChangeRoutes(
   }
 
   private CompletableFuture<Result> submit(Call call, Change change) {
+    if (!change.ops().stream().allMatch(Operation::plainlyRevokes)) {
+      configuration.requireRoom();
+    }
     String tenant = Cost.tenantOf(call.access(), change.ops());
     return new Submitter(
             configuration,

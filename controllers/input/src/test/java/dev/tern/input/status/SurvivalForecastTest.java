@@ -70,6 +70,16 @@ class SurvivalForecastTest {
   }
 
   @Test
+  void noMajorityCountsOnASlowDisk() {
+    ClusterFile cluster = cluster("abc", "abc", "abc");
+    report("input-1", "{'ready': true, 'disk': {'detail': 'it is slow', 'unfit': true}}");
+    assertThat(SurvivalForecast.of(spread(cluster)).summary())
+        .isEqualTo("It would not survive the loss of input-0 or input-2.");
+    assertThat(OperatorAdvice.onDisks(spread(cluster)))
+        .containsExactly("Look after input-1: it is slow.");
+  }
+
+  @Test
   void onlyNodesThatServeNowCount() {
     ClusterFile cluster = cluster("abc", "abcabc", "abc");
     report("logical-1", "{'ready': false}");

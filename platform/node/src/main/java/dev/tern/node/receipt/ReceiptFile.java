@@ -1,11 +1,12 @@
 package dev.tern.node.receipt;
 
 import dev.tern.node.Disk;
+import dev.tern.node.DiskTrouble;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ final class ReceiptFile {
 
   private boolean syncQueued;
   private boolean loaded;
-  private boolean failing;
+  private volatile @Nullable DiskTrouble trouble;
   private int half;
 
   private interface Step {
@@ -115,7 +116,7 @@ final class ReceiptFile {
       open = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
     FileChannel file = open;
-    file.write(ByteBuffer.wrap(bytes), (long) half * HALF_BYTES);
+    Channels.newOutputStream(file.position((long) half * HALF_BYTES)).write(bytes);
     if (!syncQueued) {
       syncQueued = true;
       var _ = thread.schedule(() -> attempt(() -> sync(file)), SYNC_MILLIS, TimeUnit.MILLISECONDS);
@@ -129,17 +130,26 @@ final class ReceiptFile {
       file.force(true);
     }
     half = 1 - half;
-    failing = false;
+    tell(null);
+  }
+
+  @Nullable DiskTrouble trouble() {
+    return trouble;
+  }
+
+  private void tell(@Nullable DiskTrouble now) {
+    trouble = now;
+    DiskTrouble.setGauge(now);
   }
 
   private void attempt(Step step) {
     try {
       step.run();
     } catch (IOException e) {
-      if (!failing) {
+      if (trouble == null) {
         LOG.warn("cannot keep receipts in {}, so a restart loses them: {}", path, e.toString());
       }
-      failing = true;
+      tell(new DiskTrouble("it cannot save its receipts: " + e.getMessage(), false));
       if (!writeQueued.getAndSet(true)) {
         var _ = thread.schedule(() -> attempt(this::write), SYNC_MILLIS, TimeUnit.MILLISECONDS);
       }

@@ -1,6 +1,7 @@
 package dev.tern.node.receipt;
 
 import dev.tern.node.ClusterFile;
+import dev.tern.node.DiskTrouble;
 import dev.tern.node.Host;
 import dev.tern.node.Identity;
 import dev.tern.node.Link;
@@ -68,7 +69,7 @@ public final class ReceiptKeeper {
    * @param answeredAsFiled whether a caller that spells its address otherwise is one of the file's
    * @param leaders is told of each input controller that calls as the leader of this node's cluster
    */
-  public static void start(
+  public static ReceiptKeeper start(
       Host host,
       ClusterFile cluster,
       String name,
@@ -82,6 +83,12 @@ public final class ReceiptKeeper {
     }
     var local = cluster.endpoint(cluster.member(name), Service.RECEIPTS);
     loop.execute(() -> Links.serve(loop, local, Identity::input, () -> keeper.new Caller()));
+    return keeper;
+  }
+
+  /** Why its receipts would not outlast a restart, if so. Any thread may ask. */
+  public @Nullable DiskTrouble trouble() {
+    return file == null ? null : file.trouble();
   }
 
   /** Until it knows who was removed, it takes only the word of one that its file lists. */

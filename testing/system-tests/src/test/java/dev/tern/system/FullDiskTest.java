@@ -1,0 +1,233 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tern.client.TernClient;
+import dev.tern.launcher.Fault;
+import dev.tern.launcher.Node;
+import dev.tern.launcher.Role;
+import dev.tern.launcher.Waiting;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Each controller has a small disk of its own, which something else fills. After each test the
+ * space is freed, and with no restart all three members must hold exactly the acknowledged changes.
+ */
+class FullDiskTest {
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+
+  @TempDir static Path dir;
+  private static TestCluster cluster;
+  private static Ledger ledger;
+
+  @BeforeAll
+  static void start() throws Exception {
+    assumeTrue(succeeds("mount -t tmpfs tmpfs $0 && umount $0", dir), "needs root");
+    cluster =
+        TestCluster.start(
+            dir,
+            1,
+            "--logical=1",
+            "--chassis=1",
+            "--set=log_segment_bytes=32768",
+            "--set=snapshot_after_bytes=131072",
+            "--set=audit_bytes=65536");
+    ledger = new Ledger(cluster.client());
+    List<Node> controllers = cluster.local().controllers();
+    cluster.chaos().inflict(Fault.KILL, controllers);
+    for (Node node : controllers) {
+      String move =
+          "mv $0 $0.old && mkdir $0 && mount -t tmpfs -o size=64m tmpfs $0 && cp -a $0.old/. $0";
+      assertThat(succeeds(move, Path.of(node.data()))).isTrue();
+    }
+    cluster.chaos().mend(controllers);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    if (cluster != null) {
+      cluster.close();
+      for (Node node : cluster.local().controllers()) {
+        var _ = succeeds("umount -l $0", Path.of(node.data()));
+      }
+    }
+  }
+
+  @AfterEach
+  void allResumeByThemselves() throws IOException {
+    for (Node node : cluster.local().controllers()) {
+      Files.deleteIfExists(filler(node));
+    }
+    ledger.write(1);
+    await(() -> status().path("advice").isEmpty());
+    for (int i = 0; i < inputs().size(); i++) {
+      try (var one = new TernClient(cluster.local().access().only(i), LIMIT)) {
+        ledger.check(one);
+      }
+    }
+  }
+
+  private static boolean succeeds(String script, Path folder) throws Exception {
+    return new ProcessBuilder("sh", "-c", script, folder.toString()).start().waitFor() == 0;
+  }
+
+  private static List<Node> inputs() {
+    return cluster.local().nodes(Role.INPUT);
+  }
+
+  private static Path filler(Node node) {
+    return Path.of(node.data(), "filler");
+  }
+
+  private static void fill(Node node) {
+    assertThatThrownBy(() -> add(node, 65 << 20)).hasMessageContaining("space");
+  }
+
+  private static void add(Node node, long bytes) throws IOException {
+    try (OutputStream out =
+        Files.newOutputStream(filler(node), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      out.write(new byte[(int) bytes]);
+    }
+  }
+
+  private static JsonNode status() {
+    return cluster.client().get("/v1/status");
+  }
+
+  private static void await(BooleanSupplier condition) {
+    assertThat(Waiting.until(LIMIT, condition)).as(() -> status().toString()).isTrue();
+  }
+
+  private static void awaitAdvice(Node node, String words) {
+    await(() -> status().path("advice").toString().contains(node.name() + ": " + words));
+  }
+
+  /** Enough for many segments and some snapshots. */
+  private static void writeMuch() {
+    for (int i = 0; i < 50; i++) {
+      ledger.write(100);
+    }
+  }
+
+  @Test
+  void itWarnsWhileThereIsRoomAndGivesUpTheAuditTrailFirst() throws IOException {
+    Node node = inputs().getFirst();
+    Path trail = Path.of(node.data(), "audit");
+    await(
+        () -> {
+          ledger.write(100);
+          return trail.toFile().list() instanceof String[] files && files.length > 2;
+        });
+    add(node, trail.toFile().getUsableSpace() - (8 << 20));
+    awaitAdvice(node, "its disk has only");
+    assertThat(fatalLosses()).doesNotContain("input-1", "input-2");
+    await(
+        () -> {
+          fill(node);
+          return trail.toFile().list().length == 1;
+        });
+  }
+
+  private static List<String> fatalLosses() {
+    JsonNode fatal = status().path("survives").path("fatal");
+    return fatal.valueStream().map(loss -> loss.path("name").asString()).toList();
+  }
+
+  @Test
+  void oneFullDiskStopsNothingAndTheStatusCountsOnItNoLonger() {
+    Node full = cluster.select("leader").getFirst();
+    fill(full);
+    awaitAdvice(full, "its disk is full");
+    List<String> others =
+        inputs().stream().map(Node::name).filter(name -> !name.equals(full.name())).toList();
+    assertThat(fatalLosses()).containsAll(others).doesNotContain(full.name());
+    assertThat(cluster.metric(List.of(full), "tern_disk_trouble")).isOne();
+    writeMuch();
+  }
+
+  @Test
+  void aMemberWithNoReserveLeftWaitsForRoom() throws IOException {
+    Node full = cluster.select("leader").getFirst();
+    cluster.chaos().inflict(Fault.PAUSE, List.of(full));
+    Files.write(Path.of(full.data(), "reserve"), new byte[0]);
+    fill(full);
+    cluster.chaos().mend(List.of(full));
+    await(
+        () -> {
+          ledger.write(100);
+          return status().toString().contains("has not finished a write");
+        });
+  }
+
+  @Test
+  void withAllDisksFullOnlyReadsRevocationsAndInstallsGoOnAlsoAfterARestart() {
+    TernClient client = cluster.client();
+    client.change(
+        List.of(
+            Map.of("op", "put", "kind", "tenant", "name", "acme"),
+            Map.of("op", "put", "kind", "network", "tenant", "acme", "name", "n"),
+            Map.of(
+                "op",
+                "put",
+                "kind",
+                "subnet",
+                "tenant",
+                "acme",
+                "name",
+                "s",
+                "network",
+                "n",
+                "cidr",
+                "10.0.0.0/24"),
+            Map.of(
+                "op", "put", "kind", "port", "tenant", "acme", "name", "p", "subnet", "s", "switch",
+                "hv-0")));
+    ledger.write(1);
+    inputs().forEach(FullDiskTest::fill);
+    inputs().forEach(node -> awaitAdvice(node, "its disk is full"));
+    assertRefused();
+
+    cluster.chaos().inflict(Fault.KILL, inputs());
+    inputs().forEach(FullDiskTest::fill);
+    cluster.chaos().mend(inputs());
+    inputs().forEach(node -> awaitAdvice(node, "its disk is full"));
+    ledger.check(client);
+    assertRefused();
+    var revocation =
+        Map.of("op", "patch", "kind", "port", "tenant", "acme", "name", "p", "enabled", false);
+    assertThat(client.changeAndWait(List.of(revocation)).path("installed").asBoolean()).isTrue();
+  }
+
+  private static void assertRefused() {
+    try (var client = new TernClient(cluster.local().access(), Duration.ofSeconds(2))) {
+      assertThatThrownBy(() -> client.change(List.of(Ledger.create("ledger-refused"))))
+          .hasMessageContaining("the disk of input-0 and of input-1 and of input-2 is full");
+    }
+  }
+
+  @Test
+  void receiptsThatCannotBeSavedAreTold() throws IOException {
+    Node witness = cluster.local().nodes(Role.LOGICAL).getFirst();
+    cluster.chaos().inflict(Fault.KILL, List.of(witness));
+    Files.delete(Path.of(witness.data(), "receipts"));
+    fill(witness);
+    cluster.chaos().mend(List.of(witness));
+    awaitAdvice(witness, "it cannot save its receipts");
+  }
+}
