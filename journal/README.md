@@ -108,6 +108,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [new-history](new-history.md) | Group numbers and revisions after saved changes are lost |
 | [feature-level](feature-level.md) | One feature level, and new fields beside an old release |
 | [certificates](certificates.md) | Certificates of former nodes, and their end |
+| [full-disks](full-disks.md) | A reserve of space, and waiting for room instead of exiting |
 | [failed-sync](failed-sync.md) | Not trusting what the page cache holds after a failed sync |
 | [frontier](frontier.md) | A large change holds up only the switches that it writes |
 | [views](views.md) | Reads and dry runs off the apply thread; ETags |

@@ -1,0 +1,37 @@
+# Full and slow disks
+
+## Problem
+
+An input controller exited when its disk was full, and could not start until space was freed, since a start copies the last segment. With all three full, reads and installs stopped too.
+Nothing warned of it. The status also said that any controller could be lost while one member's syncs took 300 ms, and showed nothing of receipts that could not be saved.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse changes below some free space | Whatever fills a disk can do so between two looks, and then the log's own entries still fail |
+| Only wait for room at each write | Safe, and it resumes. But an election needs a vote file, and `installed` needs an entry, so reads and installs stop |
+| Use old segments again, and write every small file in place | Nothing is ever allocated. It rewrites all of the storage, and a snapshot still grows |
+| **Hold a reserve, give it out as writes fail, and then wait** | One file, and one wrapper around the writes that allocate |
+
+## The design
+
+- `reserve` holds three segments, two snapshots and 2 MB. It is allocated, and never written.
+- A write that finds no room frees 512 KB of it and tries again. With none left it waits, which the cluster already treats as a hung disk. A sync is never tried again, since [its second try would lie](failed-sync.md).
+- Each second, free space goes back into the reserve. The disk counts as **full** when less than half a reserve is free beside it, and until a whole one is.
+- Members tell each other with each pong. Changes are refused only if the members with room are no majority. So one full disk stops nothing: its member deletes as much as it writes.
+- The audit trail took at most a quarter of the free space already, but looked only every ten minutes. It now looks each second, so little of it is left by the time that changes are refused.
+- A disk is **slow** when three appends in a row took over 250 ms. One slow append is common on a shared disk. The forecast of losses counts on neither a slow nor a full member.
+
+## Limits
+
+- Space that is freed can go to whoever is filling the disk, and on ext4 to the share that is kept for root. File systems that compress or copy on write may hold nothing for the reserve. The member then waits.
+- A member that needs a whole snapshot from the leader, with its kept answers, may need more than the reserve.
+- A file system that reports a lack of room only at the sync, as NFS does, still stops the controller.
+- A folder's first start with this release needs room, since it has no reserve yet.
+
+## Tests
+
+`FullDiskTest` gives each controller a disk of 64 MB. It replaces `InputFaultsTest.aFullDiskStopsThatControllerOnly`, which demanded the exit.
