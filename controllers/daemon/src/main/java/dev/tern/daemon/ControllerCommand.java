@@ -19,7 +19,6 @@ import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.HttpLimits;
 import dev.tern.node.http.HttpServer;
 import dev.tern.node.map.MapPost;
-import io.netty.handler.ssl.ClientAuth;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmCompilationMetrics;
@@ -134,13 +133,12 @@ public abstract class ControllerCommand implements Callable<Integer> {
     }
 
     final void serve(ClusterFile cluster, BiFunction<NettyHost, MapPost, AdminRoutes> starter) {
-      AdminRoutes routes = new LowerNode(cluster, name, data, starter).routes();
-      Tls tls = Tls.of(cluster, name);
+      var node = new LowerNode(cluster, name, data, starter);
       HttpServer.start(
           cluster.endpoint(cluster.member(name), Service.HTTP),
-          tls == null ? null : tls.server(ClientAuth.NONE),
+          node.host.httpTls(),
           HttpLimits.ADMIN,
-          routes);
+          node.routes());
     }
   }
 

@@ -21,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
  * controller with the first map, and anew for one with another count of chassis shards.
  */
 final class LowerNode {
-  private final NettyHost host;
+  final NettyHost host;
   private final BiFunction<NettyHost, MapPost, AdminRoutes> starter;
   private final ReceiptKeeper receipts;
   private final MapLinks maps;

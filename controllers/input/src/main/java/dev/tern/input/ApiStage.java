@@ -26,11 +26,9 @@ import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.PortStates;
 import dev.tern.input.write.ChangeRoutes;
 import dev.tern.node.Member.Service;
-import dev.tern.node.Tls;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.HttpLimits;
 import dev.tern.node.http.HttpServer;
-import io.netty.handler.ssl.ClientAuth;
 import java.util.concurrent.CompletableFuture;
 
 /** The HTTP port and its routes. */
@@ -112,11 +110,10 @@ final class ApiStage {
   }
 
   void start() {
-    Tls tls = setup.host().tls();
     HttpServer server =
         HttpServer.start(
             setup.endpoint(Service.HTTP),
-            tls == null ? null : tls.server(ClientAuth.NONE),
+            setup.host().httpTls(),
             HttpLimits.api(setup.tuning()),
             api);
     setup.atClose().accept(server::close);

@@ -75,9 +75,14 @@ public final class CertificateExpiries {
         .ifPresent(LOG::warn);
   }
 
+  /** The end of one that is in use here. */
+  public static Optional<Instant> end(String holder) {
+    return Optional.ofNullable(BY_HOLDER.get(holder));
+  }
+
   /** The warning about one that is in use here, if it ends soon. */
   public static Optional<String> warning(String holder) {
-    return Optional.ofNullable(BY_HOLDER.get(holder)).flatMap(end -> warning(holder, end));
+    return end(holder).flatMap(end -> warning(holder, end));
   }
 
   /** What to tell an operator, if the certificate has ended or soon will. */

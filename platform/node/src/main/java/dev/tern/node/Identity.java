@@ -22,14 +22,21 @@ public record Identity(String name, boolean input, Instant expires) {
   /** Of the other end. */
   public static Identity of(SSLSession session) {
     try {
-      var certificate = (X509Certificate) session.getPeerCertificates()[0];
+      return of((X509Certificate) session.getPeerCertificates()[0]);
+    } catch (SSLPeerUnverifiedException e) {
+      throw new ProtocolException("the peer's certificate names no one: " + e.getMessage());
+    }
+  }
+
+  static Identity of(X509Certificate certificate) {
+    try {
       List<Rdn> subject = new LdapName(certificate.getSubjectX500Principal().getName()).getRdns();
       return new Identity(
           value(subject, "CN"),
           value(subject, "OU").equals(INPUT_UNIT),
           certificate.getNotAfter().toInstant());
-    } catch (SSLPeerUnverifiedException | InvalidNameException e) {
-      throw new ProtocolException("the peer's certificate names no one: " + e.getMessage());
+    } catch (InvalidNameException e) {
+      throw new ProtocolException("the certificate names no one: " + e.getMessage());
     }
   }
 

@@ -1,59 +1,48 @@
 package dev.tern.node;
 
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Real threads, the real clock, and TCP through epoll. */
 public final class NettyHost implements Host, AutoCloseable {
-  /** The TLS settings for each kind of link. */
-  record Contexts(
-      SslContext listening,
-      SslContext toController,
-      SslContext toSwitch,
-      RevocationWatch revocations) {}
-
-  private final @Nullable Tls tls;
-  private final @Nullable Contexts contexts;
+  private final @Nullable TlsWatch tls;
   private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
 
   public NettyHost(ClusterFile cluster, String name) {
     this(Tls.of(cluster, name));
   }
 
-  public NettyHost(@Nullable Tls tls) {
-    this(
-        tls,
-        tls == null
-            ? null
-            : new Contexts(
-                tls.server(ClientAuth.REQUIRE),
-                tls.client(),
-                tls.switchClient(),
-                new RevocationWatch(tls.authority())));
+  public NettyHost(@Nullable Tls files) {
+    tls = files == null ? null : new TlsWatch(files);
   }
 
-  private NettyHost(@Nullable Tls tls, @Nullable Contexts contexts) {
-    this.tls = tls;
-    this.contexts = contexts;
+  private NettyHost(Optional<TlsWatch> shared) {
+    tls = shared.orElse(null);
   }
 
   /** A host with the same certificate, whose loops are closed apart from this one's. */
   public NettyHost another() {
-    return new NettyHost(tls, contexts);
+    return new NettyHost(Optional.ofNullable(tls));
   }
 
   public @Nullable Tls tls() {
-    return tls;
+    return tls == null ? null : tls.files;
+  }
+
+  /** Gives the settings for each new HTTP connection; or is null without TLS. */
+  public @Nullable Supplier<SslContext> httpTls() {
+    TlsWatch watch = tls;
+    return watch == null ? null : () -> watch.contexts().http();
   }
 
   @Override
   public Loop newLoop(String name) {
-    var loop = new NettyLoop(name, contexts, InetAddress::getByName);
+    var loop = new NettyLoop(name, tls, InetAddress::getByName);
     loops.add(loop);
     return loop;
   }

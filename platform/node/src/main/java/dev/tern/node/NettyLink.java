@@ -27,7 +27,7 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
   private static final long DELAYED_ACK_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
 
   private final Loop loop;
-  private final @Nullable RevocationWatch revocations;
+  private final @Nullable TlsWatch files;
   private final Framing framing;
   private final LinkHandler handler;
 
@@ -38,10 +38,9 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
   private boolean ended;
   private long sentAt;
 
-  NettyLink(
-      Loop loop, NettyHost.@Nullable Contexts contexts, Framing framing, LinkHandler handler) {
+  NettyLink(Loop loop, @Nullable TlsWatch files, Framing framing, LinkHandler handler) {
     this.loop = loop;
-    revocations = contexts == null ? null : contexts.revocations();
+    this.files = files;
     this.framing = framing;
     this.handler = handler;
   }
@@ -135,7 +134,7 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
   @Override
   public boolean peerRevoked() {
     SslHandler tls = encryption();
-    RevokedSubjects revoked = revocations == null ? null : revocations.latest();
+    RevokedSubjects revoked = files == null ? null : files.revoked();
     if (tls == null || revoked == null || revoked.equals(passed)) {
       return false;
     }

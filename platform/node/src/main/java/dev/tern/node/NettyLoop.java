@@ -55,10 +55,10 @@ final class NettyLoop implements Loop {
   /** The look-ups under way, which all dials of a name share. */
   private final Map<String, CompletableFuture<InetAddress>> sought = new ConcurrentHashMap<>();
 
-  private final NettyHost.@Nullable Contexts tls;
+  private final @Nullable TlsWatch tls;
   private volatile long pulseNanos = System.nanoTime();
 
-  NettyLoop(String name, NettyHost.@Nullable Contexts tls, Names names) {
+  NettyLoop(String name, @Nullable TlsWatch tls, Names names) {
     this.name = name;
     this.tls = tls;
     this.names = names;
@@ -170,12 +170,16 @@ final class NettyLoop implements Loop {
       return null;
     }
     return framing == Framing.TERN
-        ? tls.toController().newHandler(ByteBufAllocator.DEFAULT, remote.host(), remote.port())
-        : tls.toSwitch().newHandler(ByteBufAllocator.DEFAULT);
+        ? tls.contexts()
+            .toController()
+            .newHandler(ByteBufAllocator.DEFAULT, remote.host(), remote.port())
+        : tls.contexts().toSwitch().newHandler(ByteBufAllocator.DEFAULT);
   }
 
   private @Nullable SslHandler listeningTls(Endpoint local) {
-    return local.tls() && tls != null ? tls.listening().newHandler(ByteBufAllocator.DEFAULT) : null;
+    return local.tls() && tls != null
+        ? tls.contexts().listening().newHandler(ByteBufAllocator.DEFAULT)
+        : null;
   }
 
   @Override

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.node.http.HttpLimits;
 import dev.tern.node.http.HttpServer;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.util.SelfSignedCertificate;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -122,7 +121,7 @@ class NettyLoopTest {
         var server =
             HttpServer.start(
                 new Endpoint("127.0.0.1", 0, true),
-                host.tls().server(ClientAuth.NONE),
+                host.httpTls(),
                 HttpLimits.ADMIN,
                 (_, _) -> {})) {
       var reason = dial(host.newLoop("test"), new Endpoint("127.0.0.1", server.port(), true));

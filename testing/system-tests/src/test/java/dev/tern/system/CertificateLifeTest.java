@@ -85,6 +85,28 @@ class CertificateLifeTest {
     awaitStatus("its certificate is that of hv-0");
   }
 
+  @Test
+  void controllersTakeUpRenewedCertificatesWithNoRestart() throws Exception {
+    List<Node> renewed = cluster.select("input-0", "logical-0");
+    shorten("input-0", 5);
+    shorten("logical-0", 5);
+    cluster.chaos().restart(renewed);
+    awaitStatus("the certificate of logical-0 expires on");
+
+    certs("--renew");
+    for (Node node : renewed) {
+      assertThat(Waiting.until(LIMIT, () -> daysLeft(List.of(node)) > 3600)).isTrue();
+      String lastsAYear =
+          "openssl s_client -connect $0 </dev/null | openssl x509 -noout -checkend 31536000";
+      for (int port : List.of(node.port(), node.port() + 1)) {
+        var openssl = new ProcessBuilder("sh", "-c", lastsAYear, node.host() + ":" + port);
+        assertThat(openssl.start().waitFor()).as("port %d of %s", port, node.name()).isZero();
+      }
+    }
+    assertThat(Waiting.until(LIMIT, () -> !cluster.cli("status").out().contains("expires on")))
+        .isTrue();
+  }
+
   /** Open vSwitch by itself takes up no certificate that arrives after its key. */
   @Test
   void aSwitchTakesUpItsCertificateOrSaysWhyNot() throws Exception {

@@ -137,11 +137,12 @@ class FullDiskTest {
     add(node, trail.toFile().getUsableSpace() - (8 << 20));
     awaitAdvice(node, "its disk has only");
     assertThat(fatalLosses()).doesNotContain("input-1", "input-2");
-    await(
+    BooleanSupplier givenUp =
         () -> {
           fill(node);
           return trail.toFile().list().length == 1;
-        });
+        };
+    assertThat(Waiting.until(Duration.ofSeconds(10), givenUp)).isTrue();
   }
 
   private static List<String> fatalLosses() {

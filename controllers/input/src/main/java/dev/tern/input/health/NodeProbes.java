@@ -112,13 +112,14 @@ public final class NodeProbes implements AutoCloseable {
   }
 
   private JsonNode withWarning(Member member, HttpResponse<byte[]> response) {
+    JsonNode status = Json.MAPPER.readTree(response.body());
     return withWarning(
-        Json.MAPPER.readTree(response.body()),
-        response
-            .sslSession()
-            .flatMap(
-                session ->
-                    CertificateExpiries.warning(member.name(), Identity.of(session).expires())));
+        status,
+        status
+            .optional(AdminRoutes.CERTIFICATE_ENDS)
+            .map(end -> Instant.parse(end.asString()))
+            .or(() -> response.sslSession().map(session -> Identity.of(session).expires()))
+            .flatMap(end -> CertificateExpiries.warning(member.name(), end)));
   }
 
   /** The same for this node, which is not probed. */

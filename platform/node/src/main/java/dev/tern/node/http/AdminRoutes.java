@@ -35,6 +35,12 @@ public record AdminRoutes(
    */
   public static final String EXPIRING_SWITCH = "expiring_switch";
 
+  /**
+   * The member of {@code /status} that says when the node's certificate ends. A connection may be
+   * older than its renewal.
+   */
+  public static final String CERTIFICATE_ENDS = "certificate_ends";
+
   /** These are answered even on a connection for which there is no room. */
   static final Set<String> PATHS = Set.of("/metrics", "/healthz", "/readyz", "/status");
 
@@ -68,6 +74,8 @@ public record AdminRoutes(
                     .put("detail", "its " + loop + " thread has stopped making progress"));
     CertificateExpiries.firstOfSwitches()
         .ifPresent(first -> report.putPOJO(EXPIRING_SWITCH, first));
+    CertificateExpiries.end(report.path("name").asString(""))
+        .ifPresent(end -> report.put(CERTIFICATE_ENDS, end.toString()));
     return report.put(TOP_LEVEL, FeatureLevel.TOP);
   }
 

@@ -18,6 +18,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,11 +43,14 @@ public final class HttpServer implements AutoCloseable {
   /**
    * Listens until closed.
    *
-   * @param tls the server's TLS context, or null for plain HTTP
+   * @param tls gives each connection's TLS context; or null for plain HTTP
    * @throws IllegalStateException if the address cannot be bound
    */
   public static HttpServer start(
-      Endpoint local, @Nullable SslContext tls, HttpLimits limits, RequestHandler handler) {
+      Endpoint local,
+      @Nullable Supplier<SslContext> tls,
+      HttpLimits limits,
+      RequestHandler handler) {
     EventLoopGroup accepting = loops("http-accept", 1);
     EventLoopGroup serving = loops("http", limits.threads());
     var threads = List.of(accepting, serving);
@@ -71,7 +75,7 @@ public final class HttpServer implements AutoCloseable {
                   @Override
                   protected void initChannel(EpollSocketChannel channel) {
                     if (tls != null) {
-                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                      channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
                     }
                     var decoder = new RequestDecoder(limits.headBytes());
                     channel
