@@ -32,3 +32,11 @@ member that was ready but never answered `installed`.
 **Renewal** signs the same keys and names again, the authority's too. Old and new files then verify each other in
 any mix, so there is no order to get wrong. Reloading certificates in a running controller was left out:
 a rolling restart already costs no outage.
+
+## Renewing with no restart
+
+Links outlast their certificates, so a cluster whose certificates have expired goes on installing. But a controller that was restarted with a new one could link to no other, and restarting nine in turn stopped installs for 45 s.
+Restarting all at once would cost a cold start. So a controller now takes up a renewed certificate of its own name by itself, for new connections, and keeps those that are open.
+
+It does so only within 90 days of the old one's end. Otherwise a file that was signed for another machine of that name, or for a step of replacing the authority, would take effect before the operator meant it to.
+Each `/status` says when its certificate ends, since a probe's connection may be older than the renewal.
