@@ -132,7 +132,7 @@ class FullDiskTest {
     await(
         () -> {
           ledger.write(100);
-          return trail.toFile().list() instanceof String[] files && files.length > 2;
+          return Files.exists(trail) && trail.toFile().list().length > 2;
         });
     add(node, trail.toFile().getUsableSpace() - (8 << 20));
     awaitAdvice(node, "its disk has only");
