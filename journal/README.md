@@ -126,6 +126,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [lanes-and-gate](lanes-and-gate.md) | Running the tests side by side, and tests that fail by chance |
 | [wrong-switches](wrong-switches.md) | A swap by cookie; the driving replica monitors its switch |
 | [changing-the-rules](changing-the-rules.md) | A second tier takes each switch over, marked so that the first leaves it |
+| [waves](waves.md) | The log says which release each switch is to have, and either tier takes it by the same swap |
 | [schema](schema.md) | Declaring each kind of resource once |
 | [one-entry](one-entry.md) | One function gives a resource's rules, where they go and what they depend on |
 | [honest-work](honest-work.md) | Timing heavy work from its first sending; how long commands wait; delay and loss without netem |

@@ -25,6 +25,7 @@ tests:
       - {series: 'tern_disk_trouble{instance="input-1"}', values: 0x10 1x20}
       - {series: 'tern_chassis_bundles_total{result="repaired"}', values: 0x10 1x20}
       - {series: 'tern_certificate_expiry_timestamp_seconds{instance="input-1"}', values: 7776900x30}
+      - {series: 'tern_input_rollout_stopped{instance="input-1"}', values: 0x10 1x20}
     promql_expr_test:
       - {eval_time: 10m, expr: ALERTS, exp_samples: []}
       - eval_time: 22m
@@ -45,6 +46,7 @@ tests:
           - {labels: '{alertname="TernSnapshotsFailing"}', value: 1}
           - {labels: '{alertname="TernTablesEdited"}', value: 1}
           - {labels: '{alertname="TernCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="TernRolloutStopped"}', value: 1}
       - eval_time: 28m
         expr: count(ALERTS{alertstate="firing", alertname="TernNotSaving"})
         exp_samples: [{labels: '{}', value: 1}]

@@ -97,6 +97,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: An audit repaired a switch whose rules something else had changed.}
 
+      - alert: TernRolloutStopped
+        expr: max(tern_input_rollout_stopped) > 0
+        labels: {severity: ticket}
+        annotations: {summary: A rollout of new rules has gone back or halted.}
+
       - alert: TernCertificateExpiring
         expr: tern_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         labels: {severity: ticket}

@@ -137,14 +137,15 @@ begin_upgrade() {
 }
 
 upgrade() {
-  local each
+  local each level
   upgrade_agent
   for each in $(nodes .inputs); do upgrade_input "$each"; done
   for each in $(hosts); do unpack_beside "$each"; done
   resize
   upgrade_agent
   installed=$archive
-  within says "$(nodes .inputs | head -1)" "\"feature_level\":$(sed -nE 's/.*, to ([0-9]+) now\..*/\1/p' release/docs/operations.md)"
+  level=$(sed -nE 's/.*\*\*feature level\*\* rises from [0-9]+ to ([0-9]+)\..*/\1/p' release/docs/operations.md)
+  within says "$(nodes .inputs | head -1)" "\"feature_level\":${level:?the manual names no feature level},"
   as_operator operations 'token issue'
   works upgrade
 }

@@ -43,8 +43,10 @@ def main():
     parser.add_argument(
         "--swaps", action="store_true", help="switches also trade datapaths, which `tern check` cannot judge"
     )
+    parser.add_argument("--rollout", action="store_true", help="new rules go forward and back meanwhile")
     parser.add_argument("--keep", type=Path)
     options, rest = parser.parse_known_args()
+    options.set += ["rollout_settle_seconds=3600"] * options.rollout
     folder = options.keep and options.keep.resolve() or Path(tempfile.mkdtemp(prefix="tern-record-"))
     folder.mkdir(exist_ok=True)
     COUNTS["port"] = options.ports

@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 
 from model import ANY, OWNED, UNKNOWN, Refused, address, apply, body, differences, home, key_of, sources, violations
 from own_changes import judge_own_changes
+from rollout import judge_rollout
 
 
 class Judge:
@@ -29,6 +30,7 @@ class Judge:
         for step in (self.answers, self.reads, self.feeds, self.members, self.switches):
             step()
         judge_own_changes(self)
+        judge_rollout(self)
         return self
 
     def order(self):

@@ -13,7 +13,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from client import OWNED, PATHS, url
-from drill import Drill
+from rollout import Rollout
 
 
 def command_line(pid):
@@ -23,7 +23,7 @@ def command_line(pid):
         return ""
 
 
-class Run(Drill):
+class Run(Rollout):
     def faults(self, rng):
         def one():
             return rng.choice(["leader", "leader", "follower"])
@@ -193,6 +193,8 @@ class Run(Drill):
         )
         for tenant in self.tenants:
             self.found(rng, tenant)
+        if o.rollout:
+            self.start_second_tier(rng)
         followers = [self.loop(self.follow_groups, n, n) for n in range(len(self.api))] + [
             # The token is fetched here, before any writer can delete its tenant.
             self.loop(self.follow_events, feed, feed, tenant, tenant and self.tenant_token(rng, tenant), resources)
@@ -210,6 +212,7 @@ class Run(Drill):
             + [self.prober] * 2
             + [self.operator] * o.operators
             + [self.repeater, self.token_user]
+            + [self.roller] * o.rollout
         )
         workers = [
             self.loop(step, i)
@@ -224,7 +227,7 @@ class Run(Drill):
         ]:  # A paused switch may have taken its signals out of order.
             if node["role"] == "switch" and str(self.folder) in command_line(node["pid"]):
                 os.kill(node["pid"], signal.SIGUSR2)
-        if not o.control and self.ready(40):
+        if not o.control and not o.rollout and self.ready(40):
             self.drill(rng)
         self.note(what="end", ready=self.ready(40))
         calm, last, end = time.time(), None, time.time() + 90

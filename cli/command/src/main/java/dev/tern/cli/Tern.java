@@ -22,6 +22,7 @@ import dev.tern.cli.operate.InitCommand;
 import dev.tern.cli.operate.MembersCommand;
 import dev.tern.cli.operate.NodeCommand;
 import dev.tern.cli.operate.RestoreCommand;
+import dev.tern.cli.operate.RolloutCommand;
 import dev.tern.cli.operate.TokenCommand;
 import dev.tern.cli.read.AddressesCommand;
 import dev.tern.cli.read.AuditCommand;
@@ -101,6 +102,7 @@ public final class Tern {
           ControllerCommand.Chassis.class,
           SwitchesCommand.class,
           NodeCommand.class,
+          RolloutCommand.class,
           MembersCommand.class,
           BackupCommand.class,
           RestoreCommand.class,

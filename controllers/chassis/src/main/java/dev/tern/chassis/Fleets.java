@@ -2,6 +2,7 @@ package dev.tern.chassis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tern.chassis.drive.Assignment;
 import dev.tern.chassis.drive.ChassisTimings;
 import dev.tern.chassis.drive.Driver;
 import dev.tern.chassis.session.Sessions;
@@ -11,6 +12,7 @@ import dev.tern.chassis.table.Update;
 import dev.tern.confirm.log.Chains;
 import dev.tern.confirm.report.HistoryStamp;
 import dev.tern.confirm.uplink.InputLinks;
+import dev.tern.confirm.uplink.RolloutOrders;
 import dev.tern.node.Digests;
 import dev.tern.node.Loop;
 import dev.tern.node.Shard;
@@ -201,12 +203,18 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
     int mostRest = (nodeSpeed.idle() ? IDLE_TICKS_PER_PING : TICKS_PER_WAKING) - 1;
     pinger = pings ? (pinger + 1) % drivers.size() : pinger;
     boolean quiet = whole == head();
+    RolloutOrders orders = context.inputs.rollouts;
+    var assignment = new Assignment(context.rulesVersion, orders.newest(), orders.valid());
     for (int i = 0; i < drivers.size(); i++) {
       Driver driver = drivers.get(i);
       quiet &= driver.quiet(whole);
       if (!driver.tick(
           new Driver.Tick(
-              whole, nodeSpeed.pathNanos(), commitPoints.overdue(), pings && i == pinger),
+              whole,
+              nodeSpeed.pathNanos(),
+              commitPoints.overdue(),
+              pings && i == pinger,
+              assignment),
           mostRest)) {
         all.forEach(Fleet::excuseSurvey);
       }

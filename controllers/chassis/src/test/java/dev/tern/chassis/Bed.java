@@ -19,10 +19,12 @@ import dev.tern.node.Tuning;
 import dev.tern.node.map.Layer;
 import dev.tern.node.map.MapPost;
 import dev.tern.node.map.Readiness;
+import dev.tern.node.map.Rollout;
 import dev.tern.node.map.ShardMap;
 import dev.tern.node.map.ShardNodes;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
+import dev.tern.openflow.EncodedRule;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.time.Duration;
@@ -31,6 +33,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -72,11 +75,15 @@ final class Bed {
   private final Map<String, ClusterFile> files = new HashMap<>();
   private final Map<String, ChassisController> controllers = new HashMap<>();
   private final Map<String, Integer> rulesVersions = new HashMap<>();
+  private final List<Rollout> orders = new ArrayList<>();
   private final List<Plan> plans = new ArrayList<>();
   private final Map<String, List<Upstream>> upstreams = new LinkedHashMap<>();
 
   /** By datapath. */
   private final Map<Long, Succession> successions = new HashMap<>();
+
+  /** By datapath, the release that last wrote its table. */
+  private final Map<Long, Integer> rulesHeld = new HashMap<>();
 
   /** The highest group that each datapath has ever held. */
   private final Map<Long, Long> highest = new HashMap<>();
@@ -136,10 +143,26 @@ final class Bed {
     startChassis(file("logical", members(layer, nodes)), RULES);
   }
 
-  /**
-   * Starts both lower layers of a release with the next rules version, which has the same rules.
-   */
+  /** Starts both lower layers of a release with other rules, which is to take all switches. */
   void startNewerTier(String layer, int nodes) {
+    order(Rollout.begin(null, 0, RULES, NEXT_RULES).done());
+    startNewerTierInWaves(layer, nodes);
+  }
+
+  /** Stands in for the input controller's duty. */
+  void order(Rollout rollout) {
+    orders.add(rollout);
+    installs.releases.follow(rollout, true);
+  }
+
+  static Rollout wave(Rollout before, Set<Integer> switches) {
+    int number = before.wave().number() + 1;
+    return before.with(
+        before.moved(), new Rollout.Wave(number, switches, Set.of(), Set.of(), false));
+  }
+
+  /** The same, which takes what it is {@linkplain #order ordered} to. */
+  void startNewerTierInWaves(String layer, int nodes) {
     ClusterFile file = file("logical-" + layer, members(layer, nodes));
     startLogical(file, NEXT_RULES);
     startChassis(file, NEXT_RULES);
@@ -220,16 +243,23 @@ final class Bed {
     long before = highest.getOrDefault(machine.datapathId(), 0L);
     assertThat(to).as("Forward only").isGreaterThanOrEqualTo(before);
     highest.put(machine.datapathId(), to);
-    if (commit.from() != null && commit.from().cluster() == CLUSTER) {
-      assertThat(commit.to().rules())
-          .as("the release")
-          .isGreaterThanOrEqualTo(commit.from().rules());
-    }
     Plan plan = plans.get((int) to);
+    int key = plan.owner(machine.datapathId()).key();
+    int rules = commit.to().rules();
+    Version from = commit.from();
+    if (from != null && from.cluster() == CLUSTER && from.rules() != rules) {
+      assertThat(orders)
+          .as("an order for rules %d on switch %d", rules, key)
+          .anyMatch(it -> it.rulesFor(key) == rules);
+    }
+    // A claim leaves the table as it is, and so does not change its digest.
+    if (from == null || from.digest() != commit.to().digest() || from.rules() == rules) {
+      rulesHeld.put(machine.datapathId(), rules);
+    }
     if (!editedByHand) {
       assertThat(machine.rules())
           .as("Prefix")
-          .isEqualTo(plan.rulesOn(plan.owner(machine.datapathId()).key()));
+          .isEqualTo(plan.under(rulesHeld.getOrDefault(machine.datapathId(), RULES)).rulesOn(key));
     }
   }
 
@@ -341,15 +371,19 @@ final class Bed {
     assertThat(status().lagging()).isEmpty();
     assertThat(installs.installedThrough()).isEqualTo(group());
     for (SwitchPut record : plan().switches().values()) {
-      assertThat(machine(record.key()).rules()).isEqualTo(plan().rulesOn(record.key()));
+      assertThat(machine(record.key()).rules()).isEqualTo(wanted(record.key()));
     }
   }
 
   private boolean converged() {
     return installs.installedThrough() == group()
         && status().lagging().isEmpty()
-        && cloud.liveSwitches().stream()
-            .allMatch(key -> machine(key).rules().equals(plan().rulesOn(key)));
+        && cloud.liveSwitches().stream().allMatch(key -> machine(key).rules().equals(wanted(key)));
+  }
+
+  private Set<EncodedRule> wanted(int switchKey) {
+    int rules = orders.isEmpty() ? RULES : orders.getLast().rulesFor(switchKey);
+    return plan().under(rules).rulesOn(switchKey);
   }
 
   /** Whether the switch holds just the rules that its version names. */

@@ -2,6 +2,9 @@ package dev.tern.chassis;
 
 import dev.tern.node.Shard;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Rule;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import dev.tern.universal.PortDirectory;
@@ -22,6 +25,7 @@ import java.util.function.IntPredicate;
  * logical layer: records are the plain difference between two plans.
  */
 record Plan(Map<Integer, SwitchPut> switches, Map<Integer, Tenant> tenants) {
+  static final int NEXT_RELEASES_TABLE = 99;
   static final Plan EMPTY = new Plan(Map.of(), Map.of());
 
   record Tenant(Set<Integer> span, List<UniversalRule> rules) {
@@ -37,6 +41,22 @@ record Plan(Map<Integer, SwitchPut> switches, Map<Integer, Tenant> tenants) {
                   .filter(r -> !(r instanceof UniversalRule.Local l) || chassis.test(l.switchKey()))
                   .toList());
     }
+  }
+
+  /** What a release with other rules makes of the same group: one more rule for each tenant. */
+  Plan under(int rulesVersion) {
+    if (rulesVersion == Bed.RULES) {
+      return this;
+    }
+    var changed = new TreeMap<>(tenants);
+    changed.replaceAll(
+        (key, tenant) -> {
+          var rules = new ArrayList<>(tenant.rules);
+          Match own = Match.ANY.with(MatchField.METADATA, key);
+          rules.add(UniversalRule.shared(key, Rule.of(NEXT_RELEASES_TABLE, 1, own)));
+          return new Tenant(tenant.span, rules);
+        });
+    return new Plan(switches, changed);
   }
 
   Tenant tenant(int key) {

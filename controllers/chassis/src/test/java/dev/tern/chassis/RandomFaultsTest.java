@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.tier.Pending;
+import dev.tern.node.map.Rollout;
 import dev.tern.node.sim.Seeds;
 import dev.tern.node.sim.SimHost;
 import dev.tern.openflow.EncodedRule;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +38,12 @@ class RandomFaultsTest {
   @Test
   void theSameHoldsWhileANewerReleaseTakesOver() {
     Seeds.play(30, seed -> new Story(seed, 5, Twist.UPGRADE).run());
+  }
+
+  /** Orders come at random, far faster than switches can follow them. */
+  @Test
+  void theSameHoldsWhileNewRulesGoForwardAndBack() {
+    Seeds.play(60, seed -> new Story(seed, 5, Twist.ROLLOUT).run());
   }
 
   /** With no routine audits, only monitors and the checks after their gaps can find these. */
@@ -60,6 +68,7 @@ class RandomFaultsTest {
     NONE,
     LARGE_TENANTS,
     UPGRADE,
+    ROLLOUT,
     EDITS,
     FLUSHES;
 
@@ -75,6 +84,7 @@ class RandomFaultsTest {
     private final List<CompletableFuture<Pending>> waits = new ArrayList<>();
     private final Twist twist;
     private boolean secondTier;
+    private Rollout rollout = Rollout.begin(null, 0, Bed.RULES, Bed.NEXT_RULES);
 
     Story(long seed, int mostPolicies, Twist twist) {
       this.twist = twist;
@@ -86,7 +96,7 @@ class RandomFaultsTest {
               5,
               Map.of(
                   "chassis_audit_period_ms",
-                  twist.byHand() ? 86_400_000L : 500L,
+                  twist.byHand() || twist == Twist.ROLLOUT ? 86_400_000L : 500L,
                   "chassis_bundles",
                   places));
       random = bed.world.random();
@@ -99,9 +109,16 @@ class RandomFaultsTest {
     }
 
     void run() {
+      if (twist == Twist.ROLLOUT) {
+        secondTier = true;
+        bed.order(rollout);
+        bed.startNewerTierInWaves("upgraded", 2 + random.nextInt(2));
+      }
       for (int step = 0; step < 150; step++) {
         if (random.nextInt(4) == 0) {
           fault();
+        } else if (twist == Twist.ROLLOUT && random.nextInt(6) == 0) {
+          roll();
         } else if (twist == Twist.EDITS && random.nextInt(8) == 0) {
           edit(pick(bed.cloud.liveSwitches()));
         } else if (twist == Twist.FLUSHES && random.nextInt(8) == 0) {
@@ -119,6 +136,21 @@ class RandomFaultsTest {
       bed.converge();
       bed.until(() -> waits.stream().allMatch(CompletableFuture::isDone));
       assertThat(waits).allMatch(wait -> wait.join().installed());
+    }
+
+    private void roll() {
+      rollout =
+          switch (rollout.phase()) {
+            case BACK -> Rollout.begin(rollout, bed.group(), Bed.RULES, Bed.NEXT_RULES);
+            case DONE, HALTED -> rollout.stop("");
+            case FORWARD ->
+                switch (random.nextInt(5)) {
+                  case 0 -> rollout.stop("");
+                  case 1 -> rollout.done();
+                  default -> Bed.wave(rollout, Set.of(pick(bed.cloud.liveSwitches())));
+                };
+          };
+      bed.order(rollout);
     }
 
     private void change() {

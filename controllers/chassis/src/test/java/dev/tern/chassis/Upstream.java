@@ -27,7 +27,7 @@ final class Upstream implements SnapshotSource {
     this.shard = replica.shard();
     this.cluster = cluster;
     this.rules = rules;
-    this.plan = plan;
+    this.plan = plan.under(rules);
     this.group = group;
     this.sender = new StreamSender(loop, replica.endpoint(), this, Tuning.DEFAULTS);
     loop.execute(() -> sender.start(position()));
@@ -38,10 +38,11 @@ final class Upstream implements SnapshotSource {
   }
 
   void skipTo(Plan next) {
-    loop.execute(() -> plan = next);
+    loop.execute(() -> plan = next.under(rules));
   }
 
-  void publish(Plan next) {
+  void publish(Plan committed) {
+    Plan next = committed.under(rules);
     loop.execute(
         () -> {
           Plan before = plan;

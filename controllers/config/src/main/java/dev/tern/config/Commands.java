@@ -85,7 +85,11 @@ final class Commands {
       case Command.IssueToken(String name, Token token) -> {
         return call(new Command.GrantToken(Access.Role.TENANT, name, token, 0, 0), null, 0);
       }
-      case Command.GrantToken _, Command.RevokeToken _, Command.Forget _, Command.Remap _ -> {
+      case Command.GrantToken _,
+          Command.RevokeToken _,
+          Command.Forget _,
+          Command.Remap _,
+          Command.Roll _ -> {
         return call(logged.command, null, timeMillis);
       }
       case Command.Installed(long through, var spans) ->
@@ -149,6 +153,7 @@ final class Commands {
       }
       case Command.Forget(String name) -> group.forget(name);
       case Command.Remap(ShardMap map) -> state.map.replace(map);
+      case Command.Roll(long began, int step, var next) -> state.rollout.replace(began, step, next);
       default -> throw new IllegalArgumentException("not an operator's call");
     }
     return new Result.Done();

@@ -40,6 +40,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.Feature;
 import dev.tern.node.FeatureLevel;
+import dev.tern.node.map.Rollout;
 import dev.tern.node.map.ShardMap;
 import dev.tern.stream.Position;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -93,6 +94,7 @@ public final class ConfigMachine {
   public synchronized void takeId(long clusterId) {
     state.position = new Position(clusterId, position().group(), position().chain());
     state.map.drop();
+    state.rollout.drop();
     state.installed = new InstalledChanges();
     showApplied();
   }
@@ -161,6 +163,11 @@ public final class ConfigMachine {
   /** Who runs each shard, or null if the log has yet to say. Thread-safe. */
   public @Nullable ShardMap map() {
     return state.map.get();
+  }
+
+  /** The last rollout of new rules, if the log has one. Thread-safe. */
+  public @Nullable Rollout rollout() {
+    return state.rollout.get();
   }
 
   public Levels levels() {

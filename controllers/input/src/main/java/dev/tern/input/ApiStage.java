@@ -13,6 +13,7 @@ import dev.tern.input.http.Routes;
 import dev.tern.input.http.StartupQueue;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
+import dev.tern.input.rollout.RolloutRoutes;
 import dev.tern.input.route.AuditRoutes;
 import dev.tern.input.route.ForgetRoutes;
 import dev.tern.input.route.LogRoutes;
@@ -77,6 +78,7 @@ final class ApiStage {
     new NodeRoutes(
             configuration, links.controllers, duties.attendances, duties.placer, workers.bulk())
         .addTo(routes);
+    new RolloutRoutes(duties.rollouts).addTo(routes);
     new StatusRoutes(
             setup.name(),
             applied.state,
@@ -86,6 +88,7 @@ final class ApiStage {
             links.probes,
             applied.timeline,
             duties.roll,
+            duties.rollouts,
             () -> CompletableFuture.supplyAsync(applied.publisher::unheardShards, links.groupsLoop),
             workers)
         .addTo(routes);

@@ -18,6 +18,7 @@ import dev.tern.input.history.InstalledMark;
 import dev.tern.input.history.RecollectionFile;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
+import dev.tern.input.rollout.Rollouts;
 import dev.tern.input.status.RollCall;
 import dev.tern.input.waits.InstallWaits;
 import dev.tern.input.waits.PortStates;
@@ -33,6 +34,7 @@ final class DutiesStage {
   final Attendances attendances;
   final Placer placer;
   final RollCall roll;
+  final Rollouts rollouts;
   private final KeptProgress kept;
   private final StageSetup setup;
   private final LinksStage links;
@@ -69,6 +71,7 @@ final class DutiesStage {
             mark);
     attendances = new Attendances(health, links.desk, monitor::members);
     placer = Placer.of(attendances, configuration);
+    rollouts = new Rollouts(configuration, installs, health, workers.housekeeping());
     roll = new RollCall(links.controllers, links.probes, monitor, installs, workers.bulk());
   }
 
@@ -87,7 +90,8 @@ final class DutiesStage {
     ports.addTo(duties);
     unheard.addTo(duties, installs, workers.housekeeping());
     applied.timeline.addTo(duties);
-    new LevelRollout(health, configuration::submit).addTo(duties, monitor);
+    rollouts.addTo(duties);
+    new LevelRollout(health, rollouts::unfinished, configuration::submit).addTo(duties, monitor);
     new HeapReport(setup.name(), setup.machine(), configuration).addTo(duties, monitor);
     new KeyClock(setup.machine(), configuration::submit).addTo(duties);
     new VoterNews(links.controllers, installs, applied.publisher).addTo(duties);

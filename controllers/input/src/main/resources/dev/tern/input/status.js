@@ -314,7 +314,7 @@ async function refresh() {
   showSpread(status);
   showSwitches(status);
   others = status.nodes.filter(node => node.page && node.state !== 'unreachable' && node.name !== status.node);
-  showAdvice(status.advice ?? [], own(status).healthy ? [] : others);
+  showAdvice([status.rollout ?? [], status.advice ?? []].flat(), own(status).healthy ? [] : others);
   await Promise.all([showGroup(status), showChosen()]);
 }
 

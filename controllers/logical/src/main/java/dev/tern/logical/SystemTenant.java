@@ -7,6 +7,7 @@ import dev.tern.model.SwitchAddress;
 import dev.tern.node.Endpoint;
 import dev.tern.pipeline.BaseRules;
 import dev.tern.universal.ChassisRecord;
+import dev.tern.universal.TestRules;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Comparator;
 import java.util.List;
@@ -61,6 +62,7 @@ final class SystemTenant {
     List<Switch> now = List.copyOf(switches.values());
     return out -> {
       BaseRules.ALL.forEach(out::add);
+      TestRules.CHOSEN.rules().forEach(rule -> out.add(new ChassisRecord.RuleAdd(rule)));
       UndoLog.undo(now.stream(), earlier)
           .filter(saved -> held.test(saved.key()))
           .sorted(Comparator.comparingInt(Resource::key))

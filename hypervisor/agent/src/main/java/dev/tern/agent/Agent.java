@@ -11,6 +11,7 @@ import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.RestartNotes;
 import dev.tern.agent.services.ServiceKeeper;
 import dev.tern.agent.upkeep.Feeders;
+import dev.tern.agent.upkeep.TrafficWatch;
 import dev.tern.agent.upkeep.TunnelProbe;
 import dev.tern.agent.upkeep.Upkeep;
 import dev.tern.agent.upkeep.Uplinks;
@@ -66,6 +67,7 @@ public final class Agent {
     start("misses", new MissQueues(ovs, database::onKernel, complaints));
     start("services", new ServiceKeeper(ovs, database, complaints));
     start("counters", new Counters(ovs, database, complaints));
+    start("traffic", new TrafficWatch(ovs, complaints));
     start("tunnel", new TunnelProbe(ovs, database, binder::called, complaints));
   }
 

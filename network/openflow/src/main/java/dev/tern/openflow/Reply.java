@@ -16,6 +16,7 @@ public sealed interface Reply
         Reply.Features,
         Reply.Ports,
         Reply.PortStatus,
+        Reply.Traffic,
         Reply.Barrier,
         Reply.Bundle,
         Reply.Flows,
@@ -42,6 +43,9 @@ public sealed interface Reply
 
   /** A port has come, changed or gone. */
   record PortStatus(int xid, SwitchPort port, boolean gone) implements Reply {}
+
+  /** A part of the answer to {@link PortTraffic#askAll}. */
+  record Traffic(int xid, List<PortTraffic> ports) implements Reply {}
 
   record Barrier(int xid) implements Reply {}
 
@@ -128,6 +132,7 @@ public sealed interface Reply
       case Messages.FLOW_DESCRIPTIONS -> new Flows(xid, readAll(in, RuleCodec::readDumped), more);
       case Messages.FLOW_MONITOR -> new Edits(xid, readAll(in, FlowEvent::read), more);
       case SwitchPort.DESCRIPTIONS -> new Ports(xid, readAll(in, SwitchPort::read), more);
+      case PortTraffic.STATISTICS -> new Traffic(xid, readAll(in, PortTraffic::read));
       default -> new Other(xid, Messages.MULTIPART_REPLY);
     };
   }

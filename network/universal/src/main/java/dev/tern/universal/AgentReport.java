@@ -17,6 +17,8 @@ public record AgentReport(String complaints, List<String> unanswered) {
   public static final String MISSING = "its agent is not running, so no new interface comes up";
   public static final String NO_TUNNEL = "it has no working tunnel";
 
+  public static final String LOSES_PACKETS = "it drops its guests' packets since its rules changed";
+
   private static final String PREFIX = "its agent reports: ";
   private static final String UNANSWERED = "its tunnel gets no answer from ";
   private static final String SEPARATOR = "; ";
@@ -57,6 +59,13 @@ public record AgentReport(String complaints, List<String> unanswered) {
   /** The last complaint of a note, if there are such peers. */
   public static String unansweredBy(Collection<String> peers) {
     return UNANSWERED + String.join(" ", peers);
+  }
+
+  /** Whether a switch's reason says that its tunnel, or its guests' ports, carry nothing. */
+  public static boolean tellsOfLostPackets(String reason) {
+    return reason.contains(UNANSWERED)
+        || reason.contains(NO_TUNNEL)
+        || reason.contains(LOSES_PACKETS);
   }
 
   /** Null for an empty note. */

@@ -45,6 +45,15 @@ public final class Claimant {
           .orElse(null);
     }
 
+    /** Differs from one rules version to another, and is 0 if these rules hold no version. */
+    public static long rulesCodeIn(List<EncodedRule> rules) {
+      return rules.stream()
+          .flatMap(rule -> rule.decode().stream())
+          .mapToLong(rule -> rule.match().value(MatchField.XREG2) >>> RULES_VERSION_BIT)
+          .max()
+          .orElse(0);
+    }
+
     private static Version of(Match match) {
       long rules = match.value(MatchField.XREG2) >>> RULES_VERSION_BIT;
       return new Version(match.value(MatchField.XREG1) - rules, match.value(MatchField.METADATA));

@@ -41,6 +41,7 @@ public record Proof(List<String> fields) {
               entry("PUT members", "members"),
               entry("POST members/*/trust-disk", "trusted"),
               entry("\\w+ nodes(/*(/drain)?)?", "map items"),
+              entry("\\w+ rollout(/*)?", "state summary"),
               entry("GET status", "node nodes lagging_switches"),
               entry("GET status/switches", "names"),
               entry("GET status/switches/*", "name count changes"),

@@ -23,9 +23,11 @@ import dev.tern.confirm.tier.ChassisLink;
 import dev.tern.confirm.tier.Divergence;
 import dev.tern.confirm.tier.Divergences;
 import dev.tern.confirm.tier.InstallStatus;
+import dev.tern.confirm.tier.MixedReleases;
 import dev.tern.confirm.tier.Overview;
 import dev.tern.confirm.tier.Pending;
 import dev.tern.confirm.tier.Recollection;
+import dev.tern.confirm.tier.Release;
 import dev.tern.confirm.tier.Settled;
 import dev.tern.confirm.tier.Tiers;
 import dev.tern.confirm.tier.Waits;
@@ -75,6 +77,7 @@ public final class Installs {
   private final Tiers tiers = waits.tiers;
   private final Overview overview = new Overview(tiers);
   public final AbsenceJudge absences = waits.blockers.absences();
+  public final MixedReleases releases = tiers.releases;
   private final AwaitedGroups demand = new AwaitedGroups();
   private final MarkedTenants repeats = new MarkedTenants();
   private final SeatReports seats;
@@ -417,6 +420,11 @@ public final class Installs {
   public void knowsAll(Consumer<Boolean> answer) {
     loop.execute(
         () -> answer.accept(overview.covered(tiers.due()).stream().anyMatch(Shards::isAll)));
+  }
+
+  /** How each release's chassis controllers stand, the oldest first. */
+  public void releases(Consumer<List<Release>> answer) {
+    loop.execute(() -> answer.accept(releases.each()));
   }
 
   public void status(Consumer<InstallStatus> answer) {

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 record Layout(Path dir, ClusterSpec spec) {
   static final int CONTROLLER_PORTS = 400;
 
-  /** The input controllers' cluster file, while a tier runs that the usual one no longer lists. */
+  /**
+   * For a tier that the usual cluster file no longer lists, and for the input controllers
+   * meanwhile.
+   */
   static final String OLD_TIER_FILE = "deployment-old-tier.json";
 
   private static final String LOOPBACK = "127.0.0.1";
@@ -164,13 +167,13 @@ record Layout(Path dir, ClusterSpec spec) {
     return writeClusterFile(clusterFile(), token, nodes);
   }
 
-  /** The input controller as it runs with a cluster file of its own, for these controllers. */
-  Node withOldTier(Node input, String token, List<Node> nodes) {
+  /** The controller as it runs with a cluster file of its own, for these controllers. */
+  Node withOldTier(Node node, String token, List<Node> nodes) {
     Path file = dir.resolve(OLD_TIER_FILE);
     writeClusterFile(file, token, nodes);
-    var command = new ArrayList<>(input.command());
+    var command = new ArrayList<>(node.command());
     command.set(command.indexOf("--cluster") + 1, file.toString());
-    return input.withCommand(command);
+    return node.withCommand(command);
   }
 
   private ClusterFile writeClusterFile(Path file, String token, List<Node> nodes) {

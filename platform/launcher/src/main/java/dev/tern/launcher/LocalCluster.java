@@ -166,7 +166,9 @@ public final class LocalCluster {
     stopped.stream().map(Node::data).distinct().map(Path::of).forEach(Folders::create);
     Cores cores = Cores.forSwitches(spec().switches());
     Map<String, Node> started =
-        byName(Processes.start(stopped.stream().map(this::asRun).map(cores::confine).toList()));
+        byName(
+            Processes.start(
+                stopped.stream().map(node -> asRun(node, stopped)).map(cores::confine).toList()));
     update(
         old ->
             old.withNodes(
@@ -181,17 +183,18 @@ public final class LocalCluster {
     }
   }
 
-  private Node asRun(Node node) {
-    if (node.role() != Role.INPUT) {
+  private Node asRun(Node node, List<Node> starting) {
+    if (!node.isController()) {
       return node;
     }
-    if (!founded()) {
+    if (!founded() && node.role() == Role.INPUT) {
       return node.withCommand(
           Stream.concat(node.command().stream(), Stream.of(Processes.FOUND)).toList());
     }
     // With only the new tier in its file, a leader would raise the feature level past the old one.
-    List<Node> oldTier = Resize.runningOldTier(this);
-    return oldTier.isEmpty()
+    List<Node> oldTier = Resize.runningOldTier(this, starting);
+    boolean ofOldTier = oldTier.stream().anyMatch(each -> each.name().equals(node.name()));
+    return oldTier.isEmpty() || (node.role() != Role.INPUT && !ofOldTier)
         ? node
         : layout().withOldTier(node, manifest.token(), Resize.join(nodes(Role.INPUT), oldTier));
   }

@@ -77,8 +77,8 @@ public final class Resize {
   }
 
   /**
-   * The controllers that can be started. A tier that an unfinished upgrade or resize has left is
-   * not in the cluster file: it runs on as it is, until the next one retires it.
+   * The controllers of the cluster file. A tier that an unfinished upgrade or resize has left is
+   * not in it: it runs on by a file of its own, until the next one retires it.
    */
   static List<Node> withoutOldTiers(LocalCluster cluster) {
     Path file = cluster.layout().clusterFile();
@@ -95,14 +95,18 @@ public final class Resize {
     return withoutOldTiers(cluster).size() < cluster.controllers().size();
   }
 
-  /** The oldest tier that was left of which any node still runs, or nothing. */
-  static List<Node> runningOldTier(LocalCluster cluster) {
+  /** The oldest tier that was left of which any node runs or is starting, or nothing. */
+  static List<Node> runningOldTier(LocalCluster cluster, List<Node> starting) {
+    List<String> names = starting.stream().map(Node::name).toList();
     List<Node> listed = withoutOldTiers(cluster);
     List<List<Node>> logical = oldTiers(cluster, Role.LOGICAL, listed);
     List<List<Node>> chassis = oldTiers(cluster, Role.CHASSIS, listed);
     return IntStream.range(0, Math.min(logical.size(), chassis.size()))
         .mapToObj(age -> join(logical.get(age), chassis.get(age)))
-        .filter(tier -> !Processes.running(tier).isEmpty())
+        .filter(
+            tier ->
+                !Processes.running(tier).isEmpty()
+                    || tier.stream().anyMatch(node -> names.contains(node.name())))
         .findFirst()
         .orElse(List.of());
   }

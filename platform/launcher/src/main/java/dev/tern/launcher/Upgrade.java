@@ -8,15 +8,20 @@ import java.util.function.UnaryOperator;
 
 /**
  * Moves a running cluster to this installation's release, while changes flow. The input controllers
- * restart in turn. Then a second tier takes the switches over from the first, as in a {@link
- * Resize}. If that fails both tiers stay, since each may hold some switches; run it again.
+ * restart in turn. Then a second tier takes the switches over from the first, in waves if its rules
+ * differ. If that fails both tiers stay, since each may hold some switches; run it again.
  */
 public final class Upgrade {
   private Upgrade() {}
 
-  public static void run(LocalCluster cluster, Chaos chaos, Consumer<String> progress) {
+  /**
+   * Throws if the rollout of new rules goes back, or halts.
+   *
+   * @param tierOptions for the JVMs of the new tier
+   */
+  public static void run(
+      LocalCluster cluster, Chaos chaos, List<String> tierOptions, Consumer<String> progress) {
 
-    ClusterSpec spec = cluster.spec();
     Layout layout = cluster.layout();
     List<Node> listed = Resize.withoutOldTiers(cluster);
     boolean resumed = Resize.hasOldTier(cluster) && !Startup.runsAnother(listed);
@@ -34,10 +39,10 @@ public final class Upgrade {
     try (var client = new TernClient(cluster.access())) {
       renewSwitches(cluster, chaos, client, progress);
       Set<String> excused = Takeover.excused(cluster, client);
-      List<Node> oldTier = Resize.lowerLayers(cluster);
-      Resize.startTier(cluster, chaos, spec, Resize.newTier(cluster, spec));
+      var tier = SecondTier.start(cluster, chaos, tierOptions);
+      new RolloutCalls(client, progress).follow();
       Takeover.awaitWritten(client, excused, new ProgressNotes(progress));
-      Resize.finish(cluster, chaos, oldTier);
+      tier.finish();
     }
   }
 

@@ -12,6 +12,7 @@ import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Ports;
 import dev.tern.launcher.Role;
+import dev.tern.launcher.SecondTier;
 import dev.tern.launcher.Startup;
 import dev.tern.launcher.UsageMeter;
 import dev.tern.launcher.UsageMeter.Usage;
@@ -154,9 +155,10 @@ public record Bench(
         var _ = meter.thenRun(agents::begin);
       }
       var disturbed =
-          meter.thenRunAsync(
-              () -> disturbance.play(cluster, chaos, load.duration),
-              Thread.ofPlatform().daemon()::start);
+          meter.thenRunAsync(() -> disturb(cluster, chaos), Thread.ofPlatform().daemon()::start);
+      if (disturbance.scenario() == Scenario.ROLLOUT) {
+        generator.lastUntil(disturbed);
+      }
       var bullied =
           meter.thenApplyAsync(
               _ -> bystanders == null ? null : bully(bullies, bystanders),
@@ -205,6 +207,15 @@ public record Bench(
           agents == null ? null : agents.finish(),
           await(watched),
           steps);
+    }
+  }
+
+  private void disturb(LocalCluster cluster, Chaos chaos) {
+    if (disturbance.scenario() == Scenario.ROLLOUT) {
+      var tier = SecondTier.start(cluster, chaos, check.jvmOptionsForTestRules());
+      RolloutRun.play(tier, disturbance.seed(), progress);
+    } else {
+      disturbance.play(cluster, chaos, load.duration);
     }
   }
 
@@ -272,6 +283,11 @@ public record Bench(
     long reloads = Bullying.reloadsIn(cluster);
     cluster.start(died);
     return new Bullying(answers, reloads, died.stream().map(Node::name).toList());
+  }
+
+  /** Runs a step on a thread of its own. */
+  static CompletableFuture<Void> aside(Runnable step) {
+    return CompletableFuture.runAsync(step, Thread.ofPlatform().daemon()::start);
   }
 
   /** The result of a step, or its failure as it was thrown. */

@@ -41,7 +41,7 @@ public record Disturbance(
     Severity severity) {
   void play(LocalCluster cluster, Chaos chaos, Duration measured) {
     switch (scenario) {
-      case CALM, WIDE, HEAVY, RATE, REFILL, FLOOD, GIANT -> {}
+      case CALM, WIDE, HEAVY, RATE, REFILL, FLOOD, GIANT, ROLLOUT -> {}
       case BACKLOG, RESTART_ALL ->
           hit(cluster, chaos, Fault.KILL, measured.minus(hold).dividedBy(4));
       case RANDOM ->

@@ -30,6 +30,8 @@ public enum Scenario {
   ROLL(null),
   /** The logical and chassis layers each gain a shard. */
   RESIZE(null),
+  /** New rules go forward in waves, back, and forward again, with kills in each wave. */
+  ROLLOUT(null),
   /** A zone is lost with its switches, and returns. Times are those of the other switches. */
   ZONE(null),
   /** Both replicas of a logical shard die at once, and start again. */

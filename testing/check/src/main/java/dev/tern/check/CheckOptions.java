@@ -1,5 +1,6 @@
 package dev.tern.check;
 
+import dev.tern.universal.TestRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +58,15 @@ public final class CheckOptions {
               + " the second.")
   public List<Absence> absences = new ArrayList<>();
 
+  /** A table may have these rules too, and must in the end. */
+  public TestRules testRules = TestRules.NONE;
+
   public List<Phase> phases = List.of();
+
+  /** They give a controller the {@link #testRules}. */
+  public List<String> jvmOptionsForTestRules() {
+    return testRules.jvmOptions();
+  }
 
   boolean overloadedAt(long timeUs) {
     return overloaded || overloads.stream().anyMatch(each -> each.overlaps(timeUs, timeUs));

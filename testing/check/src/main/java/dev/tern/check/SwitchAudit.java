@@ -34,6 +34,9 @@ final class SwitchAudit implements Expecting {
   /** Whether the table may be another release's, as it has not yet been one of this release. */
   private boolean olderRules;
 
+  /** What {@link CheckOptions#testRules} add to a table's digest. */
+  private final long testRules;
+
   private long version;
   private long highestVersion;
   private long bundles;
@@ -43,6 +46,10 @@ final class SwitchAudit implements Expecting {
   SwitchAudit(String name, Path log, SharedRules shared, CheckOptions options, Findings findings) {
     this.olderRules = options.upgraded;
     this.options = options;
+    this.testRules =
+        options.testRules.rules().stream()
+            .mapToLong(it -> LogEntry.hash(it.rule().toString()))
+            .sum();
     this.name = name;
     this.shared = shared;
     this.table = new LoggedTable(shared);
@@ -96,7 +103,8 @@ final class SwitchAudit implements Expecting {
           name + " ends at group " + version + " without group " + due.element().effect().group);
     } else if (table.isEmpty() && expectedSize > 0) {
       findings.add(Promise.DELIVERED, name + " restarted and was never filled again");
-    } else if (olderRules && bundles > 0) {
+    } else if ((olderRules || (testRules != 0 && table.digest() == expectedDigest))
+        && bundles > 0) {
       findings.add(Promise.DELIVERED, name + " ends with the rules of another release" + sizes());
     }
     return new CheckReport.Totals(1, bundles, rulesWritten, table.size(), Math.max(0, boots - 1));
@@ -145,7 +153,7 @@ final class SwitchAudit implements Expecting {
     } else if (entry.from > version) {
       report(
           Promise.PREFIX, "starts from group " + entry.from + ", but the switch held " + version);
-    } else if (!olderRules && digest != expectedDigest) {
+    } else if (!olderRules && digest != expectedDigest && digest != expectedDigest + testRules) {
       report(Promise.PREFIX, "does not hold the rules of group " + entry.to + sizes());
     }
     if (olderRules

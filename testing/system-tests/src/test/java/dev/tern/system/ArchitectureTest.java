@@ -57,7 +57,7 @@ class ArchitectureTest {
           "config", "table field schema store parse numbers command state change",
           "confirm", "log report seats uplink tier",
           "input",
-              "clock http history publish trail admission replica health waits duty balance event status api route write",
+              "clock http history publish trail admission replica health waits rollout duty balance event status api route write",
           "cli", "common file parts change read operate local");
 
   @Test

@@ -16,6 +16,8 @@ import dev.tern.launcher.Fault;
 import dev.tern.load.GiantOptions;
 import dev.tern.load.LoadOptions;
 import dev.tern.node.Json;
+import dev.tern.node.Tunable;
+import dev.tern.universal.TestRules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +57,8 @@ import picocli.CommandLine.Spec;
       "  cold            a logical and a chassis controller restart and load under traffic",
       "  roll            every controller restarts in turn",
       "  resize          the logical and chassis layers each gain a shard",
+      "  rollout         new rules go forward in waves, back, and forward again, with a controller",
+      "                  of each layer killed in each wave; the load lasts as long as that",
       "  zone            the leader's zone suffers --fault, with its switches, and returns",
       "  pair            both replicas of a logical shard are killed, and start again at once",
       "  one-by-one      logical and chassis controllers die in turn, until one of each is left",
@@ -167,6 +171,11 @@ public final class BenchCommand implements Callable<Integer> {
       if (targets.isEmpty() || !targets.stream().allMatch(it -> it.endsWith(":controllers"))) {
         load.sample = 0;
       }
+    }
+    if (scenario == Scenario.ROLLOUT) {
+      shape.zones = Objects.requireNonNullElse(shape.zones, 3);
+      shape.tuning.putIfAbsent(Tunable.ROLLOUT_SETTLE_SECONDS.toString(), 3600L);
+      check.testRules = TestRules.HARMLESS;
     }
     if (scenario == Scenario.GIANT) {
       sizeGiant();

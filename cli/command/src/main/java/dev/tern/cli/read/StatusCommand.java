@@ -129,6 +129,7 @@ public final class StatusCommand implements Callable<Integer> {
     JsonNode lagging = status.path("lagging_switches");
     out.printf("%n%s%n", summary(status, lagging.size()));
     status.path("survives").optional("summary").ifPresent(words -> out.println(words.asString()));
+    status.optional("rollout").ifPresent(words -> out.println(words.asString()));
     status.path("advice").forEach(advice -> out.println(advice.asString()));
     for (JsonNode gone : status.path("gone_switches")) {
       out.printf(

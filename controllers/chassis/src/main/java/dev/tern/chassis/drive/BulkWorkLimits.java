@@ -64,7 +64,7 @@ final class BulkWorkLimits {
     FIRST_READ,
     /** Nobody watched it for a moment. */
     CHECK,
-    /** An older release holds the switch, and goes on serving it meanwhile. */
+    /** Another release holds the switch, and goes on serving it meanwhile. */
     TAKEOVER,
     /** Any of those, of a switch that was found slow. It needs memory, but no place. */
     SLOW;

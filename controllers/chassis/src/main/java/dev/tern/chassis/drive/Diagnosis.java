@@ -63,7 +63,10 @@ final class Diagnosis {
       case ANOTHER_CLUSTER -> Trouble.FOREIGN;
       case NOBODY -> control.floor.known() ? Trouble.EMPTY : Trouble.EMPTY_WITHOUT_LEADER;
       case OLDER_RELEASE -> Trouble.OLDER_RULES;
-      case NEWER_RELEASE -> Trouble.NEWER_RULES;
+      case NEWER_RELEASE ->
+          control.driver.assignment.here(control.key)
+              ? Trouble.WITHDRAWN_RULES
+              : Trouble.NEWER_RULES;
       case UNKNOWN, US -> tableTrouble();
     };
   }

@@ -67,7 +67,8 @@ public final class Driver {
    * @param leaderless whether a question about the commit point has long been open
    * @param pings whether it is this driver's turn to ping a switch
    */
-  public record Tick(long whole, long pathNanos, boolean leaderless, boolean pings) {}
+  public record Tick(
+      long whole, long pathNanos, boolean leaderless, boolean pings, Assignment assignment) {}
 
   /** Few bulky bundles are out at once, so that one that others wait for can pass the rest. */
   private static final int PLACES_PER_BULKY_PLACE = 2;
@@ -99,6 +100,7 @@ public final class Driver {
   long now;
 
   boolean leaderless;
+  Assignment assignment;
   private @Nullable Tick tick;
   private int ticksDue;
   private boolean settleQueued;
@@ -133,6 +135,7 @@ public final class Driver {
       Listener listener) {
     this.loop = loops.main();
     this.writer = writer;
+    assignment = new Assignment(writer.rulesVersion, null, false);
     this.pace = pace;
     this.listener = listener;
     outlet = new Outlet(loop);
@@ -286,6 +289,7 @@ public final class Driver {
 
   private void runTick(Tick due) {
     leaderless = due.leaderless;
+    assignment = due.assignment;
     rest.tick(now);
     for (int i = 0; i < ticksDue; i++) {
       allowance.tick(due.pathNanos);

@@ -46,6 +46,8 @@ final class SwitchControl implements Session.Listener {
   /** A switch with so many rules to write is slow by its own tenants' doing. */
   private static final int HEAVY_RULES = 1000;
 
+  private static final int TICKS_PER_REST = 10;
+
   final int key;
   final SwitchPartition partition;
   final Driver driver;
@@ -84,6 +86,7 @@ final class SwitchControl implements Session.Listener {
   private boolean toTick;
   private boolean toReport;
   private long inSightAt;
+  private int ticksRested;
 
   /** For how many ticks in a row it has had updates to write, and no job at the switch. */
   private int ticksInLine;
@@ -110,6 +113,11 @@ final class SwitchControl implements Session.Listener {
   /** The version, if it is known and this cluster wrote it with these rules. */
   @Nullable Version ours() {
     return author == VersionAuthor.US ? version : null;
+  }
+
+  /** Whether another release is to have the switch, and this one is not known to hold it still. */
+  boolean leftToAnotherRelease() {
+    return author != VersionAuthor.US && driver.assignment.elsewhere(key);
   }
 
   /** Whether the switch is gone, and nothing more is owed to it. */
@@ -282,6 +290,14 @@ final class SwitchControl implements Session.Listener {
   }
 
   @Override
+  public void rewrittenByAnother() {
+    if (author == VersionAuthor.US || leftToAnotherRelease()) {
+      author = VersionAuthor.UNKNOWN; // The writer may be another release.
+      stir();
+    }
+  }
+
+  @Override
   public void missedEdits() {
     monitor.missedEdits();
     trust.missedEdits();
@@ -416,6 +432,9 @@ final class SwitchControl implements Session.Listener {
 
   /** Returns whether it needs the next tick too. */
   boolean tick() {
+    if (restsWithAnotherRelease() && ++ticksRested % TICKS_PER_REST != 0) {
+      return true;
+    }
     if (mode == Mode.WRITING && backlog.hasUpdates() && jobs.idle()) {
       queue(); // Its rest may be over.
     }
@@ -443,6 +462,14 @@ final class SwitchControl implements Session.Listener {
     }
     toTick = mode == Mode.UNSETTLED || (mode != Mode.DROPPED && (awaiting || !backlog.isEmpty()));
     return toTick;
+  }
+
+  /** In a rollout most switches are so for minutes, and nothing waits for this replica. */
+  private boolean restsWithAnotherRelease() {
+    return mode == Mode.UNSETTLED
+        && leftToAnotherRelease()
+        && (backlog.isEmpty() || backlog.lagging())
+        && (session == null || !session.awaiting());
   }
 
   private void age() {

@@ -285,7 +285,8 @@ public final class SwitchPartition {
     var unwritten = new LongArrayList();
     var answering = new LongArrayList();
     for (SwitchControl control : toTick) {
-      if (control.backlog.isEmpty()) {
+      if (control.backlog.isEmpty()
+          || (control.leftToAnotherRelease() && control.backlog.lagging())) {
         continue;
       }
       long oldest = control.backlog.oldestGroup();

@@ -9,9 +9,10 @@ enum Trouble {
   DISCONNECTED("not connected: %s"),
   GONE("another datapath has its address"),
   SILENT("not answering"),
-  REFUSING("refused a bundle: %s"),
+  REFUSING(LaggingSwitch.REFUSED + "%s"),
   FOREIGN("holds the rules of cluster %s; adopt it to replace them"),
-  OLDER_RULES("holds the rules of an older release; being taken over"),
+  OLDER_RULES(LaggingSwitch.OLDER_RULES),
+  WITHDRAWN_RULES(LaggingSwitch.WITHDRAWN_RULES),
   NEWER_RULES(LaggingSwitch.NEWER_RULES),
   UNKNOWN_HISTORY(
       "holds changes that the log may have lost; waiting for an input controller's word"),
@@ -40,7 +41,7 @@ enum Trouble {
   Condition condition() {
     return switch (this) {
       case NONE, BRIDGE -> Condition.SOUND;
-      case UNCHECKED, SEALED, EDITED, EMPTY, OLDER_RULES -> Condition.MENDING;
+      case UNCHECKED, SEALED, EDITED, EMPTY, OLDER_RULES, WITHDRAWN_RULES -> Condition.MENDING;
       case GONE -> Condition.GONE;
       default -> Condition.DOUBTFUL;
     };

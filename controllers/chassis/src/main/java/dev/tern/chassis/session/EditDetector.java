@@ -78,6 +78,8 @@ final class EditDetector {
       swapped.run();
       if (VersionSwap.sealed(events)) {
         listener.advancedByAnother();
+      } else {
+        listener.rewrittenByAnother();
       }
     } else {
       listener.edited();

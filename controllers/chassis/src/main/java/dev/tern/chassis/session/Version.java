@@ -117,9 +117,9 @@ public record Version(long cluster, int rules, long group, long digest, long cre
     return comparable && first.group <= group && group <= last.group;
   }
 
-  /** Whether an earlier release of the other's cluster wrote this. */
-  boolean precedes(Version other) {
-    return cluster == other.cluster && rules < other.rules;
+  /** Whether another release of the other's cluster wrote this. */
+  boolean rivals(Version other) {
+    return cluster == other.cluster && rules != other.rules;
   }
 
   /** The newest version among the rules. Only an edit by hand can leave more than one. */

@@ -10,6 +10,7 @@ import dev.tern.node.ProtocolException;
 import dev.tern.node.Sha256;
 import dev.tern.node.Wire;
 import dev.tern.node.map.MapCodec;
+import dev.tern.node.map.Rollout;
 import dev.tern.node.map.ShardMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -301,6 +302,16 @@ public sealed interface Command {
     }
   }
 
+  /** Replaces the rollout of new rules, unless that has gone past the step which its maker saw. */
+  record Roll(long seenBegan, int seenStep, Rollout next) implements Command {
+    static final byte TYPE = 90;
+
+    @Override
+    public int level() {
+      return FeatureLevel.STEADY;
+    }
+  }
+
   /** From here on, large changes are counted against this budget. */
   record Allow(Budget budget) implements Command {
     @Override
@@ -378,6 +389,8 @@ public sealed interface Command {
               out.writeLong(bytes);
             }
             case Remap(ShardMap map) -> MapCodec.write(out.writeByte(Remap.TYPE), map);
+            case Roll(long began, int step, Rollout next) ->
+                next.write(out.writeByte(Roll.TYPE).writeLong(began).writeInt(step));
             case ReportUsage() -> out.writeByte(ReportUsage.TYPE);
             case Allow(Budget budget) -> budget.write(out.writeByte(Budget.TYPE));
             case Resubmit(long ticket, Command change) ->
@@ -430,6 +443,7 @@ public sealed interface Command {
       case 6 -> new LimitRules(in.readLong());
       case LimitAnswers.TYPE -> new LimitAnswers(Wire.readString(in), in.readLong());
       case Remap.TYPE -> new Remap(MapCodec.read(in));
+      case Roll.TYPE -> new Roll(in.readLong(), in.readInt(), Rollout.read(in));
       case ReportUsage.TYPE -> new ReportUsage();
       case Budget.TYPE -> new Allow(Budget.read(in));
       case Resubmit.TYPE -> new Resubmit(in.readLong(), decode(ByteBufUtil.getBytes(in)));

@@ -43,6 +43,7 @@ public final class State {
   public final SwitchMoves moves = new SwitchMoves();
   public final HistoryStarts histories = new HistoryStarts();
   public final LoggedMap map = new LoggedMap();
+  public final LoggedRollout rollout = new LoggedRollout();
   public final GroupTimes times = new GroupTimes();
   public final UpPorts upPorts;
   public final Tokens tokens = new Tokens();
@@ -110,6 +111,7 @@ public final class State {
     sections.put(45, new InstalledSection(installed));
     sections.put(30, map);
     sections.put(31, times);
+    sections.put(40, rollout);
     return sections;
   }
 

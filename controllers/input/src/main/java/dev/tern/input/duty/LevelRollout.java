@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -34,12 +35,20 @@ public final class LevelRollout {
   private static final Logger LOG = LoggerFactory.getLogger(LevelRollout.class);
 
   private final ClusterHealth health;
+  private final BooleanSupplier wavesLeft;
   private final Function<Command, CompletableFuture<?>> submit;
   private CompletableFuture<?> underWay = completedFuture(true);
   private final Map<String, Long> silentSince = new ConcurrentHashMap<>();
   private volatile List<String> awaited = List.of();
 
-  public LevelRollout(ClusterHealth health, Function<Command, CompletableFuture<?>> submit) {
+  /**
+   * @param wavesLeft whether new rules are still on their way, and so may have to go back
+   */
+  public LevelRollout(
+      ClusterHealth health,
+      BooleanSupplier wavesLeft,
+      Function<Command, CompletableFuture<?>> submit) {
+    this.wavesLeft = wavesLeft;
     this.health = health;
     this.submit = submit;
   }
@@ -53,6 +62,7 @@ public final class LevelRollout {
   public void advance(Monitor.Own own, List<String> members) {
     if (own.featureLevel() < FeatureLevel.TOP
         && own.ready()
+        && !wavesLeft.getAsBoolean()
         && !members.isEmpty()
         && own.state().equals("leader")
         && underWay.isDone()) {

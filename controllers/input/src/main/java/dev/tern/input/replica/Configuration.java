@@ -31,6 +31,7 @@ import dev.tern.model.Switch;
 import dev.tern.node.Feature;
 import dev.tern.node.http.Conditions;
 import dev.tern.node.http.Request;
+import dev.tern.node.map.Rollout;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -85,6 +86,11 @@ public final class Configuration {
   /** The feature level as far as this node has applied the log. It never falls. */
   public Levels levels() {
     return machine.levels();
+  }
+
+  /** As far as this node has applied the log. */
+  public @Nullable Rollout rollout() {
+    return machine.rollout();
   }
 
   public UpPorts upPorts() {

@@ -12,6 +12,8 @@ import dev.tern.input.http.Routes;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.AppliedState;
 import dev.tern.input.replica.Configuration;
+import dev.tern.input.rollout.RolloutStatus.Brief;
+import dev.tern.input.rollout.Rollouts;
 import dev.tern.input.status.SwitchListing.FormerDatapath;
 import dev.tern.input.status.SwitchListing.Lagging;
 import dev.tern.model.Resource;
@@ -41,6 +43,7 @@ public record StatusRoutes(
     NodeProbes probes,
     Timeline timeline,
     RollCall roll,
+    Rollouts rollouts,
     Supplier<CompletableFuture<Integer>> unheardLogicalShards,
     Workers workers) {
 
@@ -65,6 +68,7 @@ public record StatusRoutes(
       List<String> goneSwitches,
       List<FormerDatapath> formerDatapaths,
       List<String> advice,
+      @Nullable String rollout,
       SurvivalForecast survives,
       List<ZoneStatus> zones,
       List<ControllerLayout.Runners> shards) {}
@@ -102,11 +106,15 @@ public record StatusRoutes(
   private CompletableFuture<Response> status() {
     long askedAt = state.group();
     List<Member> inputs = roll.controllers().inputs();
-    return roll.ask(inputs).thenCompose(answers -> status(inputs, answers, askedAt));
+    return rollouts
+        .brief()
+        .thenCompose(
+            rollout ->
+                roll.ask(inputs).thenCompose(answers -> status(inputs, answers, rollout, askedAt)));
   }
 
   private CompletableFuture<Response> status(
-      List<Member> inputs, Map<String, JsonNode> answers, long askedAt) {
+      List<Member> inputs, Map<String, JsonNode> answers, Brief rollout, long askedAt) {
     Monitor.Own own = monitor.own();
     answers.put(name, probes.withOwnWarning(name, roll.answer(own)));
     long due = due(reportsOf(inputs, answers));
@@ -119,7 +127,8 @@ public record StatusRoutes(
                     anotherTierWorks(heard),
                     (overdue, another) ->
                         Response.json(
-                            assemble(own, inputs, answers, heard, overdue, another, askedAt)),
+                            assemble(
+                                own, inputs, answers, heard, overdue, another, rollout, askedAt)),
                     workers.bulk()),
         workers.bulk());
   }
@@ -176,7 +185,7 @@ public record StatusRoutes(
     return report.path("shards").valueStream().anyMatch(it -> !it.path("loaded").asBoolean(false));
   }
 
-  /** In an upgrade the old tier still answers, but takes no switch back. */
+  /** In an upgrade the old tier still answers, but does not serve the switches that it has lost. */
   private boolean newerTierHasFailed(InstallStatus heard) {
     ChassisProgress newer = new ChassisProgress(heard.reporters()).newerRelease();
     return heard.anyOrphaned()
@@ -205,6 +214,7 @@ public record StatusRoutes(
       InstallStatus heard,
       Int2LongMap overdue,
       boolean anotherTierWorks,
+      Brief rollout,
       long askedAt) {
     List<JsonNode> inputs = reportsOf(members, reports);
     List<JsonNode> serving = serving(inputs);
@@ -231,7 +241,8 @@ public record StatusRoutes(
     boolean lacksShard = stranded || !spread.installs(_ -> true);
     boolean replaced = lacksShard && anotherTierWorks && !stranded;
     List<Lagging> lagging =
-        switches.lagging(overdue, committed, Math.max(installed, heard.installed()));
+        switches.lagging(
+            overdue, rollout.unfinished(), committed, Math.max(installed, heard.installed()));
     SurvivalForecast survival =
         replaced || RollCall.superseded(roll.controllers().map(), heard)
             ? SurvivalForecast.UNKNOWN
@@ -256,6 +267,7 @@ public record StatusRoutes(
         switches.gone(),
         switches.formerDatapaths(),
         advice,
+        rollout.summary(),
         survival,
         ZoneStatus.of(
             spread.places().stream().filter(it -> !roll.controllers().map().drained(it.name())),

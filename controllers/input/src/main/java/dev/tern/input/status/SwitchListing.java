@@ -11,6 +11,7 @@ import dev.tern.model.Resource;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -78,7 +79,11 @@ final class SwitchListing {
   /**
    * No news of a switch is good news only while its chassis shard is heard, and is not in arrears.
    */
-  List<Lagging> lagging(Int2LongMap overdue, @Nullable Long committed, long installed) {
+  List<Lagging> lagging(
+      Int2LongMap overdue,
+      Map<Integer, String> inRollout,
+      @Nullable Long committed,
+      long installed) {
     var byKey = new TreeMap<Integer, Lagging>();
     for (Resource node : registered) {
       int key = node.key();
@@ -92,6 +97,11 @@ final class SwitchListing {
         String since = savedAt(key, shortfalls.lacksFrom(key));
         byKey.put(
             key, new Lagging(node.name(), lag, UNKNOWN, true, null, since, null, false, false));
+      } else if (inRollout.containsKey(key)) {
+        byKey.put(
+            key,
+            new Lagging(
+                node.name(), 0L, inRollout.get(key), false, null, null, null, false, false));
       }
     }
     long written =

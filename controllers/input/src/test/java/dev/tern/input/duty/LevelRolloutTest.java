@@ -44,6 +44,7 @@ class LevelRolloutTest {
   private final List<String> known = new ArrayList<>(NAMES);
   private final List<Command> submitted = new ArrayList<>();
   private long now;
+  private boolean wavesLeft;
   private final LevelRollout rollout =
       new LevelRollout(
           new ClusterHealth(
@@ -62,7 +63,18 @@ class LevelRolloutTest {
                   () -> "a"),
               member -> completedFuture(Optional.ofNullable(statuses.get(member.name()))),
               () -> now),
+          () -> wavesLeft,
           command -> completedFuture(submitted.add(command)));
+
+  @Test
+  void theLevelWaitsForTheLastWave() {
+    wavesLeft = true;
+    advanceForAMinute();
+    assertThat(submitted).isEmpty();
+    wavesLeft = false;
+    rollout.advance(LEADER, NAMES);
+    assertThat(submitted).containsExactly(new Command.RaiseLevel(FeatureLevel.TOP));
+  }
 
   @Test
   void theLevelWaitsForANodeThatIsSilentOrOldOrNotInTheClusterFile() {

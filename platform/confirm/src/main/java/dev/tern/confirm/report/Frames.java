@@ -74,6 +74,12 @@ public final class Frames {
   public static final int LOOK_AGAIN = 20;
 
   /**
+   * Input: whether it has a majority, and a {@code Rollout} unless that is still the last one sent.
+   * Chassis, once it has had such a frame: the newest that it knows. Release 0.7.0 has neither.
+   */
+  public static final int ROLLOUT = 25;
+
+  /**
    * Chassis: the hash of its tier's names, and the indexes of all its shards, in place of those of
    * the hello. Only a map changes them.
    */

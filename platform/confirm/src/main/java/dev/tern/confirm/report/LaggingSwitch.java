@@ -40,8 +40,15 @@ public record LaggingSwitch(
     long datapathId,
     long addressedAt,
     List<Arrival> arrivals) {
-  /** Every release gives this reason, and writes nothing to such a switch. */
+  /** Every release gives this reason for a switch that it is not to take back. */
   public static final String NEWER_RULES = "holds the rules of a newer release";
+
+  public static final String OLDER_RULES = "holds the rules of an older release; being taken over";
+  public static final String WITHDRAWN_RULES =
+      "holds rules that were rolled back; being taken over";
+
+  /** Starts the reason of a switch that does not take the reporter's rules. */
+  public static final String REFUSED = "refused a bundle: ";
 
   /** Starts the reason of a switch that is deleted. */
   public static final String DELETED = "deleted, but ";
@@ -162,6 +169,14 @@ public record LaggingSwitch(
         Contact.REACHED,
         0,
         0);
+  }
+
+  /** Whether the reporter has found another release's rules on the switch. */
+  public static boolean ofAnotherRelease(@Nullable LaggingSwitch entry) {
+    return entry != null
+        && (entry.reason.endsWith(OLDER_RULES)
+            || entry.reason.endsWith(NEWER_RULES)
+            || entry.reason.endsWith(WITHDRAWN_RULES));
   }
 
   public boolean gone() {

@@ -27,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +77,7 @@ public final class SeatReports {
 
   /** Of two replicas with a say that drive a switch, the one that spoke last has taken over. */
   private static final Comparator<Word> WEIGHT =
-      Comparator.<Word>comparingInt(word -> word.from.rulesVersion)
-          .thenComparing(Word::driven)
-          .thenComparingLong(Word::order);
+      Comparator.comparing(Word::driven).thenComparingLong(Word::order);
 
   private final Executor loop;
   private final List<Replica> replicas = new ArrayList<>();
@@ -213,16 +212,19 @@ public final class SeatReports {
   private @Nullable Word wordOn(int switchKey) {
     Word best = null;
     Word lost = null;
-    int newest = 0;
+    int highest = 0;
+    int ofBest = -1;
     for (Replica replica : owners(switchKey)) {
       if (replica.speaksOf != 0 && !replica.standing.outranked(switchKey)) {
-        newest = Math.max(newest, replica.rulesVersion);
+        int rank = replica.rank.applyAsInt(switchKey);
+        highest = Math.max(highest, rank);
         Word word = replica.words.get(switchKey);
         if (replica.sight.apply(switchKey) == Sight.WRONG) {
           word = new Word(replica, cluster, true, IntSet.of(), word == null ? 0 : word.order);
         }
         if (word != null && word.cluster == cluster) {
-          best = best == null || WEIGHT.compare(word, best) > 0 ? word : best;
+          best = rank > ofBest || (rank == ofBest && WEIGHT.compare(word, best) > 0) ? word : best;
+          ofBest = Math.max(ofBest, rank);
         } else if (ticks >= replica.startedAt) {
           lost = new Word(replica, cluster, false, IntSet.of(), 0);
         }
@@ -230,9 +232,7 @@ public final class SeatReports {
     }
     return best == null
         ? lost
-        : best.from.rulesVersion < newest
-            ? new Word(best.from, cluster, false, best.taken, 0)
-            : best;
+        : ofBest < highest ? new Word(best.from, cluster, false, best.taken, 0) : best;
   }
 
   /** The word on a switch, if there is one and the record differs. */
@@ -317,7 +317,7 @@ public final class SeatReports {
   /** One replica's words, on one link. */
   public final class Replica {
     private final Shard shard;
-    private final int rulesVersion;
+    private final IntUnaryOperator rank;
     private final LongSupplier loaded;
     private final IntFunction<Sight> sight;
     private final Standing standing;
@@ -336,13 +336,14 @@ public final class SeatReports {
     private long echoed;
 
     /**
+     * @param rank of its release for a switch, where the highest has the say
      * @param loaded gives the cluster that the replica has loaded, or 0
      * @param sight what it says of a switch apart from the seats
      * @param askToLook null for release 0.7.0
      */
     public Replica(
         Shard shard,
-        int rulesVersion,
+        IntUnaryOperator rank,
         LongSupplier loaded,
         IntFunction<Sight> sight,
         Standing standing,
@@ -352,7 +353,7 @@ public final class SeatReports {
       this.standing = standing;
       this.sight = sight;
       this.shard = shard;
-      this.rulesVersion = rulesVersion;
+      this.rank = rank;
       this.loaded = loaded;
       this.askForEcho = askForEcho;
       replicas.add(this);

@@ -18,6 +18,7 @@ import dev.tern.node.Loop;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Shard;
 import dev.tern.node.Wire;
+import dev.tern.node.map.Rollout;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -56,6 +57,7 @@ public final class ChassisLink implements LinkHandler {
   private List<String> rules = new ArrayList<>();
   private @Nullable Consumer<Optional<SwitchRules>> rulesWanted;
   private @Nullable Link link;
+  private @Nullable RolloutTeller rollouts;
   private int shardCount;
   private int reportingShard;
   private String node = "";
@@ -151,6 +153,7 @@ public final class ChassisLink implements LinkHandler {
       case Frames.SEATS ->
           replica(Shard.of(Wire.readVarInt(frame.duplicate()), shardCount)).seats.read(frame);
       case Frames.ECHO -> echoed();
+      case Frames.ROLLOUT -> tiers.releases.taken(Rollout.read(frame));
       case Frames.LOOK_AGAIN -> {
         int switchKey = Wire.readVarInt(frame);
         replica(Shard.of(switchKey, shardCount)).seats.looked(switchKey);
@@ -168,6 +171,9 @@ public final class ChassisLink implements LinkHandler {
         tiers.read(replica.voice, type, frame);
         afterReport.run();
         tellVoters();
+        if (rollouts != null) {
+          rollouts.review(loop.nanoTime());
+        }
         tellIfLeftBehind(replica.voice.view());
       }
     }
@@ -201,6 +207,9 @@ public final class ChassisLink implements LinkHandler {
     List<Shard> further = Wire.readList(frame, in -> new Shard(Wire.readVarInt(in), shardCount));
     peers = frame.readInt();
     send(Frames.JUDGES_STAMPS, _ -> {});
+    if (link != null && rulesVersion >= Rollout.FIRST_RULES) {
+      rollouts = new RolloutTeller(tiers.releases, link, loop.nanoTime());
+    }
     add(reported);
     further.forEach(this::add);
     adoptions.links.add(this);
@@ -234,7 +243,7 @@ public final class ChassisLink implements LinkHandler {
           seatReports
           .new Replica(
               shard,
-              rulesVersion,
+              key -> tiers.releases.rank(voice, key),
               voice.view()::cluster,
               voice.view()::sight,
               standingOf(voice),

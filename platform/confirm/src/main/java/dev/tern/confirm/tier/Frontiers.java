@@ -16,12 +16,16 @@ import java.util.function.ToLongFunction;
 public record Frontiers(Tiers tiers) {
   /** A group through which every switch has confirmed everything, or 0. */
   long installedThrough() {
-    return heirsConfirmed() ? frontier(ReplicaView::frontier) : 0;
+    return heirsConfirmed()
+        ? Math.max(frontier(ReplicaView::frontier), tiers.releases.frontier(true))
+        : 0;
   }
 
   /** The same, leaving out what deleted switches lack. */
   public long installedOnLive() {
-    return heirsConfirmed() ? frontier(ReplicaView::liveFrontier) : 0;
+    return heirsConfirmed()
+        ? Math.max(frontier(ReplicaView::liveFrontier), tiers.releases.frontier(false))
+        : 0;
   }
 
   /** The same, leaving out all lagging switches. */
@@ -85,7 +89,7 @@ public record Frontiers(Tiers tiers) {
       for (Voice voice : replicas.valid) {
         for (LaggingSwitch entry : voice.view().lagging()) {
           int key = entry.key();
-          long through = replicas.best(view -> view.confirmedThrough(key), Long.MIN_VALUE);
+          long through = tiers.releases.confirmedThrough(key);
           if (through < group && lagging.add(key) && through > 0 && !away.own(key)) {
             confirmed.put(key, through);
           }

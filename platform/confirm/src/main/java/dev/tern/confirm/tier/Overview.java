@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** How the replicas and their switches stand just now, for the status and for duties. */
 public record Overview(Tiers tiers) {
   /**
-   * The switches that lag according to the replica that drives them, or to all replicas. An older
-   * release has no say about a switch for which a newer one is heard.
+   * The switches that lag according to the replica that drives them, or to all replicas. A release
+   * has no say about a switch for which one of higher {@linkplain MixedReleases#rank rank} is
+   * heard.
    *
    * @param spokenThrough is filled in, for {@link InstallStatus#spokenThrough}
    */
@@ -70,10 +71,17 @@ public record Overview(Tiers tiers) {
     return new IntArrayList(keys);
   }
 
+  /** In a rollout this is asked of every switch. */
   private boolean superseded(Voice voice, int switchKey) {
-    return tiers
-        .owners(switchKey)
-        .anyMatch(other -> Tiers.rulesVersion(other) > Tiers.rulesVersion(voice));
+    int rank = tiers.releases.rank(voice, switchKey);
+    for (Tier tier : tiers.each()) {
+      for (Voice other : tier.owner(switchKey).plausible) {
+        if (other.view().fresh() && tiers.releases.rank(other, switchKey) > rank) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The shards with a replica that is heard, and has the group that is due. */
@@ -114,12 +122,16 @@ public record Overview(Tiers tiers) {
 
   public List<InstallStatus.Reporter> reporters() {
     List<InstallStatus.Reporter> reporters = new ArrayList<>();
+    long byOldTier = tiers.releases.writtenByOldTier();
     tiers.forEachShard(
-        replicas -> replicas.voices.forEach(voice -> reporters.add(reporter(voice))));
+        replicas ->
+            replicas.voices.stream()
+                .filter(voice -> !tiers.releases.withdrawn(voice))
+                .forEach(voice -> reporters.add(reporter(voice, byOldTier))));
     return reporters;
   }
 
-  private InstallStatus.Reporter reporter(Voice voice) {
+  private InstallStatus.Reporter reporter(Voice voice, long byOldTier) {
     ReplicaView view = voice.view();
     return new InstallStatus.Reporter(
         voice.link().node(),
@@ -127,7 +139,7 @@ public record Overview(Tiers tiers) {
         voice.shard().count(),
         ours(view),
         !view.fresh(),
-        view.written(),
+        tiers.releases.incoming(voice) ? Math.min(view.written(), byOldTier) : view.written(),
         Math.max(0, view.frontier()),
         view.head(),
         view.progress().whole(),
@@ -141,7 +153,8 @@ public record Overview(Tiers tiers) {
   }
 
   /**
-   * An idle link to the switch's most advanced replica of the newest release, if it has the group.
+   * An idle link to the switch's most advanced replica of the release that is to have it, if it has
+   * the group.
    */
   public @Nullable ChassisLink toAsk(int switchKey, long group) {
     return tiers.each().stream()

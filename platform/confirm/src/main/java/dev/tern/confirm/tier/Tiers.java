@@ -48,6 +48,7 @@ public final class Tiers {
   private final Map<Integer, Tier> byShardCount = new TreeMap<>();
   private final Collection<Tier> tiers = byShardCount.values();
   public final Chains chains = new Chains();
+  public final MixedReleases releases = new MixedReleases(this);
   private final News news;
   private final SpoiledTables spoiled;
   private final Int2LongMap furthestHeads = new Int2LongOpenHashMap();
@@ -78,6 +79,9 @@ public final class Tiers {
     boolean other = applied.cluster() != log.cluster() || applied.group() < log.group();
     recollection = other ? Recollection.NOTHING : recollection;
     log = applied;
+    if (other) {
+      releases.forget();
+    }
     if (other || log.group() >= nextValid) {
       nextValid = Long.MAX_VALUE;
       for (Tier tier : tiers) {
@@ -215,6 +219,7 @@ public final class Tiers {
     forEachShard(replicas -> replicas.voices.forEach(voice -> voice.view().tick()));
     tiers.forEach(tier -> tier.tick(log.group()));
     unheard.tick(log.group());
+    releases.tick();
     if (oldestRecent % TICKS_PER_REVIEW == 0) {
       toReview.addAll(spoiled.suspects());
       furthestHeads.clear();
@@ -262,7 +267,8 @@ public final class Tiers {
 
   /**
    * The one rule for whose word on a switch's present state counts: a replica that is not current
-   * has no say while a current one, of no older release, attends to the switch.
+   * has no say while a current one, of no lower {@linkplain MixedReleases#rank rank}, attends to
+   * the switch.
    */
   boolean outranked(Voice voice, int switchKey) {
     return !current(voice.view())
@@ -270,7 +276,7 @@ public final class Tiers {
             .anyMatch(
                 other ->
                     current(other.view())
-                        && rulesVersion(other) >= rulesVersion(voice)
+                        && releases.rank(other, switchKey) >= releases.rank(voice, switchKey)
                         && other.view().attends(switchKey));
   }
 

@@ -87,6 +87,7 @@ public final class InputLinks {
     }
   }
 
+  public final RolloutOrders rollouts;
   private final Loop loop;
   private final String node;
   private final int shardCount;
@@ -113,6 +114,7 @@ public final class InputLinks {
     this.loop = loop;
     this.node = node;
     this.shardCount = shardCount;
+    rollouts = new RolloutOrders(loop);
   }
 
   /** Names all chassis controllers of the node's map. */
@@ -453,6 +455,7 @@ public final class InputLinks {
         case Frames.COMMIT_POINT ->
             answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
         case Frames.OTHERS_HEAD -> othersHead = new CommitPoint(frame.readLong(), frame.readLong());
+        case Frames.ROLLOUT -> rollouts.read(link, frame);
         case Frames.ECHO -> link.send(Wire.frame(owedSeats(), Frames.ECHO, _ -> {}));
         case Frames.LOOK_AGAIN -> {
           int switchKey = Wire.readVarInt(frame);
@@ -529,6 +532,7 @@ public final class InputLinks {
     @Override
     public void closed(String reason) {
       open.remove(this);
+      rollouts.closed(link);
       uncleared.values().forEach(question -> question.closed(this));
     }
   }

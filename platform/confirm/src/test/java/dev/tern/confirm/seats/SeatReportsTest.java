@@ -315,7 +315,7 @@ class SeatReportsTest {
           to.reports
           .new Replica(
               new Shard(0, 1),
-              rulesVersion,
+              _ -> rulesVersion,
               () -> loaded,
               _ -> sight,
               this,

@@ -40,16 +40,22 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
   static final double RETRY_SECONDS = Rack.KERNEL ? 1 : 0.2;
 
   private final List<Vm> vms = new ArrayList<>();
+  private final List<String> options = new ArrayList<>(List.of("--inputs=1", "--logical=1"));
   private Path dir;
   private TestCluster cluster;
   private Rack rack;
   private int devices;
   private boolean failed;
 
+  /** With further options for {@code tern up}. */
+  public Site(String... options) {
+    this.options.addAll(List.of(options));
+  }
+
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
     dir = Files.createTempDirectory("tern-site-");
-    cluster = TestCluster.start(dir, 0, "--inputs=1", "--logical=1");
+    cluster = TestCluster.start(dir, 0, options.toArray(String[]::new));
     rack = new Rack(cluster);
   }
 

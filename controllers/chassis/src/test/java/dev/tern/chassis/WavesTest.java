@@ -1,0 +1,184 @@
+package dev.tern.chassis;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.tier.Release;
+import dev.tern.node.map.Rollout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two tiers with different rules share the switches as a rollout says. Tenant 1 is on all. */
+class WavesTest {
+  private static final int SWITCHES = 12;
+  private static final Set<Integer> FIRST = Set.of(2, 3);
+
+  /** With no audits, a tier learns only from its monitor that it has lost an idle switch. */
+  private final Bed bed = new Bed(4, SWITCHES, Map.of("chassis_audit_period_ms", 86_400_000L));
+
+  private final Rollout begun = Rollout.begin(null, 0, Bed.RULES, Bed.NEXT_RULES);
+  private final Rollout inFirstWave = Bed.wave(begun, FIRST);
+  private final Rollout back = inFirstWave.stop("");
+
+  @BeforeEach
+  void plugIn() {
+    bed.cloud.liveSwitches().forEach(key -> bed.cloud.ports.put(new Cloud.Slot(key, 1), 1));
+    bed.commit();
+    bed.converge();
+    bed.world.run(ofSeconds(2));
+  }
+
+  private Set<Integer> onNewRules() {
+    return bed.cloud.liveSwitches().stream()
+        .filter(key -> bed.versionOf(key) > 0 && bed.machine(key).version().rules() != Bed.RULES)
+        .collect(Collectors.toSet());
+  }
+
+  private void firstWave(int nodes) {
+    bed.startNewerTierInWaves("new", nodes);
+    bed.order(inFirstWave);
+    bed.world.run(ofSeconds(3));
+    assertThat(onNewRules()).isEqualTo(FIRST);
+  }
+
+  private void changeFor(int rounds) {
+    for (int round = 0; round < rounds; round++) {
+      bed.cloud.policies.put(1, round % 3 + 1);
+      assertThat(bed.install(bed.commit(), 1)).isLessThan(ofMillis(300));
+      bed.world.run(ofMillis(10));
+    }
+  }
+
+  @Test
+  void aNewTierTakesNothingUntilItIsTold() {
+    bed.startNewerTierInWaves("new", 2);
+    changeFor(300);
+    assertThat(onNewRules()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void changesAreInstalledOnBothKindsOfSwitchAndNoneLags(int nodes) {
+    firstWave(nodes);
+    changeFor(300);
+    assertThat(onNewRules()).isEqualTo(FIRST);
+    bed.converge();
+    assertThat(bed.ask(bed.installs::settled).lagging()).isEmpty();
+
+    List<Release> heard = bed.ask(bed.installs::releases);
+    for (int key : bed.cloud.liveSwitches()) {
+      assertThat(heard.getLast().holds(key)).isEqualTo(FIRST.contains(key));
+      assertThat(heard.getFirst().holds(key)).isEqualTo(!FIRST.contains(key));
+    }
+  }
+
+  @Test
+  void aNewTierWithFewSwitchesDoesNotHideThatTheOldOneIsBehind() {
+    firstWave(2);
+    changeFor(1);
+    bed.hosts.get("chassis-0").pause();
+    bed.hosts.get("chassis-1").pause();
+    long group = bed.plug(1, 2, 2);
+    bed.world.run(ofMillis(500));
+    assertThat(bed.versionOf(2)).isEqualTo(group);
+    assertThat(bed.status().reporters()).isNotEmpty().allMatch(each -> each.written() < group);
+  }
+
+  @Test
+  void idleSwitchesGoBackAtTheirGroupInOneBundleEach() {
+    firstWave(2);
+    int commits = bed.commits;
+    bed.order(back);
+    assertThat(bed.world.runUntil(() -> onNewRules().isEmpty(), ofMillis(500))).isTrue();
+    bed.converge();
+    assertThat(bed.commits - commits).isEqualTo(FIRST.size());
+  }
+
+  @Test
+  void busySwitchesGoBackAndForwardAgain() {
+    firstWave(2);
+    bed.order(back);
+    changeFor(100);
+    assertThat(onNewRules()).isEmpty();
+    bed.order(Rollout.begin(back, 0, Bed.RULES, Bed.NEXT_RULES).done());
+    changeFor(100);
+    assertThat(onNewRules()).hasSize(SWITCHES);
+  }
+
+  @Test
+  void theWayBackNeedsNothingOfTheNewTier() {
+    firstWave(2);
+    bed.hosts.get("new-0").kill();
+    bed.hosts.get("new-1").kill();
+    long group = bed.plug(1, 2, 2);
+    bed.order(back);
+    assertThat(bed.install(group, 1)).isLessThan(ofSeconds(1));
+    assertThat(onNewRules()).isEmpty();
+  }
+
+  @Test
+  void aSwitchThatRestartsIsFilledWithTheRulesOfItsWave() {
+    firstWave(2);
+    bed.hosts.get("chassis-0").pause();
+    bed.hosts.get("chassis-1").pause();
+    bed.machines.forEach(ModelSwitch::restart);
+    bed.world.run(ofSeconds(5));
+    assertThat(onNewRules()).isEqualTo(FIRST);
+    bed.hosts.values().forEach(host -> host.resume());
+    bed.converge();
+    assertThat(onNewRules()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void aTierThatMissedTheOrderToGoBackSoonStopsTakingSwitches() {
+    firstWave(2);
+    List.of("new-0", "new-1").forEach(node -> bed.world.cutOneWay("input-0", node));
+    bed.order(back);
+    bed.world.run(ofSeconds(3));
+    int commits = bed.commits;
+    bed.world.run(ofSeconds(5));
+    assertThat(onNewRules()).isEmpty();
+    assertThat(bed.commits).isEqualTo(commits);
+  }
+
+  @Test
+  void aRefusalIsReportedAndIsForgottenWhenTheWaveGoesBack() {
+    bed.machine(2).reject(rule -> rule.table() == Plan.NEXT_RELEASES_TABLE);
+    bed.startNewerTierInWaves("new", 2);
+    bed.order(inFirstWave);
+    changeFor(200);
+    assertThat(reasonOfNewTier(2)).startsWith(LaggingSwitch.REFUSED);
+    bed.order(back);
+    changeFor(100);
+    assertThat(reasonOfNewTier(2)).isEqualTo(LaggingSwitch.OLDER_RULES);
+    bed.converge();
+  }
+
+  private String reasonOfNewTier(int key) {
+    return bed.<List<Release>>ask(bed.installs::releases).getLast().entries().get(key).reason();
+  }
+
+  /** Below the level at which the log takes it, this is how it outlasts an input controller. */
+  @Test
+  void aChassisNodePassesTheRolloutOnToAnInputControllerThatLacksIt() {
+    firstWave(2);
+    List<Rollout> heard = new ArrayList<>();
+    bed.installs.releases.follow(null, true);
+    bed.installs.releases.onTaken(heard::add);
+    bed.world.cutOneWay("input-0", "new-0");
+    bed.world.run(ofSeconds(10));
+    bed.world.heal();
+    bed.until(() -> !heard.isEmpty());
+    assertThat(heard).containsOnly(inFirstWave);
+  }
+}

@@ -1,0 +1,240 @@
+package dev.tern.input.rollout;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tern.config.field.Problem;
+import dev.tern.config.field.Refusal;
+import dev.tern.confirm.report.LaggingSwitch;
+import dev.tern.confirm.tier.Release;
+import dev.tern.model.Switch;
+import dev.tern.node.map.Rollout;
+import dev.tern.node.map.Rollout.Phase;
+import dev.tern.node.map.Rollout.Wave;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides each step of a {@link Rollout}. It keeps only how long things have been as they are, so
+ * any member can go on from the last step, and at worst waits once more. One thread calls {@link
+ * #review} at a time.
+ */
+final class Pilot {
+  /** Chassis nodes pass on a rollout that the log lacks as soon as they have linked. */
+  private static final long BEGIN_NANOS = MILLISECONDS.toNanos(400);
+
+  /** Long enough for a restart, and leaves half of the time in which a change is installed. */
+  private static final long TIER_LOST_NANOS = SECONDS.toNanos(5);
+
+  /** A table that has just changed hands is in doubt for a moment. */
+  private static final long UNSOUND_NANOS = SECONDS.toNanos(2);
+
+  private enum Spell {
+    NEW_RELEASE,
+    ONE_RELEASE,
+    NEW_TIER_FAILED,
+    UNSOUND,
+    SOUND
+  }
+
+  private final long settleNanos;
+  private Map<Spell, Long> since = new EnumMap<>(Spell.class);
+  private Map<Spell, Long> ongoing = new EnumMap<>(Spell.class);
+
+  /** Those of the wave that have been seen with the new rules. */
+  private final Set<Integer> taken = new HashSet<>();
+
+  private @Nullable Rollout reviewed;
+  private long now;
+
+  Pilot(long settleNanos) {
+    this.settleNanos = settleNanos;
+  }
+
+  /** Whether there is nothing to decide, so that no {@link Scene} is needed. */
+  static boolean atRest(@Nullable Rollout rollout, List<Release> releases) {
+    return releases.isEmpty()
+        || (releases.size() == 1 && !lacksSwitches(rollout, releases.getFirst()));
+  }
+
+  private static boolean lacksSwitches(@Nullable Rollout rollout, Release only) {
+    if (only.rules() < Rollout.FIRST_RULES) {
+      return false;
+    } else if (rollout == null) {
+      return only.entries().values().stream().anyMatch(LaggingSwitch::ofAnotherRelease);
+    }
+    return rollout.open()
+        || only.rules() != (rollout.phase() == Phase.DONE ? rollout.to() : rollout.from());
+  }
+
+  /** What this member saw before now counts no more. */
+  void forget() {
+    ongoing.clear();
+  }
+
+  /** The next step, or the same rollout if none is due. */
+  @Nullable Rollout review(@Nullable Rollout rollout, Scene scene, long nowNanos) {
+    if (rollout != null && rollout.newerThan(reviewed)) {
+      reviewed = rollout;
+      taken.clear();
+      forget();
+    }
+    now = nowNanos;
+    since = ongoing;
+    ongoing = new EnumMap<>(Spell.class);
+    Rollout next = byReleasesHeard(rollout, scene);
+    if (next != null || rollout == null) {
+      return next;
+    }
+    Release old = scene.release(rollout.from());
+    Release fresh = scene.release(rollout.to());
+    if (fresh != null && fresh.works()) {
+      return rollout.phase() == Phase.FORWARD ? byWave(rollout, fresh, scene) : rollout;
+    } else if (old == null
+        || !old.current()
+        || !mayGoBack(rollout, scene)
+        || !lasted(Spell.NEW_TIER_FAILED, TIER_LOST_NANOS)) {
+      return rollout;
+    } else if (rollout.wave().number() > 0) {
+      return rollout.stop("no replica of some shard of the new tier is at work");
+    }
+    return fresh == null
+        ? Rollout.begin(rollout, scene.group(), old.rules(), old.rules())
+        : rollout;
+  }
+
+  /** Call it in each review in which the spell holds. */
+  private boolean lasted(Spell spell, long nanos) {
+    long began = since.getOrDefault(spell, now);
+    ongoing.put(spell, began);
+    return now - began >= nanos;
+  }
+
+  /** A rollout begins when a newer release comes, and ends when one release is left. */
+  private @Nullable Rollout byReleasesHeard(@Nullable Rollout rollout, Scene scene) {
+    List<Release> heard = scene.releases();
+    Release newest = heard.getLast();
+    if (heard.size() > 1) {
+      boolean news = rollout == null || newest.rules() > rollout.to();
+      return news && lasted(Spell.NEW_RELEASE, BEGIN_NANOS) ? begin(rollout, scene) : null;
+    }
+    boolean ofRollout = rollout != null && newest.rules() == rollout.to();
+    boolean stopped = ofRollout && rollout != null && rollout.phase() != Phase.FORWARD;
+    if (!newest.works()
+        || !lacksSwitches(rollout, newest)
+        || (rollout != null && newest.rules() == rollout.from() && mayGoBack(rollout, scene))
+        || !(scene.inMap(newest) || (!stopped && lasted(Spell.ONE_RELEASE, TIER_LOST_NANOS)))) {
+      return null;
+    }
+    return rollout != null && ofRollout
+        ? rollout.done()
+        : Rollout.begin(rollout, scene.group(), newest.rules(), newest.rules());
+  }
+
+  private static Rollout begin(@Nullable Rollout last, Scene scene) {
+    List<Release> heard = scene.releases();
+    int newest = heard.getLast().rules();
+    if (heard.stream().filter(scene::inMap).map(Release::rules).toList().equals(List.of(newest))) {
+      return Rollout.begin(last, scene.group(), newest, newest); // The older tier is the newcomer.
+    }
+    int held = last == null ? 0 : last.phase() == Phase.DONE ? last.to() : last.from();
+    int from = held < newest && scene.release(held) != null ? held : heard.getFirst().rules();
+    return Rollout.begin(last, scene.group(), from, newest);
+  }
+
+  private Rollout byWave(Rollout rollout, Release fresh, Scene scene) {
+    Wave wave = rollout.wave();
+    if (wave.number() == 0) {
+      return fresh.current() ? onward(rollout, scene) : rollout;
+    }
+    String flaw = Soundness.flaw(wave, fresh, scene);
+    if (flaw != null) {
+      return lasted(Spell.UNSOUND, UNSOUND_NANOS) ? rollout.stop(flaw) : rollout;
+    }
+    wave.switches().stream().filter(fresh::holds).forEach(taken::add);
+    List<Integer> awaited =
+        scene.among(wave.switches()).stream()
+            .map(Switch::key)
+            .filter(key -> !taken.contains(key) && !scene.unwritable().contains(key))
+            .toList();
+    boolean passed =
+        wave.hurried()
+            ? awaited.stream().noneMatch(scene::isGateway)
+            : awaited.isEmpty() && lasted(Spell.SOUND, settleNanos);
+    return passed ? onward(rollout, scene) : rollout;
+  }
+
+  /** A tier that takes no switch back has lost for good those that the new one has already. */
+  private static Rollout onward(Rollout rollout, Scene scene) {
+    Release fresh = scene.release(rollout.to());
+    var moved = new HashSet<>(rollout.moved());
+    if (!rollout.reversible() && fresh != null) {
+      scene.switches().stream().map(Switch::key).filter(fresh::holds).forEach(moved::add);
+    }
+    Wave next = new Waves(scene).after(rollout.wave().number(), moved);
+    return next == null ? rollout.done() : rollout.with(moved, next);
+  }
+
+  /** The way back closes when the input controllers have taken the new tier for their own. */
+  static boolean mayGoBack(Rollout rollout, Scene scene) {
+    Release old = scene.release(rollout.from());
+    return rollout.reversible()
+        && (rollout.phase() == Phase.FORWARD
+            || (rollout.phase() == Phase.DONE
+                && rollout.from() != rollout.to()
+                && old != null
+                && scene.inMap(old)));
+  }
+
+  /**
+   * What {@code tern rollout next} makes of it.
+   *
+   * @param seenWave the wave that the operator means, so that a repeated request skips no other
+   */
+  static Rollout next(@Nullable Rollout rollout, @Nullable Integer seenWave, Scene scene) {
+    if (rollout == null) {
+      throw noRollout();
+    } else if (rollout.phase() == Phase.DONE
+        || (seenWave != null && seenWave != shownWave(rollout))) {
+      return rollout;
+    } else if (rollout.phase() == Phase.FORWARD) {
+      return rollout.wave().number() == 0 || rollout.wave().hurried() ? rollout : rollout.hurried();
+    } else if (rollout.phase() == Phase.HALTED) {
+      return onward(rollout, scene);
+    } else if (scene.releases().stream().noneMatch(each -> each.rules() > rollout.from())) {
+      throw new Refusal(Problem.Code.CONFLICT, "no tier with newer rules runs; start one first");
+    }
+    return scene.releases().size() == 1 ? rollout.done() : begin(rollout, scene);
+  }
+
+  /** It is 0 after going back, so that a repeated {@link #next} does not hurry the first wave. */
+  static int shownWave(Rollout rollout) {
+    return rollout.phase() == Phase.BACK ? 0 : rollout.wave().number();
+  }
+
+  /** What {@code tern rollout back} makes of it. */
+  static Rollout back(@Nullable Rollout rollout, Scene scene) {
+    if (rollout == null || rollout.from() == rollout.to()) {
+      throw noRollout();
+    } else if (rollout.stopped()) {
+      return rollout;
+    } else if (rollout.phase() == Phase.DONE && !mayGoBack(rollout, scene)) {
+      throw new Refusal(
+          Problem.Code.CONFLICT,
+          rollout.reversible()
+              ? "the rollout is over, and the old tier has been retired"
+              : "the rollout is over, and a tier of release 0.7.0 takes no switch back");
+    }
+    return rollout.stop("an operator said so");
+  }
+
+  private static Refusal noRollout() {
+    return new Refusal(
+        Problem.Code.CONFLICT,
+        "there is no rollout; one begins when a tier with newer rules starts");
+  }
+}
