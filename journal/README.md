@@ -44,6 +44,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [followers](followers.md) | A follower on every hypervisor: an index by switch, and sleepers by topic |
 | [streams](streams.md) | Markers that prove a group whole, whichever replica sends it |
 | [away-switches](away-switches.md) | `wait=reachable`; keeping the last word of replicas that have gone |
+| [order-of-installation](order-of-installation.md) | One log index stands for any number of second events |
 | [installed-in-the-log](installed-in-the-log.md) | Why a change is logged as installed before anybody is told |
 | [chassis-turns](chassis-turns.md) | A rest between bundles under load; reports that end a wait; idle ticks; slow switches |
 | [write-first](write-first.md) | A replica that has just started takes a switch's version at its word |

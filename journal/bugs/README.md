@@ -28,7 +28,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [later-router-strands-dhclient](later-router-strands-dhclient.md): A running dhclient guest never gets a router or a route that is added later
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [lost-pin-is-drawn-again](lost-pin-is-drawn-again.md): A balanced connection can lose its member with its pin
-- [member-without-dates-repeats-second-events](member-without-dates-repeats-second-events.md): Past a full cursor, an input controller that has restarted tells second events again
 - [missed-return-of-a-member-needs-a-restart](missed-return-of-a-member-needs-a-restart.md): A lower controller that missed a member's return needs a restart to follow it
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name can get that port's traffic until it is labelled
 - [networkd-stops-renewing](networkd-stops-renewing.md): A guest with systemd-networkd that stalls for over 5 s stops renewing its lease
@@ -43,7 +42,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [rebooted-member-waits-needlessly](rebooted-member-waits-needlessly.md): A rebooted member waits while another is down, and can ask for `trust-disk` though nothing was lost
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [resolved-loses-its-tenants-names](resolved-loses-its-tenants-names.md): A guest with systemd-resolved loses its tenant's names if its subnet has `dns_servers`
-- [restarted-replicas-forget-who-lost-rules](restarted-replicas-forget-who-lost-rules.md): A lost change reads as installed after its tenant has left the switch and both replicas have restarted
 - [revocation-goes-by-a-guess](revocation-goes-by-a-guess.md): Where neither end knows who opened a flow, a revocation goes by a guess
 - [second-network-takes-the-metadata-route](second-network-takes-the-metadata-route.md): A guest on two subnets with one `service_ip` can miss a service that only one of them offers
 - [server-waits-after-failover-and-migration](server-waits-after-failover-and-migration.md): After a failover and then a migration, a TCP server's data waits until its client outside sends again
@@ -347,6 +345,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [member-hears-its-own-request](member-hears-its-own-request.md): A member got its own requests back from its balancer
 - [member-labels-stall-all-tenants](member-labels-stall-all-tenants.md): A burst of labels held all input controllers for 20 s
 - [member-misses-growth-to-four](member-misses-growth-to-four.md): A member that failed just as the cluster grew to four did not know the new one
+- [member-without-dates-repeats-second-events](member-without-dates-repeats-second-events.md): Past a full cursor, an input controller that has restarted tells second events again
 - [members-list-fails-with-own-token](members-list-fails-with-own-token.md): With an operator's own token, `tern members list` showed nobody once one member waited for proof
 - [members-set-gives-up-on-restarting-member](members-set-gives-up-on-restarting-member.md): `members set` failed if a member crashed meanwhile
 - [members-set-outlives-its-caller](members-set-outlives-its-caller.md): A change of members went on after its token was revoked, or after a later one that changed nothing
@@ -556,6 +555,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [restart-in-a-reading-seals-current-rules](restart-in-a-reading-seals-current-rules.md): A restart at an unlucky moment left the guests dark, though the saved rules were current
 - [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client could not connect to the outside from its old port after a failover
 - [restarted-input-reports-no-fatal-loss](restarted-input-reports-no-fatal-loss.md): A restarted input controller reports no fatal loss
+- [restarted-replicas-forget-who-lost-rules](restarted-replicas-forget-who-lost-rules.md): A lost change reads as installed after its tenant has left the switch and both replicas have restarted
 - [restarted-table-differed-once](restarted-table-differed-once.md): Once, a restarted switch's table differed from its earlier copy
 - [restarts-put-healing-off](restarts-put-healing-off.md): A few general restarts put healing off for minutes
 - [resting-numbers-fill-heap](resting-numbers-fill-heap.md): Moves of many ports ran the input controllers of a healthy cluster out of memory

@@ -1,6 +1,6 @@
 # Past a full cursor, an input controller that has restarted tells second events again
 
-Status: open
+Status: fixed
 
 **Found by** the author of [the fix for running members](sweep-repeats-second-events.md), at its limit.
 
@@ -9,8 +9,8 @@ The tester of that fix also saw repeats with no restart, after several hold-ups:
 
 **Cause.** A sweep knows what was told by the dates at which the log recorded changes as installed. They are in memory only, and a member also forgets them after 262,144 records. One that lacks them can only repeat the stretch or risk leaving an event out.
 
-**Fix.** None. Having every member keep dates from the hold-up's start was built, and does not help after this restart.
-The dates would have to be saved with the recent groups, and last as long as the history. That was not built. To rebuild them from the log's commands alone would be wrong: a span that is recorded twice would get a later date than at other members, and an event could be left out.
-The sweeps stay, since an event that waits for another tenant's dead switch is worse. Past 100 tenants, 0.6.0 also told changes again.
+**Fix.** Every member [keeps the dates](../order-of-installation.md) for as long as the changes are in its history, and saves them with the recent groups. A date now rests only on records that follow the change, so no earlier state is needed to make it.
+Having every member keep dates from the hold-up's start was built first, and did not help after a restart.
+A member whose files have a gap knows that, and answers 410.
 
-**Test.** `EventFeedTest.withThatSetFullNoSecondEventComesAgainFromAMemberThatRestarted`, which is expected to fail.
+**Test.** `AppliedStateTest.aMemberThatNobodyAskedHasTheDatesAlsoAfterARestart`, and `EventFeedTest.noSecondEventComesAgainFromAMemberThatRestarted`, which was expected to fail.

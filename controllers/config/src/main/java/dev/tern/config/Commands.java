@@ -98,6 +98,7 @@ final class Commands {
               spans,
               state.levels.has(Feature.SHARED_INSTALLED_SPANS) ? InstalledChanges.SHARED_SPANS : 0);
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
+      case Command.Lost(var stays) -> state.installed.lost.put(stays);
       case Command.LimitAnswers(String member, long bytes) -> state.rooms.set(member, bytes);
       case Command.Allow(Budget budget) -> state.spending.follow(budget);
       case Command.RaiseLevel _, Command.ReportUsage _ -> {}

@@ -91,7 +91,9 @@ public interface StateMachine<R> {
    */
   default void leaderBegins(long timeMillis) {}
 
-  /** The entry with this index is about to be applied. */
+  /**
+   * The entry with this index is about to be applied, or a snapshot through it taken or restored.
+   */
   default void enters(long index) {}
 
   /**

@@ -5,6 +5,7 @@ import dev.tern.input.api.Api;
 import dev.tern.input.event.EventRoutes;
 import dev.tern.input.event.Followers;
 import dev.tern.input.event.GroupRoutes;
+import dev.tern.input.event.HeldChanges;
 import dev.tern.input.health.Monitor;
 import dev.tern.input.health.PeerStatus;
 import dev.tern.input.history.GroupHistory;
@@ -67,7 +68,13 @@ final class ApiStage {
             links.log::ready,
             waits.recorder()::hasten,
             workers.housekeeping());
-    new EventRoutes(configuration, applied.state, history, followers, waits, ports, workers)
+    var held =
+        new HeldChanges(
+            history,
+            reach -> EventRoutes.installed(waits, history, reach, workers.bulk()),
+            System::nanoTime,
+            workers.housekeeping());
+    new EventRoutes(configuration, applied.state, history, followers, held, waits, ports, workers)
         .addTo(routes);
     new AuditRoutes(configuration, applied.trail, workers).addTo(routes);
     new TokenRoutes(configuration, workers).addTo(routes);

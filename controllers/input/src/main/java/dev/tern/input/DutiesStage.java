@@ -7,6 +7,7 @@ import dev.tern.input.duty.GatewayFailover;
 import dev.tern.input.duty.HeapReport;
 import dev.tern.input.duty.KeptProgress;
 import dev.tern.input.duty.LevelRollout;
+import dev.tern.input.duty.LossRecorder;
 import dev.tern.input.duty.PeersProgress;
 import dev.tern.input.duty.Placer;
 import dev.tern.input.duty.VoterNews;
@@ -87,6 +88,7 @@ final class DutiesStage {
     kept.addTo(duties);
     new PeersProgress(applied.state, configuration, installs, health).addTo(duties);
     waits.recorder().addTo(duties);
+    new LossRecorder(configuration, installs, health).addTo(duties);
     ports.addTo(duties);
     unheard.addTo(duties, installs, workers.housekeeping());
     applied.timeline.addTo(duties);

@@ -26,11 +26,13 @@ public final class Inputs implements AutoCloseable {
   static final String TOKEN = "the-operator-token";
 
   private final Ports ports = Ports.reserve(200);
+  private final Path dir;
   private final List<Member> members;
   private final ClusterFile cluster;
   private final List<InputController> controllers;
 
   public Inputs(Path dir, int count, Map<String, Long> tuning) {
+    this.dir = dir;
     members = IntStream.range(0, count).mapToObj(i -> member("input", i)).toList();
     cluster =
         new ClusterFile(
@@ -74,6 +76,13 @@ public final class Inputs implements AutoCloseable {
 
   void startAgain(int index, Path data) {
     controllers.set(index, InputController.start(cluster, members.get(index).name(), data, false));
+  }
+
+  /** Stops one, and waits until it is ready again. */
+  public void restart(int index) {
+    stop(index);
+    startAgain(index, dir.resolve(members.get(index).name()));
+    assertThat(Waiting.until(Duration.ofSeconds(60), controller(index)::ready)).isTrue();
   }
 
   /** An operator's way to one of them. */

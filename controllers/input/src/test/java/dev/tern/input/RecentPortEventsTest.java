@@ -63,7 +63,7 @@ class RecentPortEventsTest {
 
     var restarted = new ConfigMachine();
     restarted.load(new ByteArrayInputStream(image.toByteArray()));
-    new RecentGroups(dir, history, restarted::upPorts).restart(restarted.position());
+    new RecentGroups(dir, history, restarted::upPorts).restart(restarted.position(), 0);
     assertThat(restarted.upPorts().from(0, 100))
         .hasSize(6)
         .isEqualTo(machine.upPorts().from(0, 100));

@@ -8,6 +8,7 @@ import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.CommitPoint;
 import dev.tern.confirm.log.Departures;
 import dev.tern.confirm.log.MarkedTenants;
+import dev.tern.confirm.log.Stay;
 import dev.tern.confirm.log.Succession;
 import dev.tern.confirm.log.UpLog;
 import dev.tern.confirm.report.Adoption;
@@ -404,6 +405,11 @@ public final class Installs {
   /** Spares old changes the wait for such a switch. */
   public void departed(Departures departures) {
     loop.execute(() -> tiers.follow(departures));
+  }
+
+  /** Gives the switches for which the log's record of lost rules is out of date, with the new. */
+  public void lossesToLog(Consumer<Map<Integer, List<Stay>>> answer) {
+    loop.execute(() -> answer.accept(tiers.lossesToLog()));
   }
 
   /** How far the switches have moved on, however long a few of them stay away. */

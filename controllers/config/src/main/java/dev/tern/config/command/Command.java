@@ -4,6 +4,8 @@ import dev.tern.config.command.Caller.Token;
 import dev.tern.config.field.Problem;
 import dev.tern.config.schema.Access;
 import dev.tern.confirm.log.InstalledSpan;
+import dev.tern.confirm.log.LostRules;
+import dev.tern.confirm.log.Stay;
 import dev.tern.node.ArrayBuf;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.ProtocolException;
@@ -158,6 +160,16 @@ public sealed interface Command {
     @Override
     public int level() {
       return FeatureLevel.REGION;
+    }
+  }
+
+  /** Replaces the {@link LostRules} of some switches. */
+  record Lost(Map<Integer, List<Stay>> stays) implements Command {
+    static final byte TYPE = 87;
+
+    @Override
+    public int level() {
+      return FeatureLevel.STEADY;
     }
   }
 
@@ -367,6 +379,7 @@ public sealed interface Command {
               out.writeBytes(change.encode());
             }
             case Settle settle -> settle.write(out);
+            case Lost(var stays) -> LostRules.write(out.writeByte(Lost.TYPE), stays);
             case Installed(long through, var spans) ->
                 Wire.writeList(
                     out.writeByte(Installed.TYPE).writeLong(through), spans, InstalledSpan::write);
@@ -430,6 +443,7 @@ public sealed interface Command {
     int type = bytes[0];
     return switch (type) {
       case 3, Settle.TYPE -> Settle.read(in);
+      case Lost.TYPE -> new Lost(LostRules.read(in));
       case Installed.TYPE -> new Installed(in.readLong(), Wire.readList(in, InstalledSpan::read));
       case 4 -> new IssueToken(Wire.readString(in), new Token(in.readLong(), in.readLong()));
       case 5 -> new RevokeToken(Wire.readString(in), Wire.readString(in));

@@ -109,6 +109,7 @@ public final class State {
     sections.put(22, numbers.seats.freed);
     sections.put(23, numbers.tenures);
     sections.put(45, new InstalledSection(installed));
+    sections.put(46, new LostRulesSection(installed.lost));
     sections.put(30, map);
     sections.put(31, times);
     sections.put(40, rollout);

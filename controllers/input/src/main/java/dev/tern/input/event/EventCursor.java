@@ -9,7 +9,6 @@ import dev.tern.stream.Position;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,16 +20,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * "1" . cluster . group-index [ . groups before that, a {@link Debt}'s sign, index [ _ number ] ]...
- *     [ .q {@link TenantSet} ] [ .p {@link PackedPlaces} ]
+ *     [ .p {@link PackedPlaces} ]
  * </pre>
  *
- * The last part stands for the changes that are {@link Debt#TOLD}, if they are many.
+ * The last part stands for the changes that are {@link Debt#TOLD}, if they are many. Release 0.7.0
+ * reads {@link Debt#DATED} in another way. So a cursor with that has the complement of the cluster,
+ * and each release answers the other's with a 410.
  *
  * @param next the first change not yet looked at
  * @param awaited earlier changes that were not installed when last looked at
- * @param tenants the set of the {@link OwedTenants}, or the empty string
  */
-public record EventCursor(long cluster, ChangePlace next, List<Awaited> awaited, String tenants) {
+public record EventCursor(long cluster, ChangePlace next, List<Awaited> awaited) {
   /** Of those that have had no event, and of those that have had one and are not packed. */
   static final int MOST_AWAITED = 200;
 
@@ -42,14 +42,12 @@ public record EventCursor(long cluster, ChangePlace next, List<Awaited> awaited,
   private static final Pattern HEAD =
       Pattern.compile("1\\.(\\p{XDigit}{16})\\.(\\d{1,18})-(\\d{1,9})");
   private static final Pattern AWAITED =
-      Pattern.compile("\\.(\\d{1,18})([-tfusrow])(\\d{1,9})(?:_(\\d{1,18}))?");
+      Pattern.compile("\\.(\\d{1,18})([-tfusrw])(\\d{1,9})(?:_(\\d{1,18}))?");
   private static final Pattern PACKED =
-      Pattern.compile(
-          "(?:\\.q([-\\w]{1,%d}))?(?:\\.p([-\\w]{1,%<d}))?".formatted(PackedPlaces.MOST_LETTERS));
+      Pattern.compile("(?:\\.p([-\\w]{1,%d}))?".formatted(PackedPlaces.MOST_LETTERS));
 
-  public EventCursor(long cluster, ChangePlace next, List<Awaited> awaited) {
-    this(cluster, next, awaited, "");
-  }
+  /** Release 0.7.0 named tenants this way. */
+  private static final Pattern FORMER = Pattern.compile("\\.\\d+o\\d.*\\.q");
 
   /** What the follower is owed. */
   enum Debt {
@@ -70,10 +68,8 @@ public record EventCursor(long cluster, ChangePlace next, List<Awaited> awaited,
     SUMMED('s'),
     /** Nothing: the next look at those that are {@link #TOLD} begins here. */
     RESUME('r'),
-    /** Three places of the {@link OwedTenants}. */
-    OF_TENANTS('o'),
-    /** Three places of the {@link Sweeps}, with their dates. */
-    SWEPT('w');
+    /** Three places of an {@link OwedStretch}, and its two dates. */
+    DATED('w');
 
     private final char sign;
 
@@ -86,7 +82,7 @@ public record EventCursor(long cluster, ChangePlace next, List<Awaited> awaited,
     }
   }
 
-  /** The number is the sort of a run, or the date of a sweep. */
+  /** The number is the sort of a run, or a date. */
   record Awaited(ChangePlace place, Debt debt, long number) {
     Awaited(ChangePlace place, Debt debt) {
       this(place, debt, ANY_SORT);
@@ -120,6 +116,9 @@ public record EventCursor(long cluster, ChangePlace next, List<Awaited> awaited,
   static EventCursor parse(String text) {
     Matcher part = HEAD.matcher(text);
     if (part.lookingAt()) {
+      if (FORMER.matcher(text).find()) {
+        throw new ApiException(410, "the cursor is of an older release");
+      }
       long cluster = HexFormat.fromHexDigitsToLong(part.group(1));
       var next = new ChangePlace(Long.parseLong(part.group(2)), Integer.parseInt(part.group(3)));
       List<Awaited> awaited = new ArrayList<>();
@@ -133,31 +132,30 @@ public record EventCursor(long cluster, ChangePlace next, List<Awaited> awaited,
         long number = part.group(4) == null ? ANY_SORT : Long.parseLong(part.group(4));
         awaited.add(new Awaited(place, Debt.of(part.group(2).charAt(0)), number));
       }
-      var cursor = new EventCursor(cluster, next, awaited);
+      var cursor = new EventCursor(asWritten(cluster, awaited), next, awaited);
       int runs = cursor.owed(Debt.FROM).size();
       if (part.usePattern(PACKED).region(end, text.length()).matches()
-          && cursor.owed(Debt.OF_TENANTS).size() == (part.group(1) == null ? 0 : 3)
           && cursor.owed(Debt.UNTOLD).size() <= MOST_AWAITED
           && cursor.owed(Debt.TOLD).size() <= MOST_AWAITED
-          && List.of(0, 3).contains(cursor.owed(Debt.SWEPT).size())
+          && List.of(0, 3).contains(cursor.owed(Debt.DATED).size())
           && runs <= 2 * MOST_RUNS
           && runs == cursor.owed(Debt.UNTIL).size()) {
-        return cursor.with(Objects.toString(part.group(1), ""), part.group(2), text);
+        return cursor.with(part.group(1), text);
       }
     }
     throw invalid(text);
   }
 
-  private EventCursor with(String packedTenants, @Nullable String packed, String text) {
+  private static long asWritten(long cluster, List<Awaited> awaited) {
+    return awaited.stream().anyMatch(each -> each.debt == Debt.DATED) ? ~cluster : cluster;
+  }
+
+  private EventCursor with(@Nullable String packed, String text) {
     try {
       List<ChangePlace> places =
           packed == null ? List.of() : PackedPlaces.unpack(packed, next.group());
       Stream<Awaited> told = places.stream().map(at -> new Awaited(at, Debt.TOLD));
-      return new EventCursor(
-          cluster,
-          next,
-          Stream.concat(awaited.stream(), told).toList(),
-          new TenantSet(packedTenants).toString());
+      return new EventCursor(cluster, next, Stream.concat(awaited.stream(), told).toList());
     } catch (IllegalArgumentException _) {
       throw invalid(text);
     }
@@ -173,7 +171,8 @@ public record EventCursor(long cluster, ChangePlace next, List<Awaited> awaited,
 
   @Override
   public String toString() {
-    var text = new StringBuilder("1.").append(HexFormat.of().toHexDigits(cluster));
+    var text =
+        new StringBuilder("1.").append(HexFormat.of().toHexDigits(asWritten(cluster, awaited)));
     text.append('.').append(next.group()).append('-').append(next.index());
     List<ChangePlace> told = owed(Debt.TOLD);
     boolean packs = told.size() > MOST_AWAITED;
@@ -187,7 +186,6 @@ public record EventCursor(long cluster, ChangePlace next, List<Awaited> awaited,
           .append(each.place.index())
           .append(each.number == ANY_SORT ? "" : "_" + each.number);
     }
-    text.append(tenants.isEmpty() ? "" : ".q" + tenants);
     return packs ? text + ".p" + PackedPlaces.pack(told, next.group()) : text.toString();
   }
 }

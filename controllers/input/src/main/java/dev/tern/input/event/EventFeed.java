@@ -6,20 +6,17 @@ import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.GroupHistory.Entry;
-import dev.tern.input.history.InstallDates;
 import dev.tern.input.history.SavedChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.LongToIntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,49 +41,56 @@ final class EventFeed {
    *
    * @param nextGroup gives the first group from one on that may have a change for this follower
    * @param wanted which changes this follower may see
-   * @param installed says whether a change is installed just now, and has the log record a yes. So
-   *     it takes a change from the history, and never what a cursor says
-   * @param confirmed a hint of the same, which leaves no record
+   * @param listed how many late changes are listed before a stretch takes them. A stretch looks at
+   *     every change that is installed, which thousands of followers cannot each do
+   * @param installed says whether a change is installed just now, and has the log date a yes. So it
+   *     takes a change from the history, and never what a cursor says
    * @param installedThrough the group through which every change is, whoever follows
-   * @param keepDates has the dates kept and brought up to the present
+   * @param levelAt the feature level at a group
    * @param worker where the history may be searched at length
    */
   record Source(
       GroupHistory history,
       LongUnaryOperator nextGroup,
       Predicate<SavedChange> wanted,
-      Function<SavedChange, CompletableFuture<Boolean>> installed,
-      Function<ChangeScope, CompletableFuture<Boolean>> confirmed,
+      int listed,
+      Function<ChangeScope, CompletableFuture<Boolean>> installed,
       LongSupplier installedThrough,
-      InstallDates dates,
-      Supplier<CompletableFuture<?>> keepDates,
+      HeldChanges held,
+      LongToIntFunction levelAt,
       Executor worker) {
     boolean wants(SavedChange change) {
       return !change.idle() && wanted.test(change);
     }
 
     /**
-     * Passes on the groups' changes from one place through another, until that is enough. Gives the
-     * first place that it has not passed, which is beyond each group that it has gone through.
+     * Offers the changes from one place through another, until one is refused or so many bytes are
+     * read. Gives the first place that it has not passed.
+     *
+     * @param groups gives the first group from one on that is worth reading
      */
     ChangePlace scan(
-        List<Entry> entries,
+        LongUnaryOperator groups,
         ChangePlace from,
         ChangePlace until,
-        BooleanSupplier enough,
-        Consumer<SavedChange> each) {
+        long mostBytes,
+        Predicate<SavedChange> passes) {
       ChangePlace next = from;
-      for (Entry entry : entries) {
+      for (long bytes = 0; bytes < mostBytes; ) {
+        long group = Math.min(groups.applyAsLong(next.group()), until.group() + 1);
+        next = OwedRuns.later(next, new ChangePlace(group, 0));
+        Entry entry = group > until.group() ? null : history.find(group);
+        if (entry == null) {
+          break;
+        }
         for (SavedChange change : entry.changes()) {
           ChangePlace place = ChangePlace.of(change);
-          if (place.compareTo(from) >= 0) {
-            if (place.compareTo(until) > 0 || enough.getAsBoolean()) {
-              return place;
-            }
-            each.accept(change);
+          if (place.compareTo(next) >= 0 && (place.compareTo(until) > 0 || !passes.test(change))) {
+            return place;
           }
         }
-        next = OwedRuns.later(next, new ChangePlace(entry.group() + 1, 0));
+        bytes += entry.encoded().length + 1;
+        next = new ChangePlace(group + 1, 0);
       }
       return next;
     }
@@ -101,24 +105,19 @@ final class EventFeed {
       SavedChange change, long appliedNanos, CompletableFuture<Boolean> installed) {}
 
   private final Source source;
-  private final int level;
   private final int listBits;
   private volatile @Nullable Long secondLookAt;
 
   /** When the last cursor's awaited changes are worth another look, if it has any. */
   private volatile @Nullable Long dueAt;
 
-  /**
-   * @param level the feature level, which tells what the log knows of installs
-   */
-  EventFeed(Source source, int level) {
-    this(source, level, PackedPlaces.MOST_BITS);
+  EventFeed(Source source) {
+    this(source, PackedPlaces.MOST_BITS);
   }
 
   /** With another room for the list of {@link SecondEvents}. */
-  EventFeed(Source source, int level, int listBits) {
+  EventFeed(Source source, int listBits) {
     this.source = source;
-    this.level = level;
     this.listBits = listBits;
   }
 
@@ -134,7 +133,7 @@ final class EventFeed {
       }
     }
     ChangePlace next = scan(cursor.next(), candidates.size() + limit, candidates);
-    var second = new SecondEvents(cursor, source, listBits, level);
+    var second = new SecondEvents(cursor, source, listBits);
     List<CompletableFuture<?>> asked = new ArrayList<>();
     Long last = secondLookAt;
     if (last == null || nowNanos - last >= SECOND_LOOK_NANOS) {
@@ -143,8 +142,13 @@ final class EventFeed {
     }
     candidates.forEach(candidate -> asked.add(candidate.installed));
     return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
-        .thenApplyAsync(
-            _ -> decide(cursor, candidates, second, next, new Filling(limit), nowNanos),
+        .thenComposeAsync(
+            _ -> {
+              CompletableFuture<?> ofStretch = second.askOfStretch(limit);
+              return ofStretch.thenApplyAsync(
+                  _ -> decide(cursor, candidates, second, next, new Filling(limit), nowNanos),
+                  ofStretch.isDone() ? Runnable::run : source.worker);
+            },
             source.worker);
   }
 
@@ -181,7 +185,8 @@ final class EventFeed {
 
   private void consider(Entry entry, SavedChange change, List<Candidate> candidates) {
     if (source.wants(change)) {
-      candidates.add(new Candidate(change, entry.appliedNanos(), source.installed.apply(change)));
+      candidates.add(
+          new Candidate(change, entry.appliedNanos(), source.installed.apply(change.reach())));
     }
   }
 
@@ -215,14 +220,15 @@ final class EventFeed {
         rest = Math.min(rest, Math.min(age / 4, PATIENCE_NANOS - age));
       }
     }
-    List<Awaited> awaited = Stream.concat(second.owed(), untold.stream()).toList();
+    ChangePlace firstUntold = untold.isEmpty() ? next : untold.getFirst().place();
+    List<Awaited> awaited = Stream.concat(second.owed(firstUntold), untold.stream()).toList();
     secondLookAt = second.isHalfway() ? null : secondLookAt;
     if (awaited.size() > untold.size()) {
       Long looked = secondLookAt;
       rest = Math.min(rest, looked == null ? 0 : looked + SECOND_LOOK_NANOS - nowNanos);
     }
     dueAt = awaited.isEmpty() ? null : nowNanos + rest;
-    return new Page(page.events, new EventCursor(last.cluster(), next, awaited, second.tenants()));
+    return new Page(page.events, new EventCursor(last.cluster(), next, awaited));
   }
 
   private static final class Filling {

@@ -17,6 +17,7 @@ import dev.tern.input.event.Followers.Watch;
 import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.GroupHistory;
+import dev.tern.input.history.InstallDates;
 import dev.tern.input.history.SavedChange;
 import dev.tern.input.http.ApiException;
 import dev.tern.input.http.Call;
@@ -49,6 +50,7 @@ public record EventRoutes(
     AppliedState state,
     GroupHistory history,
     Followers followers,
+    HeldChanges held,
     InstallWaits waits,
     PortStates ports,
     Workers workers) {
@@ -77,7 +79,7 @@ public record EventRoutes(
       EventCursor old = changes.cursor();
       var next = mark.group() > old.next().group() ? new ChangePlace(mark.group(), 0) : old.next();
       return new News(
-          new Page(List.of(), new EventCursor(old.cluster(), next, old.awaited(), old.tenants())),
+          new Page(List.of(), new EventCursor(old.cluster(), next, old.awaited())),
           new PortFeed(List.of(), Math.max(ports.next(), mark.portEvent())));
     }
   }
@@ -146,13 +148,12 @@ public record EventRoutes(
                 history,
                 group -> followers.index.nextGroup(interest, group),
                 wanted,
-                change -> waits.installed(change.reach(), asked.worker, EventRoutes::unheard),
-                reach -> confirmed(reach, call.access(), asked.worker),
+                interest.wantsAll() ? 0 : EventCursor.MOST_AWAITED,
+                reach -> installed(waits, history, reach, asked.worker),
                 waits.recorder()::through,
-                state.installDates(),
-                () -> configuration.peek(_ -> state.keepInstallDates()),
-                asked.worker),
-            configuration.levels().current());
+                held,
+                group -> configuration.levels().at(group - 1),
+                asked.worker));
     var poll = new LongPoll(call, configuration, asked.longest, asked.worker);
     var watch = new AtomicReference<>(followers.watch(interest));
     Runnable wake = () -> followers.wake(requireNonNull(watch.get()));
@@ -180,11 +181,16 @@ public record EventRoutes(
         .whenComplete((_, _) -> wake.run());
   }
 
-  /** A tenant learns nothing of others by naming them. A yes drops them from its cursor. */
-  private CompletableFuture<Boolean> confirmed(ChangeScope reach, Access reader, Executor worker) {
-    return reader.role() == Access.Role.TENANT && !reach.tenants().contains(reader.key())
-        ? CompletableFuture.completedFuture(true)
-        : waits.confirmed(reach, worker);
+  /** Whether the change is installed just now. Before a yes, the log has given it a date. */
+  public static CompletableFuture<Boolean> installed(
+      InstallWaits waits, GroupHistory history, ChangeScope reach, Executor worker) {
+    return waits
+        .installed(reach, worker, EventRoutes::unheard)
+        .thenCompose(
+            yes ->
+                yes && history.dates().of(reach) == InstallDates.NONE
+                    ? waits.recorder().claim(reach, () -> false)
+                    : CompletableFuture.completedFuture(yes));
   }
 
   /** Such a member learns only what the log records, which a dead switch may stop. */
@@ -226,7 +232,8 @@ public record EventRoutes(
     }
     EventCursor cursor = EventCursor.parse(text);
     if (cursor.cluster() != state.cluster()) {
-      throw new ApiException(410, "the cursor is from another cluster, or from before a restore");
+      throw new ApiException(
+          410, "the cursor is from another cluster or release, or from before a restore");
     }
     return cursor;
   }

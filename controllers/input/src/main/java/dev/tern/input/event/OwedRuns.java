@@ -5,7 +5,6 @@ import dev.tern.input.event.EventCursor.Debt;
 import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.GroupHistory.Entry;
 import dev.tern.input.history.SavedChange;
-import dev.tern.node.Feature;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -14,11 +13,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The second events that a follower is owed beyond those that its cursor lists. A long fault of a
- * few switches makes few runs of like changes, and a short fault of many makes few runs of all. No
- * cursor can hold every set, so what fits neither goes to the {@link OwedTenants}, or else joins a
- * run with what lies between, which is then told again. What has left the history is {@link
- * #summed}.
+ * The second events that fit neither a cursor's list nor its {@link OwedStretch}, which takes
+ * thousands of changes that were installed and are lost again. A few wrong tables make few runs of
+ * like changes, and many make few runs of all. What fits neither joins a run with what lies
+ * between, which is then told again. What has left the history is {@link #summed}.
  */
 final class OwedRuns {
   /** Changes that are further apart than this are not taken to adjoin. */
@@ -56,11 +54,7 @@ final class OwedRuns {
    */
   long summedBefore;
 
-  final OwedTenants tenants;
-
   private final EventFeed.Source source;
-
-  private final boolean takesTenants;
 
   /** Oldest first. */
   private final List<Run> ofAll = new ArrayList<>();
@@ -68,11 +62,8 @@ final class OwedRuns {
   private final List<Run> ofLike = new ArrayList<>();
   private long scanned;
 
-  OwedRuns(EventCursor cursor, EventFeed.Source source, int level) {
+  OwedRuns(EventCursor cursor, EventFeed.Source source) {
     this.source = source;
-
-    takesTenants = Feature.TENANTS_IN_CURSORS.at(level);
-    tenants = new OwedTenants(cursor, source);
     Iterator<ChangePlace> ends = cursor.owed(Debt.UNTIL).iterator();
     for (Awaited each : cursor.awaited()) {
       if (each.debt() == Debt.FROM) {
@@ -104,6 +95,16 @@ final class OwedRuns {
     return (run.takesAll() || run.sort == EventCursor.sortOf(change)) && source.wants(change);
   }
 
+  boolean holds(SavedChange change) {
+    ChangePlace place = ChangePlace.of(change);
+    return Stream.concat(ofLike.stream(), ofAll.stream())
+        .anyMatch(
+            run ->
+                run.from.compareTo(place) <= 0
+                    && run.until.compareTo(place) >= 0
+                    && holds(run, change));
+  }
+
   void dropEmpty() {
     ofAll.removeIf(Run::isEmpty);
     ofLike.removeIf(Run::isEmpty);
@@ -111,17 +112,9 @@ final class OwedRuns {
 
   /** The change is null if it has left the history. */
   void add(ChangePlace place, @Nullable SavedChange change) {
-    boolean crowded = !tenants.isEmpty() || ofAll.size() == EventCursor.MOST_RUNS;
-    if (!crowded || !(setAside(place, change, true) || addToTenant(change))) {
-      addToRun(place, change);
+    if (ofAll.size() == EventCursor.MOST_RUNS && setAside(place, change, true)) {
+      return;
     }
-  }
-
-  boolean addToTenant(@Nullable SavedChange change) {
-    return takesTenants && change != null && tenants.add(change);
-  }
-
-  void addToRun(ChangePlace place, @Nullable SavedChange change) {
     int at = ofAll.size();
     while (at > 0 && ofAll.get(at - 1).from.compareTo(place) > 0) {
       at--;
@@ -193,12 +186,10 @@ final class OwedRuns {
 
   Stream<Awaited> owed() {
     return Stream.concat(
-        Stream.concat(
-            tenants.owed(),
-            Stream.of(summedBefore, summed)
-                .distinct()
-                .filter(group -> group != 0)
-                .map(group -> new Awaited(new ChangePlace(group, 0), Debt.SUMMED))),
+        Stream.of(summedBefore, summed)
+            .distinct()
+            .filter(group -> group != 0)
+            .map(group -> new Awaited(new ChangePlace(group, 0), Debt.SUMMED)),
         each().stream()
             .flatMap(
                 run ->

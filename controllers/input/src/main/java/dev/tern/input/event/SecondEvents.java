@@ -5,7 +5,6 @@ import dev.tern.input.event.EventCursor.Debt;
 import dev.tern.input.event.EventFeed.Event;
 import dev.tern.input.event.OwedRuns.Run;
 import dev.tern.input.history.ChangePlace;
-import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.GroupHistory.Entry;
 import dev.tern.input.history.SavedChange;
 import dev.tern.node.Feature;
@@ -18,14 +17,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changes whose events said "not installed", during one look at a follower's feed. The latest
- * are listed, and are looked at a few hundred at a time. Older ones are in {@link OwedRuns}. A run
- * is told in order, so a change that still waits is set aside to let the others pass. If there is
- * no room for that, {@link Sweeps} tell them.
+ * The changes whose events said "not installed", during one look at a follower's feed. As a rule
+ * they are in an {@link OwedStretch}. That cannot hold one which was installed before and is lost.
+ * Those are listed, and are looked at a few hundred at a time, and too many go into {@link
+ * OwedRuns}. A run is told in order, so a change that still waits is set aside to let others pass.
  */
 final class SecondEvents {
   private static final int SCANNED_BYTES = 4 << 20;
   private static final int LEAST_ASKED = 10;
+  private static final int MOST_MOVED = 2000;
 
   /** A change, or null for all through its group, and whether it is installed. */
   private record Asked(
@@ -46,20 +46,15 @@ final class SecondEvents {
   }
 
   /** A run's next changes, and the place after the last one that was looked at. */
-  private record Stretch(Ends ends, List<Asked> asked, ChangePlace scanned) {}
+  private record Batch(Ends ends, List<Asked> asked, ChangePlace scanned) {}
 
   private final EventFeed.Source source;
   private final int listBits;
   private final TreeSet<ChangePlace> listed;
   private final OwedRuns runs;
-  private final Sweeps sweeps;
-  private final boolean maySweep;
-
-  /** The end of the runs that hold all changes, or null if there are none. */
-  private final @Nullable ChangePlace sweptUntil;
-
+  private final OwedStretch dated;
   private final List<Asked> askedOfList = new ArrayList<>();
-  private final List<Stretch> stretches = new ArrayList<>();
+  private final List<Batch> batches = new ArrayList<>();
   private @Nullable Asked askedOfSum;
 
   /** The listed change that the next look begins with, or null for the first. */
@@ -73,28 +68,19 @@ final class SecondEvents {
 
   /**
    * @param listBits the room for {@link PackedPlaces}
-   * @param level the feature level
    */
-  SecondEvents(EventCursor cursor, EventFeed.Source source, int listBits, int level) {
+  SecondEvents(EventCursor cursor, EventFeed.Source source, int listBits) {
     this.source = source;
     this.listBits = listBits;
     resume = cursor.owed(Debt.RESUME).stream().findAny().orElse(null);
     listed = new TreeSet<>(cursor.owed(Debt.TOLD));
-    runs = new OwedRuns(cursor, source, level);
-    sweeps = new Sweeps(cursor, source);
-    maySweep = Feature.SWEEPS_BY_INSTALL_DATE.at(level);
-    sweptUntil =
-        runs.each().stream()
-            .filter(Run::takesAll)
-            .map(run -> run.until)
-            .reduce(OwedRuns::later)
-            .orElse(null);
+    runs = new OwedRuns(cursor, source);
+    dated = new OwedStretch(cursor, source);
   }
 
-  /** Asks how they stand. Call {@link #tell} once that is done. */
+  /** Asks how they stand. */
   CompletableFuture<?> ask() {
     askOfList();
-    CompletableFuture<?> ofTenants = runs.tenants.ask(runs::sum);
     long through =
         Math.clamp(source.installedThrough().getAsLong(), runs.summedBefore, runs.summed);
     askedOfSum = through == 0 ? null : ask(new ChangePlace(through, ChangePlace.LAST_INDEX), null);
@@ -112,9 +98,14 @@ final class SecondEvents {
                             Stream.concat(
                                 Stream.ofNullable(it.first), Stream.ofNullable(it.last)))));
     return CompletableFuture.allOf(
-        ofTenants,
-        sweptUntil == null ? first : sweeps.ask(sweptUntil),
+        dated.review(),
         ends.isEmpty() ? first : first.thenComposeAsync(_ -> askOfRuns(ends), source.worker()));
+  }
+
+  /** Call once all other questions of the look are answered, and {@link #tell} after that. */
+  CompletableFuture<?> askOfStretch(int limit) {
+    return dated.ask(
+        limit, change -> listed.contains(ChangePlace.of(change)) || runs.holds(change), runs::sum);
   }
 
   private void askOfList() {
@@ -141,11 +132,7 @@ final class SecondEvents {
 
   /** Whether the last look left work for the next. */
   boolean isHalfway() {
-    return resume != null || moved || runs.tenants.isHalfway();
-  }
-
-  String tenants() {
-    return runs.tenants.packed();
+    return resume != null || moved || dated.isHalfway();
   }
 
   private static CompletableFuture<Void> answered(Stream<Asked> asked) {
@@ -170,7 +157,7 @@ final class SecondEvents {
         change == null
             ? CompletableFuture.completedFuture(
                 place.group() <= source.installedThrough().getAsLong())
-            : source.installed().apply(change));
+            : source.installed().apply(change.reach()));
   }
 
   private @Nullable Asked askOfEnd(Run run, ChangePlace place) {
@@ -181,43 +168,40 @@ final class SecondEvents {
   /** The runs share the work of one look. */
   private CompletableFuture<Void> askOfRuns(List<Ends> all) {
     List<Ends> moving = all.stream().filter(ends -> !ends.waiting()).toList();
-    moving.forEach(ends -> stretches.add(askOfRun(ends, moving.size())));
-    return answered(stretches.stream().flatMap(stretch -> stretch.asked.stream()));
+    moving.forEach(ends -> batches.add(askOfRun(ends, moving.size())));
+    return answered(batches.stream().flatMap(batch -> batch.asked.stream()));
   }
 
-  private Stretch askOfRun(Ends ends, int shares) {
+  private Batch askOfRun(Ends ends, int shares) {
     Run run = ends.run;
     int most = Math.max(LEAST_ASKED, EventCursor.MOST_AWAITED / shares);
     List<Asked> asked = new ArrayList<>();
-    GroupHistory.Run kept = source.history().run(run.from.group(), SCANNED_BYTES / shares);
-    if (kept.first() > run.from.group()) {
+    long oldest = source.history().oldest();
+    if (oldest > run.from.group()) {
       asked.add(
           ask(
-              new ChangePlace(
-                  Math.min(kept.first() - 1, run.until.group()), ChangePlace.LAST_INDEX),
+              new ChangePlace(Math.min(oldest - 1, run.until.group()), ChangePlace.LAST_INDEX),
               null));
     }
     ChangePlace scanned =
         source.scan(
-            kept.entries(),
-            run.from,
+            source.nextGroup(),
+            OwedRuns.later(run.from, new ChangePlace(oldest, 0)),
             run.until,
-            () -> asked.size() == most,
-            change -> {
-              if (runs.holds(run, change)) {
-                asked.add(ask(ChangePlace.of(change), change));
-              }
-            });
-    return new Stretch(ends, asked, scanned);
+            SCANNED_BYTES / shares,
+            change ->
+                asked.size() < most
+                    && (!runs.holds(run, change)
+                        || asked.add(ask(ChangePlace.of(change), change))));
+    return new Batch(ends, asked, scanned);
   }
 
   /** Offers the events of those that are installed. */
   void tell(Predicate<Event> page) {
+    dated.tell(page, listed::add);
+    // The stretch passes over these, so they must not be gone before it has.
     Predicate<Event> take =
-        event -> (event.change() != null && sweeps.haveTold(event.change())) || page.test(event);
-    if (sweptUntil != null) {
-      sweeps.tell(page, sweptUntil);
-    }
+        event -> (event.change() == null || !dated.owes(event.change())) && page.test(event);
     Predicate<Asked> told =
         asked ->
             asked.installed.join() && take.test(new Event(asked.place.group(), asked.change, true));
@@ -226,19 +210,14 @@ final class SecondEvents {
     }
     // Changes that are set aside out of order would need a run each.
     boolean oldest = true;
-    for (Stretch stretch : stretches) {
-      Run run = stretch.ends.run;
+    for (Batch batch : batches) {
+      Run run = batch.ends.run;
       ChangePlace before = run.from;
-      advance(stretch, told, run.takesAll() ? oldest : stretch.ends.lastInstalled());
+      advance(batch, told, run.takesAll() ? oldest : batch.ends.lastInstalled());
       moved |= !run.isEmpty() && !run.from.equals(before);
       oldest &= !run.takesAll() || run.isEmpty();
     }
     runs.dropEmpty();
-    runs.each().stream()
-        .filter(Run::takesAll)
-        .findFirst()
-        .ifPresent(run -> sweeps.skipTo(run.from));
-    runs.tenants.tell(take, runs::addToRun);
     for (Asked asked : askedOfList) {
       if (told.test(asked)) {
         listed.remove(asked.place);
@@ -249,25 +228,21 @@ final class SecondEvents {
     }
   }
 
-  private void advance(Stretch stretch, Predicate<Asked> told, boolean setsAside) {
-    Run run = stretch.ends.run;
-    for (Asked asked : stretch.asked) {
+  private void advance(Batch batch, Predicate<Asked> told, boolean setsAside) {
+    Run run = batch.ends.run;
+    for (Asked asked : batch.asked) {
       boolean passed =
           asked.installed.join()
               ? told.test(asked)
               : (setsAside || asked.change == null)
-                  && (runs.setAside(asked.place, asked.change, true)
-                      || runs.addToTenant(asked.change));
+                  && runs.setAside(asked.place, asked.change, true);
       if (!passed) {
-        if (maySweep && setsAside && run.takesAll() && !asked.installed.join()) {
-          sweeps.stalledAt(asked.place);
-        }
         run.from = asked.change == null ? run.from : asked.place;
         return;
       }
       run.from = after(asked.place);
     }
-    run.from = OwedRuns.later(run.from, stretch.scanned);
+    run.from = OwedRuns.later(run.from, batch.scanned);
   }
 
   private static ChangePlace after(ChangePlace place) {
@@ -280,19 +255,44 @@ final class SecondEvents {
     listed.add(place);
   }
 
-  /** Ends the look. What the list has no room for goes into runs. */
-  Stream<Awaited> owed() {
-    int room = isLong() ? PackedPlaces.fitting(listed, listBits - runs.tenants.bits()) : 0;
+  /**
+   * Ends the look. What the list has no room for goes into runs.
+   *
+   * @param untold all changes before this place have had their first event
+   */
+  Stream<Awaited> owed(ChangePlace untold) {
+    if (dated.isCurrent() && (!dated.isEmpty() || listed.size() > source.listed())) {
+      moveToStretch(untold);
+    }
+    int room = room();
     while (isLong() && listed.size() > room) {
       ChangePlace oldest = listed.removeFirst();
       runs.add(oldest, changeAt(oldest));
     }
     return Stream.of(
             runs.owed(),
-            sweeps.owed().filter(_ -> sweptUntil != null),
+            dated.owed(),
             listed.stream().map(place -> new Awaited(place, Debt.TOLD)),
             Stream.ofNullable(isLong() ? resume : null)
                 .map(place -> new Awaited(place, Debt.RESUME)))
         .flatMap(some -> some);
+  }
+
+  private int room() {
+    return isLong() ? PackedPlaces.fitting(listed, listBits) : listed.size();
+  }
+
+  /** While a member of release 0.7.0 may get the cursor, the list is used as long as it lasts. */
+  private void moveToStretch(ChangePlace untold) {
+    Feature needed = room() < listed.size() ? Feature.LOGGED_INSTALLS : Feature.DATED_SECOND_EVENTS;
+    for (ChangePlace place :
+        listed.headSet(untold, false).descendingSet().stream().limit(MOST_MOVED).toList()) {
+      if (needed.at(source.levelAt().applyAsInt(place.group())) || dated.beginsBefore(place)) {
+        SavedChange change = changeAt(place);
+        if (change != null && dated.add(change)) {
+          listed.remove(place);
+        }
+      }
+    }
   }
 }

@@ -46,6 +46,11 @@ public record ChangeScope(
     return tenants.isEmpty() ? this : new ChangeScope(group, tenants, switches, 0, effective);
   }
 
+  /** A like change in another group. */
+  public ChangeScope in(long other) {
+    return new ChangeScope(other, tenants, switches, takesAway() ? 0 : other, effective);
+  }
+
   public boolean takesAway() {
     return since < group;
   }

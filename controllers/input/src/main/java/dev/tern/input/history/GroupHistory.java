@@ -41,6 +41,7 @@ public final class GroupHistory {
 
   private final long maxBytes;
   private final LongSupplier nanoTime;
+  private final InstallDates dates = new InstallDates();
   private @Nullable Entry[] ring = new Entry[1024];
   private long oldest = 1;
   private long bytes;
@@ -57,6 +58,19 @@ public final class GroupHistory {
     oldest = group + 1;
     newest = group;
     bytes = 0;
+    dates.restart(oldest);
+  }
+
+  /** The same, and no reader sees the history or its dates before they are filled again. */
+  synchronized void restart(long group, Runnable fill) {
+    synchronized (dates) {
+      restart(group);
+      fill.run();
+    }
+  }
+
+  public InstallDates dates() {
+    return dates;
   }
 
   public void add(Group group) {
@@ -89,6 +103,7 @@ public final class GroupHistory {
       Entry dropped = at(oldest);
       ring[(int) (oldest++ % ring.length)] = null;
       bytes -= OVERHEAD_BYTES + dropped.encoded.length;
+      dates.dropBefore(oldest);
     }
   }
 

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +30,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the groups and port events that a snapshot takes out of the log, for as long as an event
- * cursor may still wait for them. Each snapshot adds a file with those since the last. The files
- * are only a cache: one that is missing, damaged or of another format shortens the {@link
+ * Keeps the groups, port events and dates that a snapshot takes out of the log, for as long as an
+ * event cursor may still wait for them. Each snapshot adds a file with those since the last. The
+ * files are only a cache: one that is missing, damaged or of another format shortens the {@link
  * GroupHistory}.
  */
 public final class RecentGroups {
@@ -55,7 +56,12 @@ public final class RecentGroups {
   private record PortEvents(long group, long next, List<UpPorts.Event> events) {}
 
   private record Content(
-      Path file, long cluster, long first, List<byte[]> groups, @Nullable PortEvents portEvents) {}
+      Path file,
+      long cluster,
+      long first,
+      List<byte[]> groups,
+      @Nullable PortEvents portEvents,
+      InstallDates.@Nullable Extract dates) {}
 
   private final Path folder;
   private final GroupHistory history;
@@ -67,6 +73,7 @@ public final class RecentGroups {
 
   private volatile long savedThrough;
   private volatile long savedPortEvents;
+  private volatile long savedDate;
 
   public RecentGroups(Path folder, GroupHistory history, Supplier<UpPorts> ports) {
     this.ports = ports;
@@ -75,10 +82,15 @@ public final class RecentGroups {
     ahead = CompletableFuture.supplyAsync(() -> readAll(folder), Thread::startVirtualThread);
   }
 
-  /** Starts the history over at the position, with the saved groups that lead up to it. */
-  public synchronized void restart(Position position) {
+  /**
+   * Starts the history over at the position, with the saved groups that lead up to it.
+   *
+   * @param index that of the last log entry before the position
+   */
+  public synchronized void restart(Position position, long index) {
     Long2ObjectMap<byte[]> found = new Long2ObjectOpenHashMap<>();
     List<PortEvents> portEvents = new ArrayList<>();
+    List<Content> dated = new ArrayList<>();
     files.clear();
     for (Content each : ahead == null ? readAll(folder) : ahead.join()) {
       if (each.cluster != position.cluster()) {
@@ -92,6 +104,9 @@ public final class RecentGroups {
       if (each.portEvents != null) {
         portEvents.add(each.portEvents);
       }
+      if (each.dates != null) {
+        dated.add(each);
+      }
       files.add(new Saved(each.file, group - 1, history.nanoTime()));
     }
     ahead = null;
@@ -99,12 +114,41 @@ public final class RecentGroups {
     while (found.containsKey(before)) {
       before--;
     }
-    history.restart(before);
-    for (long group = before + 1; group <= position.group(); group++) {
-      history.add(group, Objects.requireNonNull(found.get(group)));
-    }
+    long fromGroup = before;
     savedThrough = position.group();
+    savedDate = index;
+    history.restart(
+        before,
+        () -> {
+          for (long group = fromGroup + 1; group <= position.group(); group++) {
+            history.add(group, Objects.requireNonNull(found.get(group)));
+          }
+          recallDates(dated, fromGroup);
+        });
     recall(portEvents, before);
+  }
+
+  /** Only files that follow each other up to the snapshot count, since a gap may hide any date. */
+  private void recallDates(List<Content> saved, long fromGroup) {
+    InstallDates dates = history.dates();
+    long reach = savedDate;
+    long firstGroup = savedThrough + 1;
+    var oldestFirst = new ArrayDeque<Runnable>();
+    saved.sort(Comparator.comparingLong(each -> Objects.requireNonNull(each.dates).after()));
+    for (Content each : saved.reversed()) {
+      InstallDates.Extract some = Objects.requireNonNull(each.dates);
+      if (each.first + each.groups.size() > fromGroup
+          && some.after() < reach
+          && some.through() >= reach) {
+        long through = reach;
+        oldestFirst.addFirst(() -> dates.recall(some, through));
+        reach = some.after();
+        firstGroup = Math.min(firstGroup, each.first);
+      }
+    }
+    dates.restart(firstGroup);
+    oldestFirst.forEach(Runnable::run);
+    dates.reached(savedDate);
   }
 
   /** Older files may be of a lost history, which gave the same numbers to other events. */
@@ -140,7 +184,7 @@ public final class RecentGroups {
     if (end <= 0
         || in.getLong(end) != Digests.HASH.hashBytesToLong(bytes, 0, end)
         || !List.of(FORMAT, FORMER_FORMAT).contains(in.readInt())) {
-      into.add(new Content(file, NO_CLUSTER, 0, List.of(), null));
+      into.add(new Content(file, NO_CLUSTER, 0, List.of(), null, null));
       return;
     }
     long cluster = in.readLong();
@@ -153,7 +197,8 @@ public final class RecentGroups {
                 in.readLong(),
                 Wire.readList(in, RecentGroups::readEvent))
             : null;
-    into.add(new Content(file, cluster, first, groups, events));
+    var dates = in.readerIndex() < end ? InstallDates.Extract.read(in) : null;
+    into.add(new Content(file, cluster, first, groups, events, dates));
   }
 
   /** Call on the apply thread. Gives the task that saves what there is so far, on any thread. */
@@ -162,12 +207,17 @@ public final class RecentGroups {
     var portEvents =
         new PortEvents(history.newest(), ports.get().next(), ports.get().since(savedPortEvents));
     long nowNanos = history.nanoTime();
-    return () -> save(cluster, entries, portEvents, nowNanos);
+    InstallDates.Extract dates = history.dates().extractAfter(savedDate);
+    return () -> save(cluster, entries, portEvents, dates, nowNanos);
   }
 
   private synchronized void save(
-      long cluster, List<Entry> entries, PortEvents portEvents, long capturedNanos) {
-    if (entries.isEmpty() && portEvents.events.isEmpty()) {
+      long cluster,
+      List<Entry> entries,
+      PortEvents portEvents,
+      InstallDates.Extract dates,
+      long capturedNanos) {
+    if (entries.isEmpty() && portEvents.events.isEmpty() && dates.through() == dates.after()) {
       return;
     }
     long last = portEvents.group;
@@ -178,9 +228,13 @@ public final class RecentGroups {
     out.writeLong(last + 1 - entries.size());
     Wire.writeList(out, entries, (to, entry) -> Wire.writeBytes(to, entry.encoded()));
     Wire.writeList(out.writeLong(portEvents.next), portEvents.events, RecentGroups::writeEvent);
+    dates.write(out);
     out.writeLong(Digests.HASH.hashBytesToLong(out.array(), 0, out.writerIndex()));
-    String name = "%020d-%d".formatted(last, entries.size());
-    Path file = folder.resolve(portEvents.events.isEmpty() ? name : name + "-" + portEvents.next);
+    String name =
+        "%020d-%d".formatted(last, entries.size())
+            + (portEvents.events.isEmpty() ? "" : "-" + portEvents.next)
+            + (dates.through() == dates.after() ? "" : "-" + dates.after() + "-" + dates.through());
+    Path file = folder.resolve(name);
     try {
       while (!files.isEmpty() && expired(files.getFirst())) {
         Files.deleteIfExists(files.removeFirst().file);
@@ -193,6 +247,7 @@ public final class RecentGroups {
       }
       savedThrough = last;
       savedPortEvents = portEvents.next;
+      savedDate = dates.through();
     } catch (IOException e) {
       LOG.warn("cannot save the recent groups: {}", e.toString());
     }

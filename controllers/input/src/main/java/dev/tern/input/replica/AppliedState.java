@@ -5,13 +5,10 @@ import dev.tern.config.command.Command;
 import dev.tern.config.command.Group;
 import dev.tern.config.command.Result;
 import dev.tern.config.state.HistoryOpening;
-import dev.tern.confirm.log.InstalledChanges;
 import dev.tern.consensus.StateMachine;
 import dev.tern.consensus.StateMachine.Part;
 import dev.tern.input.admission.ApplyTimer;
 import dev.tern.input.history.GroupHistory;
-import dev.tern.input.history.InstallDates;
-import dev.tern.input.history.LongHoldUp;
 import dev.tern.input.history.RecentGroups;
 import dev.tern.input.http.InputMetrics;
 import dev.tern.input.publish.GroupPublisher;
@@ -54,12 +51,7 @@ public final class AppliedState implements StateMachine<Result> {
   private final LongSupplier witnessed;
   private final Supplier<ShardMap> maps;
   private final MapDesk desk;
-  private final InstallDates installDates = new InstallDates();
-  private LongHoldUp holdUp = new LongHoldUp();
   private long index;
-
-  /** That of the last entry with commands, or 0 if there was none since a snapshot. */
-  private long lastApplied;
 
   private volatile long cluster;
   private volatile int switches;
@@ -100,7 +92,7 @@ public final class AppliedState implements StateMachine<Result> {
 
   @Override
   public void begin(int level) {
-    pass(machine.begin(level), 0);
+    pass(machine.begin(level));
   }
 
   @Override
@@ -136,11 +128,8 @@ public final class AppliedState implements StateMachine<Result> {
   private void restart() {
     Position position = machine.position();
     cluster = position.cluster();
-    recent.restart(position);
-    index = 0;
-    lastApplied = 0;
-    holdUp = new LongHoldUp();
-    installDates.forget();
+    recent.restart(position, index);
+    history.dates().add(index, machine.appliedLog().installed().through(), List.of(), group());
     onSkip.run();
     countSwitches();
     if (position.cluster() != 0) {
@@ -161,14 +150,11 @@ public final class AppliedState implements StateMachine<Result> {
   @Override
   public List<Result> apply(long timeMillis, List<byte[]> commands) {
     long start = System.nanoTime();
-    keepDatesIfHeldUp(timeMillis);
     ConfigMachine.Applied applied = machine.apply(timeMillis, commands, meter.start());
-    pass(applied.group(), timeMillis);
+    pass(applied.group());
     meter.finish(commands);
-    if (installDates.since() != InstallDates.NONE) {
-      commands.forEach(this::date);
-    }
-    lastApplied = index;
+    commands.forEach(this::date);
+    history.dates().reached(index);
     InputMetrics.observe(InputMetrics.APPLY, System.nanoTime() - start);
     return applied.results();
   }
@@ -178,39 +164,17 @@ public final class AppliedState implements StateMachine<Result> {
     index = entry;
   }
 
-  /** It comes before the entry, since another member may have begun a sweep after the last. */
-  private void keepDatesIfHeldUp(long timeMillis) {
-    InstalledChanges recorded = machine.appliedLog().installed();
-    if (holdUp.begins(recorded.through(), timeMillis)
-        && installDates.since() == InstallDates.NONE) {
-      installDates.keep(lastApplied, recorded);
-    }
-  }
-
   private void date(byte[] command) {
     if (command[0] == Command.Installed.TYPE
         && Command.decode(command) instanceof Command.Installed(long through, var spans)) {
-      installDates.add(index, through, spans);
+      history.dates().add(index, through, spans, group());
     }
   }
 
-  public InstallDates installDates() {
-    return installDates;
-  }
-
-  /** Call on the apply thread. After a snapshot it takes an entry to know the index. */
-  public InstallDates keepInstallDates() {
-    if (index != 0) {
-      installDates.keep(index, machine.appliedLog().installed());
-    }
-    return installDates;
-  }
-
-  private void pass(@Nullable Group group, long timeMillis) {
+  private void pass(@Nullable Group group) {
     if (group != null) {
       publisher.publish(group, leading.getAsBoolean());
       history.add(group);
-      holdUp.saved(group.position().group(), group.changes().size(), timeMillis);
       for (Result.Accepted answer : group.answers()) {
         if (!answer.switches().isEmpty()) {
           countSwitches();
@@ -248,6 +212,7 @@ public final class AppliedState implements StateMachine<Result> {
   @Override
   public Image capture() {
     var captured = machine.capture();
+    history.dates().reached(index);
     Runnable saveRecent = recent.capture(cluster);
     return new Image() {
       @Override

@@ -116,7 +116,12 @@ public final class InstallRecorder {
    * @param givesUp is asked after each try that fails
    */
   CompletableFuture<Boolean> record(ChangeScope reach, BooleanSupplier givesUp) {
-    if (mayBeCalledInstalled(reach)) {
+    return mayBeCalledInstalled(reach) ? completedFuture(true) : claim(reach, givesUp);
+  }
+
+  /** The same, even if other records cover the change. */
+  public CompletableFuture<Boolean> claim(ChangeScope reach, BooleanSupplier givesUp) {
+    if (!logTakesIt()) {
       return completedFuture(true);
     } else if (reach.group() > configuration.group()) {
       return completedFuture(false); // It would vouch for whatever that group comes to hold.

@@ -9,6 +9,8 @@ import dev.tern.config.command.Command;
 import dev.tern.config.command.Result;
 import dev.tern.config.field.Problem;
 import dev.tern.config.field.ResourceName;
+import dev.tern.confirm.log.LostRules;
+import dev.tern.confirm.log.Stay;
 import dev.tern.confirm.report.Adoption;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.Progress;
@@ -166,6 +168,39 @@ class DutiesTest {
       twin.host.close();
     }
     assertThat(api.get(path + "60s").text()).contains("\"reached\":true");
+  }
+
+  @Test
+  void aMemberThatStartsAfterATenantHasLeftAWrongTableKnowsThatItLostRules() throws IOException {
+    api.addTenant("bolt");
+    chassis.reportTo(inputs.cluster().inputs());
+    String port = put("port", "%s/p", "'subnet': 'web', 'switch': 'hv-%d'");
+    String wait = "?wait=installed&timeout=60s";
+    String lost = "/v1/groups/" + api.change(wait, port.formatted("acme", 0)).ok().get("group");
+    api.change(wait, port.formatted("bolt", 0)).ok();
+    int acme = key(ResourceName.ofTenant("acme"));
+    int bolt = key(ResourceName.ofTenant("bolt"));
+    chassis.findsWrong("hv-0", List.of(acme, bolt));
+    eventually(() -> !api.get(lost).ok().get("installed").asBoolean());
+    long left = api.change("", port.formatted("acme", 1)).ok().get("group").asLong();
+    chassis.findsWrong("hv-0", List.of(bolt), new UnconfirmedRange(acme, left, left));
+    String later =
+        "/v1/groups/" + api.change(wait, put("network", "acme/later", "")).ok().get("group");
+    var blind = new UnconfirmedRange(UnconfirmedRange.ANY_TENANT, 0, left + 1);
+    chassis.findsWrong("hv-0", List.of(bolt), blind);
+    int hv0 = key(ResourceName.ofSwitch("hv-0"));
+    LostRules logged = inputs.controller(0).configuration().installed().lost;
+    eventually(() -> logged.on(hv0).contains(new Stay(acme, left, left)));
+
+    inputs.restart(2);
+    CheckedApi restarted = inputs.api(2);
+    eventually(() -> restarted.get("/v1/status").text().contains("is empty"));
+    assertThat(restarted.get(lost).ok().get("installed").asBoolean()).isFalse();
+    assertThat(restarted.get(later).ok().get("installed").asBoolean()).isTrue();
+
+    chassis.mended(hv0);
+    eventually(() -> restarted.get(lost).ok().get("installed").asBoolean());
+    eventually(() -> logged.switches().isEmpty());
   }
 
   private void migrate(String tenant, int ports) {
@@ -576,6 +611,28 @@ class DutiesTest {
                   : LaggingSwitch.Contact.REACHED,
               0,
               0));
+    }
+
+    void findsWrong(String switchName, List<Integer> tenants, UnconfirmedRange... lacks) {
+      tell(
+          new LaggingSwitch(
+              key(ResourceName.ofSwitch(switchName)),
+              switchName,
+              "is empty",
+              List.of(lacks),
+              0,
+              false,
+              true,
+              tenants,
+              LaggingSwitch.Condition.DOUBTFUL));
+    }
+
+    void mended(int key) {
+      loop.execute(
+          () -> {
+            lagging.remove(key);
+            links.changed(key);
+          });
     }
 
     void tell(LaggingSwitch entry) {

@@ -7,16 +7,19 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tern.confirm.log.InstalledChanges;
 import dev.tern.confirm.log.InstalledSpan;
 import dev.tern.input.Groups;
 import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.ChangeScope;
+import dev.tern.input.history.GroupHistory;
 import dev.tern.input.history.InstallDates;
+import dev.tern.input.history.RecentGroups;
 import dev.tern.input.http.ApiException;
 import dev.tern.node.FeatureLevel;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,53 +29,77 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each change creates a tenant, and the one named n gets the key n. */
 class EventFeedTest {
+  /** More than a URL could name. */
+  private static final int MANY_TENANTS = 15_000;
+
   private final Groups groups = new Groups(8 << 20);
   private final Set<Integer> held = new HashSet<>();
   private final Map<Integer, Long> groupOf = new HashMap<>();
-  private final InstalledChanges recorded = new InstalledChanges();
-  private final List<InstallDates> members = List.of(new InstallDates(), new InstallDates());
-  private EventFeed.Source source = sourceAt(members.getFirst());
-  private long logIndex = 1;
+  private @Nullable RecentGroups recent;
+  private EventFeed.Source source = sourceAt(groups.history);
+  private long clock;
+
+  /** The changes that are held up had been recorded as installed, before a switch lost them. */
+  private boolean lost;
 
   private boolean confirmed(ChangeScope reach) {
     return !held.contains(reach.tenants().getFirst()) || reach.group() > heldThrough;
   }
 
-  private boolean record(ChangeScope reach) {
-    if (!recorded.covers(reach.awaited())) {
-      List<InstalledSpan> spans = InstalledSpan.of(reach.awaited());
-      recorded.add(0, spans, InstalledChanges.SHARED_SPANS);
-      logIndex++;
-      members.forEach(dates -> dates.add(logIndex, 0, spans));
+  private void record(InstallDates in, ChangeScope reach) {
+    if (in.of(reach) == InstallDates.NONE) {
+      in.add(in.now() + 1, 0, InstalledSpan.of(reach.awaited()), reach.group());
+      in.reached(in.now() + 1);
     }
-    return true;
   }
 
-  private EventFeed.Source sourceAt(InstallDates dates) {
+  private EventFeed.Source sourceAt(GroupHistory history) {
+    Function<ChangeScope, CompletableFuture<Boolean>> installed =
+        reach -> {
+          if (lost || confirmed(reach)) {
+            record(history.dates(), reach);
+          }
+          return completedFuture(confirmed(reach));
+        };
     return new EventFeed.Source(
-        groups.history,
+        history,
         group -> group,
         _ -> true,
-        change -> completedFuture(confirmed(change.reach()) && record(change.reach())),
-        reach -> completedFuture(confirmed(reach)),
+        0,
+        installed,
         () ->
             held.stream()
                     .mapToLong(n -> groupOf.getOrDefault(n, Long.MAX_VALUE))
                     .min()
                     .orElse(Long.MAX_VALUE)
                 - 1,
-        dates,
-        () -> CompletableFuture.runAsync(() -> dates.keep(logIndex, recorded), Runnable::run),
+        new HeldChanges(history, installed, () -> clock += 1_000_000_000, Runnable::run),
+        _ -> level,
         Runnable::run);
+  }
+
+  /** The member takes a snapshot, and starts again from that with nothing in memory. */
+  private void restart(Path dir) {
+    (recent == null ? new RecentGroups(dir, groups.history, groups.machine::upPorts) : recent)
+        .capture(1)
+        .run();
+    var history = new GroupHistory(8 << 20, System::nanoTime);
+    recent = new RecentGroups(dir, history, groups.machine::upPorts);
+    recent.restart(groups.machine.position(), source.history().dates().now());
+    source = sourceAt(history);
   }
 
   private final long start = System.nanoTime();
@@ -84,13 +111,19 @@ class EventFeedTest {
   /** As after so long a fault that a cursor's list is full, and its runs must hold the rest. */
   private boolean listIsShort;
 
+  /** Late changes are listed, in runs or in a stretch. */
+  private void keepAs(EventCursor.Debt debt) {
+    listIsShort = debt == EventCursor.Debt.FROM;
+    lost = debt != EventCursor.Debt.DATED;
+  }
+
   private void addGroup(int changes) {
     groups.add(IntStream.range(0, changes).mapToObj(_ -> "" + ++created).toArray(String[]::new));
     IntStream.range(0, changes).forEach(i -> groupOf.put(created - i, groups.history.newest()));
   }
 
   private List<EventFeed.Event> events(int limit, long nowNanos) {
-    EventFeed feed = listIsShort ? new EventFeed(source, level, 0) : new EventFeed(source, level);
+    EventFeed feed = listIsShort ? new EventFeed(source, 0) : new EventFeed(source);
     EventFeed.Page page = feed.look(EventCursor.parse(cursor), limit, nowNanos).join();
     cursor = page.cursor().toString();
     assertThat(cursor.length()).isLessThan(15_000);
@@ -156,9 +189,9 @@ class EventFeedTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
-  void everyLateChangeIsToldAgainHoweverManyThereAre(int seed, boolean inRuns) {
-    listIsShort = inRuns;
+  @CsvSource({"1,TOLD", "2,TOLD", "3,TOLD", "1,FROM", "2,FROM", "3,FROM", "1,DATED", "2,DATED"})
+  void everyLateChangeIsToldAgainHoweverManyThereAre(int seed, EventCursor.Debt keptAs) {
+    keepAs(keptAs);
     var random = new Random(seed);
     List<String> told = new ArrayList<>();
     for (int step = 0; step < 200; step++) {
@@ -172,9 +205,8 @@ class EventFeedTest {
               Stream.concat(Stream.of("none"), held.stream().map(String::valueOf)).toList());
       told.addAll(events);
     }
-    assertThat(
-            EventCursor.parse(cursor).owed(inRuns ? EventCursor.Debt.FROM : EventCursor.Debt.TOLD))
-        .hasSizeGreaterThan(inRuns ? 0 : EventCursor.MOST_AWAITED);
+    assertThat(EventCursor.parse(cursor).owed(keptAs))
+        .hasSizeGreaterThan(keptAs == EventCursor.Debt.TOLD ? EventCursor.MOST_AWAITED : 0);
     held.clear();
     IntStream.range(0, 100).forEach(_ -> told.addAll(look(50, later())));
     assertThat(told)
@@ -207,6 +239,7 @@ class EventFeedTest {
 
   @Test
   void norDoesOneWhoseChangesAreInRuns() {
+    lost = true;
     listIsShort = true;
     assertThat(toldAfterAFault(3000, 40)).doesNotHaveDuplicates();
   }
@@ -234,7 +267,7 @@ class EventFeedTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void theSetOfTenantsSparesThoseRepeats(int seed) {
+  void theLogsDatesSpareThoseRepeats(int seed) {
     listIsShort = true;
     assertThat(toldAfterAScatteredFault(seed)).doesNotHaveDuplicates();
   }
@@ -306,9 +339,9 @@ class EventFeedTest {
   }
 
   @Test
-  void norOnceTheSetOfTenantsIsFullToo() {
+  void norDoAnyNumberOfTenants() {
     listIsShort = true;
-    int count = TenantSet.MOST_BITS / 2 + 500;
+    int count = MANY_TENANTS + 500;
     IntStream.rangeClosed(1, count).forEach(held::add);
     while (created < count) {
       addGroup(100);
@@ -321,9 +354,9 @@ class EventFeedTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void withThatSetFullNoEventIsMissedAmongMembersThatRestart(int seed) {
+  void noEventIsMissedAmongMembersThatRestart(int seed, @TempDir Path dir) {
     listIsShort = true;
-    int count = TenantSet.MOST_BITS / 2 + 1500;
+    int count = MANY_TENANTS + 1500;
     IntStream.rangeClosed(1, count).forEach(held::add);
     while (created < count) {
       addGroup(100);
@@ -331,27 +364,26 @@ class EventFeedTest {
     drain();
     var random = new Random(seed);
     Set<String> freed = new HashSet<>();
-    Set<String> told = new HashSet<>();
+    List<String> told = new ArrayList<>();
     for (int step = 0; step < 150; step++) {
       for (int n : random.ints(3, count - 1100, count).toArray()) {
         held.remove(n);
         freed.add("" + n);
       }
-      source = sourceAt(members.get(random.nextInt(2)));
       if (random.nextInt(30) == 0) {
-        source.dates().forget();
+        restart(dir);
       }
       told.addAll(look(1 + random.nextInt(60), later()));
       assertThat(told).isSubsetOf(freed);
     }
     told.addAll(drain(30));
-    assertThat(told).isEqualTo(freed);
+    assertThat(told).containsExactlyInAnyOrderElementsOf(freed);
   }
 
   @Test
-  void aSweepDoesNotRepeatWhatWasToldInOrderMeanwhile() {
+  void whatWasToldOfSomeTenantsIsNotRepeatedOnceAllAreBack() {
     listIsShort = true;
-    int count = TenantSet.MOST_BITS / 2 + 3000;
+    int count = MANY_TENANTS + 3000;
     IntStream.rangeClosed(1, count).forEach(held::add);
     while (created < count) {
       addGroup(100);
@@ -366,10 +398,9 @@ class EventFeedTest {
   }
 
   @Test
-  @KnownBug("member-without-dates-repeats-second-events")
-  void withThatSetFullNoSecondEventComesAgainFromAMemberThatRestarted() {
+  void noSecondEventComesAgainFromAMemberThatRestarted(@TempDir Path dir) {
     listIsShort = true;
-    int count = TenantSet.MOST_BITS / 2 + 500;
+    int count = MANY_TENANTS + 500;
     IntStream.rangeClosed(1, count).forEach(held::add);
     while (created < count) {
       addGroup(100);
@@ -378,17 +409,14 @@ class EventFeedTest {
     held.remove(count - 300);
     assertThat(drain(100)).containsExactly("" + (count - 300));
     held.remove(count - 200);
-    logIndex++;
-    source = sourceAt(members.getLast());
-    List<String> told = drain(100);
-    assertThat(told).contains("" + (count - 200));
-    KnownBugs.demand(() -> assertThat(told).hasSize(1));
+    restart(dir);
+    assertThat(drain(100)).containsExactly("" + (count - 200));
   }
 
   @Test
-  void withThatSetFullEachChangeStillGetsItsOwnEventAndNoneMoreThanTwo() {
+  void withAnyNumberOfTenantsEachChangeGetsOneEventThatItIsInstalled() {
     listIsShort = true;
-    int count = TenantSet.MOST_BITS / 2 + 3000;
+    int count = MANY_TENANTS + 3000;
     IntStream.rangeClosed(1, count).filter(n -> n % 20 != 0).forEach(held::add);
     while (created < count) {
       addGroup(100);
@@ -399,13 +427,13 @@ class EventFeedTest {
       told.addAll(drain(100));
     }
     var times = told.stream().collect(groupingBy(event -> event, counting()));
-    assertThat(IntStream.rangeClosed(1, count).mapToObj(n -> times.get("" + n)).distinct())
-        .containsOnly(1L, 2L);
+    assertThat(IntStream.rangeClosed(1, count).mapToObj(n -> times.get("" + n))).containsOnly(1L);
     assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
   }
 
   @Test
   void aGroupThatIsLargerThanARunsShareOfALookStopsNoRun() {
+    lost = true;
     listIsShort = true;
     String[] tenants =
         IntStream.rangeClosed(1, 90).mapToObj(String::valueOf).toArray(String[]::new);
@@ -471,7 +499,7 @@ class EventFeedTest {
       held.removeIf(n -> n % 3 != 0 && random.nextInt(30) == 0);
       follow.run();
     }
-    assertThat(EventCursor.parse(cursor).tenants()).isNotEmpty();
+    assertThat(cursor).as("a few numbers").hasSizeLessThan(100);
     held.removeIf(n -> n % 3 != 0);
     IntStream.range(0, 300).forEach(_ -> follow.run());
     assertThat(owed)
@@ -523,9 +551,10 @@ class EventFeedTest {
 
   /** Each round changes tenants 1 and 2, and makes another. */
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void aDeadSwitchHoldsUpNoOtherTenantsSecondEvents(boolean afterAWideFault, boolean inRuns) {
-    listIsShort = inRuns;
+  @CsvSource({"false,DATED", "true,DATED", "false,TOLD", "true,TOLD", "false,FROM", "true,FROM"})
+  void aDeadSwitchHoldsUpNoOtherTenantsSecondEvents(
+      boolean afterAWideFault, EventCursor.Debt keptAs) {
+    keepAs(keptAs);
     addGroup(2);
     assertThat(drain()).hasSize(2);
     IntStream.rangeClosed(1, afterAWideFault ? 5000 : 2).forEach(held::add);
@@ -549,9 +578,9 @@ class EventFeedTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norDoChangesThatWaitForASwitchWhichTheirTenantHasLeft(boolean inRuns) {
-    listIsShort = inRuns;
+  @EnumSource(names = {"DATED", "TOLD", "FROM"})
+  void norDoChangesThatWaitForASwitchWhichTheirTenantHasLeft(EventCursor.Debt keptAs) {
+    keepAs(keptAs);
     addGroup(1);
     held.add(1);
     IntStream.range(0, 600).forEach(round -> groups.describe("round " + round, "1"));
@@ -563,9 +592,9 @@ class EventFeedTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norDoChangesThatHaveLeftTheHistory(boolean inRuns) {
-    listIsShort = inRuns;
+  @EnumSource(names = {"DATED", "TOLD", "FROM"})
+  void norDoChangesThatHaveLeftTheHistory(EventCursor.Debt keptAs) {
+    keepAs(keptAs);
     held.add(1);
     addGroup(1);
     IntStream.range(0, 300).forEach(round -> groups.describe("old " + round, "1"));
@@ -577,6 +606,71 @@ class EventFeedTest {
     assertThat(drain()).hasSize(300).containsOnly("1");
     held.clear();
     assertThat(drain()).containsExactly("group 301");
+  }
+
+  @Test
+  void changesThatAreLostOnceTheyAreRecordedWaitWithoutHoldingUpTheOthers() {
+    IntStream.rangeClosed(1, 3000).forEach(held::add);
+    while (created < 3000) {
+      addGroup(10);
+    }
+    assertThat(drain()).hasSize(3000);
+    lost = true;
+    held.removeIf(n -> n % 2 == 0);
+    assertThat(drain()).hasSize(1500).allMatch(event -> Integer.parseInt(event) % 2 == 0);
+    held.clear();
+    assertThat(drain()).hasSize(1500).allMatch(event -> Integer.parseInt(event) % 2 == 1);
+    assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
+  }
+
+  @Test
+  void besideTheLastReleaseLateChangesAreListedUntilTheListIsFull() {
+    level = FeatureLevel.SOUND;
+    IntStream.rangeClosed(1, 60_000).filter(n -> n % 2 == 0).forEach(held::add);
+    while (created < 4000) {
+      addGroup(100);
+    }
+    List<String> told = drain();
+    assertThat(cursor).startsWith("1.0000000000000007.").doesNotContain("w0_");
+    while (created < 60_000) {
+      addGroup(100);
+      told.addAll(look(1000, later()));
+    }
+    assertThat(cursor).as("which that release answers with 410").startsWith("1.fffffffffffffff8.");
+    held.clear();
+    told.addAll(drain());
+    assertThat(told).hasSize(90_000).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aCursorInWhichTheLastReleaseNamedTenantsIsToldToListAgain() {
+    assertThatThrownBy(() -> EventCursor.parse("1.0000000000000007.9-0.3o0.3o0.1o0.qAB"))
+        .isInstanceOfSatisfying(
+            ApiException.class, e -> assertThat(e.response().status()).isEqualTo(410));
+    assertThat(EventCursor.parse("1.0000000000000007.9-0.3f0.1u0.3w0_0.2w0_5.3w0_0").cluster())
+        .isNotEqualTo(7);
+  }
+
+  @Test
+  void aMemberThatHasLostSomeDatesSendsTheFollowerToAnother(@TempDir Path dir) throws IOException {
+    held.addAll(List.of(1, 2));
+    addGroup(3);
+    drain();
+    restart(dir);
+    held.remove(1);
+    assertThat(drain()).containsExactly("1");
+    Set<File> earlier = Set.of(requireNonNull(dir.toFile().listFiles()));
+    requireNonNull(recent).capture(1).run();
+    for (File file : requireNonNull(dir.toFile().listFiles())) {
+      if (!earlier.contains(file)) {
+        Files.delete(file.toPath());
+      }
+    }
+    restart(dir);
+    assertThatThrownBy(this::drain)
+        .cause()
+        .isInstanceOfSatisfying(
+            ApiException.class, e -> assertThat(e.response().status()).isEqualTo(410));
   }
 
   private static long later() {

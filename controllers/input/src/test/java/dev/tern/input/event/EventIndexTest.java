@@ -9,7 +9,6 @@ import dev.tern.config.command.Command;
 import dev.tern.config.schema.Access;
 import dev.tern.input.history.ChangePlace;
 import dev.tern.input.history.GroupHistory;
-import dev.tern.input.history.InstallDates;
 import dev.tern.input.history.SavedChange;
 import dev.tern.input.http.ApiException;
 import dev.tern.model.Port;
@@ -18,7 +17,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -117,14 +115,14 @@ class EventIndexTest {
             history,
             nextGroup,
             change -> ++read > 0 && interest.wants(change, decoded),
-            _ -> completedFuture(true),
+            0,
             _ -> completedFuture(true),
             history::newest,
-            new InstallDates(),
-            CompletableFuture::allOf,
+            new HeldChanges(history, _ -> completedFuture(true), () -> 0, Runnable::run),
+            driver.machine.levels()::at,
             Runnable::run);
     EventFeed.Page page =
-        new EventFeed(source, driver.machine.levels().current())
+        new EventFeed(source)
             .look(new EventCursor(1, new ChangePlace(from, 0), List.of()), 1000, nanos)
             .join();
     return Stream.concat(

@@ -11,10 +11,10 @@ import dev.tern.input.history.ChangePlace;
 import dev.tern.input.replica.Configuration;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,13 +30,13 @@ class MadeUpCursorTest {
       Configuration log = inputs.controller(0).configuration();
       String untilShardsAreAway = "/v1/groups/1?wait=installed&timeout=60s";
       assertThat(operator.get(untilShardsAreAway).ok().get("installed").asBoolean()).isTrue();
+      operator.get("/v1/events?from=1").ok();
       List<InstalledSpan> before = log.installed().spans();
-      var keys = new TenantSet("");
-      IntStream.rangeClosed(1, 100).forEach(keys::add);
       for (long group : List.of(log.group(), log.group() + 5)) {
-        var owed = Collections.nCopies(3, new Awaited(new ChangePlace(group, 0), Debt.OF_TENANTS));
-        var cursor =
-            new EventCursor(log.cluster(), new ChangePlace(group + 1, 0), owed, keys.toString());
+        var place = new ChangePlace(group, 0);
+        var owed = new ArrayList<>(Collections.nCopies(3, new Awaited(place, Debt.DATED, 0)));
+        owed.add(new Awaited(new ChangePlace(group, 1), Debt.TOLD));
+        var cursor = new EventCursor(log.cluster(), new ChangePlace(group + 1, 0), owed);
         reader.get("/v1/events?cursor=" + cursor).ok();
         operator.get("/v1/events?cursor=" + cursor).ok();
       }

@@ -47,16 +47,16 @@ class GroupHistoryTest {
     }
     var history = new GroupHistory(1 << 20, now::get);
     var restarted = new RecentGroups(dir, history, new ConfigMachine()::upPorts);
-    restarted.restart(new Position(1, 7, 0));
+    restarted.restart(new Position(1, 7, 0), 0);
     assertThat(history.after(0))
         .flatMap(GroupHistory.Entry::changes)
         .map(Groups::tenantOf)
         .containsExactly("t5", "t6", "t7");
 
     Files.write(dir.resolve("%020d-1".formatted(6)), new byte[] {1}, StandardOpenOption.APPEND);
-    restarted.restart(new Position(1, 8, 0));
+    restarted.restart(new Position(1, 8, 0), 0);
     assertThat(history.after(0)).map(GroupHistory.Entry::group).containsExactly(7L, 8L);
-    restarted.restart(new Position(2, 8, 0));
+    restarted.restart(new Position(2, 8, 0), 0);
     assertThat(history.after(0)).isEmpty();
     assertThat(dir).isEmptyDirectory();
   }

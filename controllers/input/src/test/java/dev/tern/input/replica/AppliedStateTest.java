@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.command.Command;
 import dev.tern.confirm.log.InstalledSpan;
+import dev.tern.consensus.StateMachine;
 import dev.tern.input.Groups;
 import dev.tern.input.admission.ApplyTimer;
 import dev.tern.input.history.ChangeScope;
 import dev.tern.input.history.GroupHistory;
-import dev.tern.input.history.InstallDates;
 import dev.tern.input.history.RecentGroups;
 import dev.tern.input.publish.GroupPublisher;
+import dev.tern.input.trail.AuditTrail;
 import dev.tern.node.Endpoint;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Tuning;
 import dev.tern.node.sim.SimWorld;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AppliedStateTest {
   @SuppressWarnings("NullAway") // What is left out has no part in applying.
-  private static AppliedState founded(Path dir) {
+  private static AppliedState started(Path dir) {
     var machine = new ConfigMachine();
     var history = new GroupHistory(1 << 20, () -> 0);
     var publisher =
@@ -36,7 +40,7 @@ class AppliedStateTest {
             Runnable::run,
             Runnable::run,
             () -> true);
-    var recent = new RecentGroups(dir, history, machine::upPorts);
+    var recent = new RecentGroups(dir.resolve("recent"), history, machine::upPorts);
     var meter = new ApplyTimer(null, () -> false);
     var state =
         new AppliedState(
@@ -45,31 +49,41 @@ class AppliedStateTest {
             () -> true,
             history,
             recent,
-            null,
+            new AuditTrail(
+                dir.resolve("audit"), history, machine::groupTimes, Tuning.DEFAULTS, () -> 0),
             _ -> {},
             () -> {},
             meter,
             () -> 0,
             null,
             null);
-    state.found(1);
-    state.begin(FeatureLevel.TOP);
     return state;
   }
 
   @Test
-  void aMemberThatNobodyAskedHasTheDatesOfALongHoldUp(@TempDir Path dir) {
-    AppliedState state = founded(dir);
+  void aMemberThatNobodyAskedHasTheDatesAlsoAfterARestart(@TempDir Path dir) throws IOException {
+    AppliedState state = started(dir);
+    state.found(1);
+    state.begin(FeatureLevel.TOP);
     state.enters(10);
     state.apply(0, IntStream.range(0, 5000).mapToObj(n -> Groups.command("t" + n, "")).toList());
     long group = state.group();
-    assertThat(state.installDates().since()).isEqualTo(InstallDates.NONE);
 
     state.enters(12);
     var installed = new Command.Installed(0, List.of(new InstalledSpan(7, group, group)));
     state.apply(2000, List.of(installed.encode()));
-    assertThat(state.installDates().since()).isEqualTo(10);
-    assertThat(state.installDates().of(new ChangeScope(group, List.of(7), List.of())))
-        .isEqualTo(12);
+    var change = new ChangeScope(group, List.of(7), List.of());
+    assertThat(state.history().dates().of(change)).isEqualTo(12);
+
+    var image = new ByteArrayOutputStream();
+    StateMachine.Image captured = state.capture();
+    captured.writeTo(image);
+    for (StateMachine.Part part : captured.parts()) {
+      part.content().writeTo(image);
+    }
+    AppliedState restarted = started(dir);
+    restarted.enters(12);
+    restarted.restore(new ByteArrayInputStream(image.toByteArray()));
+    assertThat(restarted.history().dates().of(change)).isEqualTo(12);
   }
 }

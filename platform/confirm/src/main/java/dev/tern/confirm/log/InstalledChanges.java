@@ -36,6 +36,9 @@ public final class InstalledChanges {
   /** One part in so many of the shared spans goes at a time. */
   private static final int DROPPED_PARTS = 256;
 
+  /** The exceptions. */
+  public final LostRules lost = new LostRules();
+
   private int shared;
 
   /** Each by its last group. No two touch. */

@@ -2,11 +2,11 @@ package dev.tern.confirm.report;
 
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.Departures;
+import dev.tern.confirm.log.Stay;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -223,32 +223,27 @@ public record LaggingSwitch(
     }
     boolean cameBackLater = stays.getLast().from() > change.group();
     return (!cameBackLater && spoiled.contains(tenant))
-        || lacks.stream().anyMatch(lack -> lack.covers(tenant, change));
+        || stays.stream().anyMatch(lack -> lack.covers(tenant, change));
   }
 
   /**
    * Adds the stays of those tenants that had left when the reporter loaded, so that it cannot name
    * them, as long as the switch has not confirmed that far.
-   *
-   * @param earlier the entry that named the tenants
    */
-  public LaggingSwitch recalling(LaggingSwitch earlier, IntSet tenants) {
+  public LaggingSwitch recalling(List<Stay> stays) {
     long loaded = blindThrough();
-    if (loaded == 0) {
+    if (loaded == 0 || stays.isEmpty()) {
       return this;
     }
-    IntSortedSet unnamed = new IntRBTreeSet(tenants);
-    spoiled.forEach(tenant -> unnamed.remove((int) tenant));
-    lacks.forEach(lack -> unnamed.remove(lack.tenant()));
-    IntSortedSet withoutStay = new IntRBTreeSet(unnamed);
+    IntSet named = new IntOpenHashSet(spoiled);
+    lacks.forEach(lack -> named.add(lack.tenant()));
     List<UnconfirmedRange> all = new ArrayList<>(lacks);
-    for (UnconfirmedRange stay : earlier.lacks) {
-      if (unnamed.contains(stay.tenant())) {
-        withoutStay.remove(stay.tenant());
-        all.add(new UnconfirmedRange(stay.tenant(), stay.from(), Math.min(stay.through(), loaded)));
+    for (Stay stay : stays) {
+      if (!named.contains(stay.tenant())) {
+        long from = stay.from() == UnconfirmedRange.OPEN ? loaded : stay.from();
+        all.add(new UnconfirmedRange(stay.tenant(), from, Math.min(stay.through(), loaded)));
       }
     }
-    withoutStay.forEach((int tenant) -> all.add(new UnconfirmedRange(tenant, loaded, loaded)));
     return new LaggingSwitch(
         key,
         name,

@@ -6,6 +6,7 @@ import dev.tern.confirm.log.AppliedLog;
 import dev.tern.confirm.log.AwaitedChange;
 import dev.tern.confirm.log.Chains;
 import dev.tern.confirm.log.Departures;
+import dev.tern.confirm.log.Stay;
 import dev.tern.confirm.log.Succession;
 import dev.tern.confirm.report.Frames;
 import dev.tern.confirm.report.LaggingSwitch;
@@ -71,7 +72,7 @@ public final class Tiers {
 
   Tiers(News news) {
     this.news = news;
-    this.spoiled = new SpoiledTables(this::witnesses, news::ofSwitch);
+    this.spoiled = new SpoiledTables(this::witnesses, news::ofSwitch, () -> log.installed().lost);
   }
 
   /** Takes the log's state. An old one makes answers late, but never wrong. */
@@ -240,6 +241,11 @@ public final class Tiers {
 
   IntSet spoiledKeys() {
     return spoiled.keys();
+  }
+
+  /** See {@link SpoiledTables#toLog}. */
+  public Map<Integer, List<Stay>> lossesToLog() {
+    return spoiled.toLog();
   }
 
   public boolean anySpoiled() {
