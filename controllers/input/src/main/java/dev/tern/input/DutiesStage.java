@@ -8,14 +8,12 @@ import dev.tern.input.duty.HeapReport;
 import dev.tern.input.duty.KeptProgress;
 import dev.tern.input.duty.LevelRollout;
 import dev.tern.input.duty.LossRecorder;
-import dev.tern.input.duty.PeersProgress;
 import dev.tern.input.duty.Placer;
 import dev.tern.input.duty.VoterNews;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.Monitor;
 import dev.tern.input.health.Settler;
 import dev.tern.input.health.UnheardSwitches;
-import dev.tern.input.history.InstalledMark;
 import dev.tern.input.history.RecollectionFile;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
@@ -53,12 +51,11 @@ final class DutiesStage {
     settler = new Settler(installs, configuration, health::outOfTouch);
     waits = new InstallWaits(installs, configuration, health, links.installsLoop, workers.bulk());
     ports = new PortStates(configuration, health, unheard, workers.housekeeping());
-    var mark = new InstalledMark(setup.data().resolve("installed"), installs);
     var recollection =
         new RecollectionFile(
             setup.data().resolve("confirmed"), installs, Thread::startVirtualThread);
     setup.atClose().accept(recollection::close);
-    kept = new KeptProgress(applied.state, installs, mark, recollection, links.marks);
+    kept = new KeptProgress(applied.state, installs, recollection, links.marks);
     monitor =
         new Monitor(
             links.log,
@@ -68,8 +65,7 @@ final class DutiesStage {
             settler,
             health,
             unheard::hearsAll,
-            installs,
-            mark);
+            installs);
     attendances = new Attendances(health, links.desk, monitor::members);
     placer = Placer.of(attendances, configuration);
     rollouts = new Rollouts(configuration, installs, health, workers.housekeeping());
@@ -86,7 +82,6 @@ final class DutiesStage {
     var duties = new Duties(links.installsLoop);
     monitor.addTo(duties, workers.housekeeping());
     kept.addTo(duties);
-    new PeersProgress(applied.state, configuration, installs, health).addTo(duties);
     waits.recorder().addTo(duties);
     new LossRecorder(configuration, installs, health).addTo(duties);
     ports.addTo(duties);

@@ -66,6 +66,10 @@ public final class Installs {
   public static final long NO_HISTORY = -1;
 
   private static final int ABSENT_TICKS = 300;
+
+  /** What takes a look at every lagging switch is done this seldom. */
+  private static final int TICKS_PER_SEARCH = 10;
+
   private static final int MAX_RULE_QUESTIONS = 256;
   private static final long RULES_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long RULES_RETRY_NANOS = SECONDS.toNanos(1);
@@ -90,9 +94,7 @@ public final class Installs {
 
   private LongSupplier historyBegan = () -> 0;
   private long installedOnLive;
-  private @Nullable CommitPoint recalled;
   private Recollection toRecall = Recollection.NOTHING;
-  private long confirmedHistory;
   private boolean everTrusted;
   private volatile long trustedHistory = NO_HISTORY;
   private int ticksHeldByAbsent;
@@ -145,11 +147,6 @@ public final class Installs {
     voters = inputs;
   }
 
-  /** Every switch had confirmed this group of that cluster, as an earlier process or a peer saw. */
-  public void recall(long cluster, long group) {
-    loop.execute(() -> raiseRecalled(cluster, group));
-  }
-
   /** Takes what an earlier process knew, once the log has come as far. */
   public void recall(Recollection earlier) {
     loop.execute(() -> toRecall = earlier);
@@ -178,19 +175,6 @@ public final class Installs {
    */
   public long trustedHistory() {
     return trustedHistory;
-  }
-
-  /**
-   * A peer has seen every switch confirm the history that began with this group. That ends the
-   * doubt with which this process started, but none that has come from what it heard later.
-   */
-  public void historyConfirmed(long began) {
-    loop.execute(
-        () -> {
-          confirmedHistory = began;
-          anyReturned &= everTrusted || began != historyBegan.getAsLong();
-          followLog();
-        });
   }
 
   /** Call for each group that the log applies, in order. */
@@ -516,34 +500,27 @@ public final class Installs {
    * figure to show that the switches are back, so it only stands in for those that stay away.
    */
   private void useRecalled() {
-    if (recalled != null && recalled.group() > installedOnAll) {
-      ticksHeldByAbsent = waits.frontiers.onlyAbsentLack(recalled) ? ticksHeldByAbsent + 1 : 0;
-      if (ticksHeldByAbsent == ABSENT_TICKS) {
-        installedOnLive = Math.max(installedOnLive, recalled.group());
-        installedOnAll = recalled.group();
-      }
-    }
-  }
-
-  private void raiseRecalled(long cluster, long group) {
-    if (recalled == null || recalled.cluster() != cluster || recalled.group() < group) {
-      recalled = new CommitPoint(cluster, group);
+    long recalled = tiers.log().installed().through();
+    if (recalled <= installedOnAll) {
       ticksHeldByAbsent = 0;
+    } else if (++ticksHeldByAbsent % TICKS_PER_SEARCH == 0
+        && !waits.frontiers.onlyAbsentLack(recalled)) {
+      ticksHeldByAbsent = 0;
+    } else if (ticksHeldByAbsent == ABSENT_TICKS) {
+      installedOnLive = Math.max(installedOnLive, recalled);
+      installedOnAll = recalled;
     }
   }
 
   private void followLog() {
     AppliedLog applied = log.get();
     tiers.follow(applied);
-    if (applied.installed().through() > 0) {
-      raiseRecalled(applied.cluster(), applied.installed().through());
-    }
     long began = historyBegan.getAsLong();
-    boolean ours = recalled != null && recalled.cluster() == tiers.log().cluster();
-    long known = ours ? Objects.requireNonNull(recalled).group() : 0;
+    long known = applied.installed().through();
     waits.recall(known);
-    long passed = Math.max(Math.max(installedOnLive, known), confirmedHistory);
-    boolean doubt = began != 0 && (passed < began || anyReturned);
+    // The log's word ends the doubt with which this process started, but none that came later.
+    anyReturned &= everTrusted || known < began;
+    boolean doubt = began != 0 && (Math.max(installedOnLive, known) < began || anyReturned);
     waits.lost.distrustBefore(doubt ? began : 0);
     everTrusted |= began != 0 && !doubt;
     trustedHistory = doubt ? NO_HISTORY : began;

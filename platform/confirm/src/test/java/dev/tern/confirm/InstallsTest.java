@@ -514,7 +514,7 @@ class InstallsTest {
         .at(9, Map.of());
     assertThat(pending(9, 5).installed()).as("a change that cuts nothing off").isTrue();
     assertThat(pending(9, 7).switches()).as("for all that this member knows").hasSize(1);
-    installs.historyConfirmed(2);
+    log.installed().add(2, List.of(), 0);
     world.run(ofMillis(50));
     assertThat(pending(9, 7).installed()).isTrue();
   }

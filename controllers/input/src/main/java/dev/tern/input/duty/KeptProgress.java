@@ -2,7 +2,6 @@ package dev.tern.input.duty;
 
 import dev.tern.confirm.Installs;
 import dev.tern.input.clock.Duties;
-import dev.tern.input.history.InstalledMark;
 import dev.tern.input.history.PendingMarks;
 import dev.tern.input.history.RecollectionFile;
 import dev.tern.input.replica.AppliedState;
@@ -10,20 +9,12 @@ import java.util.concurrent.TimeUnit;
 
 /** Keeps on disk what a restart must not forget of the switches' progress. */
 public record KeptProgress(
-    AppliedState state,
-    Installs installs,
-    InstalledMark installed,
-    RecollectionFile beyond,
-    PendingMarks pending) {
+    AppliedState state, Installs installs, RecollectionFile beyond, PendingMarks pending) {
   public void addTo(Duties duties) {
     duties.every(TimeUnit.MILLISECONDS.toNanos(250), this::keep);
   }
 
   private void keep() {
-    // A restart would take the mark as proof that no switch holds rules of a lost history.
-    if (installs.trustedHistory() != Installs.NO_HISTORY) {
-      installed.raise(state.cluster(), installs.installedOnAll());
-    }
     beyond.keep();
     pending.keep(state.cluster(), installs.installedOnAll(), installs.lastApplied());
   }

@@ -14,7 +14,6 @@ import dev.tern.input.admission.Admission;
 import dev.tern.input.admission.ChassisProgress;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.history.GroupHistory;
-import dev.tern.input.history.InstalledMark;
 import dev.tern.input.http.Deadlines;
 import dev.tern.input.http.InputMetrics;
 import dev.tern.input.replica.AppliedState;
@@ -81,7 +80,6 @@ public final class Monitor {
   private final ClusterHealth cluster;
   private final BooleanSupplier hearsPorts;
   private final Installs installs;
-  private final InstalledMark mark;
   private volatile SwitchHealth health = SwitchHealth.UNKNOWN;
   private volatile ForeignSwitches foreign = ForeignSwitches.UNKNOWN;
   private final LagDates lagDates;
@@ -101,8 +99,7 @@ public final class Monitor {
       Settler settler,
       ClusterHealth cluster,
       BooleanSupplier hearsPorts,
-      Installs installs,
-      InstalledMark mark) {
+      Installs installs) {
     this.log = log;
     this.configuration = configuration;
     this.state = state;
@@ -112,7 +109,6 @@ public final class Monitor {
     pulseNanos = cluster.nanoTime();
     this.hearsPorts = hearsPorts;
     this.installs = installs;
-    this.mark = mark;
     lagDates = new LagDates(state.history());
   }
 
@@ -169,7 +165,7 @@ public final class Monitor {
 
   /** As they were at most a second ago. A switch confirms nothing while it holds foreign rules. */
   public ForeignSwitches foreign() {
-    long confirmed = Math.max(installs.installedOnAll(), mark.recalled(state.cluster()));
+    long confirmed = Math.max(installs.installedOnAll(), configuration.installed().through());
     return confirmed > configuration.historyBegan() ? foreign.confirmedThrough(confirmed) : foreign;
   }
 

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Remembers across a restart what each switch had confirmed beyond the {@link InstalledMark}, which
+ * Remembers across a restart what each switch had confirmed beyond the log's group for all, which
  * one dead switch holds back. While all switches keep up, nothing is written. The file is only a
  * cache, and may be a moment old.
  */

@@ -1,6 +1,5 @@
 package dev.tern.confirm.tier;
 
-import dev.tern.confirm.log.CommitPoint;
 import dev.tern.confirm.report.LaggingSwitch;
 import dev.tern.confirm.report.ReplicaView;
 import dev.tern.confirm.tier.Tier.Replicas;
@@ -47,15 +46,13 @@ public record Frontiers(Tiers tiers) {
   }
 
   /** Whether every switch has confirmed the group, but for those that cannot be reached. */
-  public boolean onlyAbsentLack(CommitPoint point) {
-    return point.cluster() == tiers.log().cluster()
-        && frontier(ReplicaView::promptFrontier) >= point.group()
+  public boolean onlyAbsentLack(long group) {
+    return frontier(ReplicaView::promptFrontier) >= group
         && tiers
             .all()
             .flatMap(Tiers::heard)
             .flatMap(voice -> voice.view().lagging().stream())
-            .noneMatch(
-                each -> each.driven() && each.busy() && each.firstLacking() <= point.group());
+            .noneMatch(each -> each.driven() && each.busy() && each.firstLacking() <= group);
   }
 
   private long frontier(ToLongFunction<ReplicaView> measure) {
