@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Times a node's reports to the input controllers: at once after a quiet spell, and then no faster
  * than the pace. A report that described many lagging switches earns a longer pause, so that
- * reporting an overload does not deepen it.
+ * reporting an overload does not deepen it. The usual pause holds back no report that ends a named
+ * wait, since those are few.
  */
 final class ReportPacer {
   private static final long NANOS_PER_LAGGING_SWITCH = 100_000;
@@ -25,6 +26,7 @@ final class ReportPacer {
   private final InputLinks inputs;
   private final long pauseNanos;
   private long nextAt;
+  private boolean earnedPause;
   private int laggingChanges;
   private boolean scheduled;
   private boolean standbysDue;
@@ -62,13 +64,15 @@ final class ReportPacer {
   }
 
   void sendSoon() {
-    if (scheduled) {
+    long wait = nextAt - loop.nanoTime();
+    if (!scheduled && wait <= 0) {
+      send();
       return;
     }
-    long wait = nextAt - loop.nanoTime();
-    if (wait <= 0) {
-      send();
-    } else {
+    if (!earnedPause && laggingChanges == 0) {
+      inputs.reportNamed();
+    }
+    if (!scheduled) {
       scheduled = true;
       loop.schedule(wait, this::send);
     }
@@ -83,6 +87,7 @@ final class ReportPacer {
     }
     long earned = Math.min(laggingChanges * NANOS_PER_LAGGING_SWITCH, LONGEST_PAUSE_NANOS);
     nextAt = loop.nanoTime() + pauseNanos + earned;
+    earnedPause = earned > pauseNanos;
     laggingChanges = 0;
   }
 }

@@ -53,7 +53,8 @@ public interface ReplicatedLog<R> extends AutoCloseable {
    * Saves and applies a command, once at most. {@code done} is called once, within 10 seconds; with
    * {@link Outcome.Applied}, on the apply thread just after the entry was applied.
    *
-   * @param urgent whether the leader should cut short its wait for more commands
+   * @param urgent whether the leader should cut short its wait for more commands, and tell the
+   *     followers of the commit at once
    */
   void propose(byte[] command, boolean urgent, Consumer<Outcome<R>> done);
 

@@ -111,6 +111,23 @@ class SequencerTest {
   }
 
   @Test
+  void anUrgentCommandWaitsForNoCommitAndItsOwnIsAnnouncedAtOnce() {
+    commitNanos = 7_000_000;
+    stream(1, 4000);
+    announced.clear();
+    for (long number = 5000; number < 5003; number++) {
+      int before = log.size();
+      var urgent = List.of(new ProposedCommand(7, number, new byte[1]));
+      loop.execute(() -> sequencer.accept(urgent, true));
+      world.run(ofMillis(1));
+      assertThat(log).hasSize(before + 1);
+    }
+    long last = log.size();
+    stream(6000, 29);
+    assertThat(announced).contains(last);
+  }
+
+  @Test
   void whatFindsJRaftBusyIsAppendedLaterOnceAndInOrder() {
     run(RaftError.EBUSY, sequencer::appendEmpty);
     run(RaftError.EBUSY, () -> accept(1));

@@ -20,20 +20,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Saves in the log that changes are installed, before anybody is told so. All that are found while
- * a command is under way share the next, which waits for it only briefly. Any thread may call it.
+ * Saves in the log that changes are installed, before anybody is told so. All that one report
+ * confirms share a command, which waits for no earlier one. Any thread may call it.
  */
 public final class InstallRecorder {
   /** Time for the log to get a new leader, and then for the client to try another member. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(5);
 
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(10);
-
-  /** Between distant members, a claim would else wait for up to two commits. */
-  private static final long GATHERING_NANOS = MILLISECONDS.toNanos(4);
 
   private static final int MOST_UNDER_WAY = 8;
 
@@ -49,7 +45,7 @@ public final class InstallRecorder {
   private final Function<ChangeScope, CompletableFuture<Boolean>> confirmed;
   private List<Claim> claims = new ArrayList<>();
   private int underWay;
-  private Loop.@Nullable Handle gathering;
+  private boolean saveQueued;
   private long lastFrontier;
 
   InstallRecorder(
@@ -80,8 +76,11 @@ public final class InstallRecorder {
   }
 
   private void saveThrough(long group) {
-    if (logTakesIt() && configuration.ready() && configuration.installed().through() < group) {
-      saveIfFewer(1);
+    if (logTakesIt()
+        && configuration.ready()
+        && configuration.installed().through() < group
+        && underWay == 0) {
+      saveSoon();
     }
   }
 
@@ -137,41 +136,25 @@ public final class InstallRecorder {
   }
 
   private void saveSoon() {
-    if (underWay == 0) {
-      saveIfFewer(1);
-    } else if (gathering == null) {
-      gathering =
-          loop.schedule(
-              GATHERING_NANOS,
-              () -> {
-                gathering = null;
-                saveIfFewer(MOST_UNDER_WAY);
-              });
-    }
-  }
-
-  private void saveIfFewer(int commands) {
-    if (underWay < commands) {
+    if (!saveQueued && underWay < MOST_UNDER_WAY) {
+      saveQueued = true;
       underWay++;
       loop.execute(this::save); // After the other claims of the same report.
     }
   }
 
   private void save() {
-    if (gathering != null) {
-      gathering.cancel();
-      gathering = null;
-    }
+    saveQueued = false;
     List<Claim> batch = claims;
     claims = new ArrayList<>();
     long through = Math.max(frontier(), configuration.installed().through());
     var _ =
         spansOf(batch, through)
-            .thenCompose(spans -> configuration.submit(new Command.Installed(through, spans)))
+            .thenCompose(spans -> submit(new Command.Installed(through, spans), !batch.isEmpty()))
+            .thenRun(() -> batch.forEach(claim -> claim.saved.complete(true)))
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure == null) {
-                    batch.forEach(claim -> claim.saved.complete(true));
                     goOn();
                   } else {
                     batch.stream()
@@ -182,6 +165,10 @@ public final class InstallRecorder {
                   }
                 },
                 loop);
+  }
+
+  private CompletableFuture<?> submit(Command record, boolean awaited) {
+    return configuration.prepare(record, record.encode(), awaited).apply(0);
   }
 
   private void goOn() {

@@ -51,12 +51,17 @@ public final class ReportWriter {
 
   /** Whether the next report can end a wait: one that was named, or any for a group up to this. */
   public boolean matters(long awaited, Predicate<AwaitedChange> finished) {
+    return ends(finished) || sentFrontier < awaited || !changed.isEmpty();
+  }
+
+  /** Whether it can end one that was named. */
+  public boolean ends(Predicate<AwaitedChange> finished) {
     for (AwaitedChange change : wanted) {
       if (finished.test(change)) {
         return true;
       }
     }
-    return sentFrontier < awaited || !changed.isEmpty();
+    return false;
   }
 
   /** Appends one report. The progress must cover every switch that the map does not. */

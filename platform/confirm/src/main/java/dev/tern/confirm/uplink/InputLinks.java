@@ -232,6 +232,15 @@ public final class InputLinks {
     return progress != null && !progress.isEmpty();
   }
 
+  /** Reports only to the input controllers for which that ends a wait that they have named. */
+  public void reportNamed() {
+    for (ToInput input : open) {
+      if (input.endsNamedWait()) {
+        input.report(progress(false));
+      }
+    }
+  }
+
   private Map<Integer, Progress> progress(boolean withStandbys) {
     Map<Integer, Progress> progress = new LinkedHashMap<>();
     reporters.forEach(
@@ -395,6 +404,14 @@ public final class InputLinks {
         }
       }
       return false;
+    }
+
+    boolean endsNamedWait() {
+      boolean any = false;
+      for (var each : reporters.entrySet()) {
+        any |= !each.getValue().standby() && writer(each.getKey()).ends(each.getValue()::finished);
+      }
+      return any;
     }
 
     private void reportIfDue() {
