@@ -43,8 +43,9 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -66,6 +67,7 @@ public final class Installs {
   public static final long NO_HISTORY = -1;
 
   private static final int ABSENT_TICKS = 300;
+  private static final int DEPARTURES_TICKS = 400;
 
   /** What takes a look at every lagging switch is done this seldom. */
   private static final int TICKS_PER_SEARCH = 10;
@@ -89,6 +91,7 @@ public final class Installs {
   private final Divergences divergences;
   private final AdoptionQuestions adoptions;
   private final List<RulesQuestion> questions = new ArrayList<>();
+  private final Queue<Runnable> watches = new ConcurrentLinkedQueue<>();
   private Runnable seatsTick = () -> {};
   private boolean reviewDue;
 
@@ -99,6 +102,8 @@ public final class Installs {
   private volatile long trustedHistory = NO_HISTORY;
   private int ticksHeldByAbsent;
   private boolean anyReturned;
+  private long ticks;
+  private long departuresTick;
   private volatile long installedThrough;
   private volatile long installedOnAll;
   private volatile long switchesAt;
@@ -138,7 +143,7 @@ public final class Installs {
                       (node, stamp) -> divergences.verdictOn(node, stamp, log.get(), tiers.chains),
                       () -> voters,
                       this::heard));
-          loop.every(Waits.TICK_NANOS, this::tick);
+          loop.everyInStep(Waits.TICK_NANOS, this::tick);
         });
   }
 
@@ -338,14 +343,23 @@ public final class Installs {
         });
   }
 
-  /** As {@link #await}, but it asks for no prompt reports, so the answer may be 20 ms late. */
+  /**
+   * As {@link #await}, but it neither wakes the loop nor asks for prompt reports, so the answer may
+   * be 20 ms late.
+   */
   public void watch(AwaitedChange change, long timeoutNanos, Consumer<Pending> answer) {
     long since = loop.nanoTime();
-    loop.execute(
+    watches.add(
         () ->
             add(
                 new Waits.Wait(marked(change), since, timeoutNanos, () -> false, answer, null),
                 since));
+  }
+
+  private void takeWatches() {
+    for (Runnable next; (next = watches.poll()) != null; ) {
+      next.run();
+    }
   }
 
   /** The change as it is waited for, which is as a repeat if it changed nothing. */
@@ -381,9 +395,17 @@ public final class Installs {
         yes -> answer.accept(yes ? Pending.NONE : waits.blockers.leftToAbsent(marked(change))));
   }
 
-  /** Names the switches of which a restarted replica knows nothing, for {@link #departed}. */
+  /**
+   * Names the switches of which a restarted replica knows nothing, for {@link #departed}. What that
+   * has told can only be too much, so they are seldom named again unless there is a new one.
+   */
   public void lackingAnything(Consumer<List<Integer>> answer) {
-    loop.execute(() -> answer.accept(overview.lackingAnything()));
+    loop.execute(
+        () -> {
+          boolean due = ticks - departuresTick >= DEPARTURES_TICKS || !overview.knowsDepartures();
+          departuresTick = due ? ticks : departuresTick;
+          answer.accept(due ? overview.lackingAnything() : List.of());
+        });
   }
 
   /** Spares old changes the wait for such a switch. */
@@ -468,13 +490,14 @@ public final class Installs {
 
   /** Reports that arrive together share one review. */
   private void heard() {
-    if (!reviewDue && !waits.isEmpty()) {
+    if (!reviewDue && !(waits.isEmpty() && watches.isEmpty())) {
       reviewDue = true;
       loop.execute(
           () -> {
             reviewDue = false;
             followLog();
             waits.review();
+            takeWatches();
           });
     }
   }
@@ -482,10 +505,13 @@ public final class Installs {
   private void tick() {
     tiers.tick();
     absences.tick(loop);
-    anyReturned = historyBegan.getAsLong() != 0 && waits.lost.anyReturned();
+    boolean all = ++ticks % TICKS_PER_SEARCH == 0 || anyReturned;
+    anyReturned = historyBegan.getAsLong() != 0 && waits.lost.anyReturned(all);
+    tiers.forgetChanges();
     raiseFrontier();
     waits.review();
     waits.tick(loop.nanoTime());
+    takeWatches();
     if (divergences.due()) {
       divergences.review(tiers.voices(), tiers.log());
     }

@@ -28,6 +28,12 @@ public interface Loop extends Executor {
 
   /** Runs the task again and again, with this pause between runs. */
   default Handle every(long periodNanos, Runnable task) {
-    return new RepeatingTimer(this, periodNanos, task);
+    return new RepeatingTimer(this, () -> periodNanos, task);
+  }
+
+  /** The same at each multiple of the period, so that a loop wakes once for several such timers. */
+  default Handle everyInStep(long periodNanos, Runnable task) {
+    return new RepeatingTimer(
+        this, () -> periodNanos - Math.floorMod(nanoTime(), periodNanos), task);
   }
 }

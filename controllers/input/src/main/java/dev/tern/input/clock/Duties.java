@@ -7,8 +7,8 @@ import dev.tern.node.Loop;
  * adds its routes. Any thread may call the methods.
  */
 public record Duties(Loop loop) {
-  /** Runs the duty again and again, with this pause between runs. It must not block. */
+  /** Runs the duty again and again, with this period. It must not block. */
   public void every(long periodNanos, Runnable duty) {
-    loop.execute(() -> loop.every(periodNanos, duty));
+    loop.execute(() -> loop.everyInStep(periodNanos, duty));
   }
 }

@@ -288,9 +288,12 @@ public record LaggingSwitch(
   }
 
   private boolean mayHaveCarried(int tenant, long through, Departures departures) {
-    return tenant == AwaitedChange.SYSTEM_TENANT
-        || departures.mayHaveLeft(tenant, key, through)
-        || lacks.stream().anyMatch(lack -> lack.tenant() == tenant);
+    for (UnconfirmedRange lack : lacks) {
+      if (lack.tenant() == tenant) {
+        return true;
+      }
+    }
+    return tenant == AwaitedChange.SYSTEM_TENANT || departures.mayHaveLeft(tenant, key, through);
   }
 
   /** Whether the reporter knows that nothing is wrong with the table, or that none is left. */

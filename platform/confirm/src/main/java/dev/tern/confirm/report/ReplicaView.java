@@ -115,6 +115,20 @@ public final class ReplicaView {
 
   private void replace(int switchKey, @Nullable LaggingSwitch entry) {
     LaggingSwitch old = entry == null ? lagging.remove(switchKey) : lagging.put(switchKey, entry);
+    if (old == null
+        || entry == null
+        || entry.deleted()
+        || old.deleted()
+        || !old.lacks().equals(entry.lacks())) {
+      reindex(switchKey, old, entry);
+    }
+    switchChanged.accept(switchKey);
+    if (Sight.of(old) != Sight.of(entry)) {
+      sightChanged.accept(switchKey);
+    }
+  }
+
+  private void reindex(int switchKey, @Nullable LaggingSwitch old, @Nullable LaggingSwitch entry) {
     IntSet tenants = tally(entry, 1);
     IntSet former = tally(old, -1);
     for (var each = tenants.iterator(); each.hasNext(); ) {
@@ -134,10 +148,6 @@ public final class ReplicaView {
     }
     if (entry != null && lackingAnything().contains(switchKey)) {
       blind.add(entry);
-    }
-    switchChanged.accept(switchKey);
-    if (Sight.of(old) != Sight.of(entry)) {
-      sightChanged.accept(switchKey);
     }
   }
 
@@ -357,12 +367,23 @@ public final class ReplicaView {
     return change.reachesBackTo(anyThrough) ? firstBlind(change, departures, test) : NO_SWITCH;
   }
 
+  /** Whether they tell who has left each switch that may lack anything. */
+  public boolean knows(Departures departures) {
+    index(departures);
+    return first(blind.leftBy(UnconfirmedRange.ANY_TENANT), lackingAnything()::contains)
+        == NO_SWITCH;
+  }
+
   @SuppressWarnings("ReferenceEquality") // To compare them would cost as much as the index.
-  private int firstBlind(AwaitedChange change, Departures departures, IntPredicate test) {
+  private void index(Departures departures) {
     if (blind.departures != departures) {
       blind = new BlindSwitches(departures);
       lackingAnything().forEach(key -> blind.add(lagging.get(key)));
     }
+  }
+
+  private int firstBlind(AwaitedChange change, Departures departures, IntPredicate test) {
+    index(departures);
     for (int tenant : change.tenants()) {
       boolean all = tenant == AwaitedChange.SYSTEM_TENANT;
       int key = first(all ? lackingAnything() : blind.leftBy(tenant), test);

@@ -49,8 +49,21 @@ public final class LostHistory {
         .filter(entry -> !entry.deleted());
   }
 
-  public boolean anyReturned() {
-    return tiers.each().stream().flatMap(LostHistory::listed).anyMatch(this::returned);
+  /** Unless all are asked for or in doubt, it looks only at the switches that have changed. */
+  public boolean anyReturned(boolean all) {
+    if (all || inDoubt()) {
+      return tiers.each().stream().flatMap(LostHistory::listed).anyMatch(this::returned);
+    }
+    return tiers
+        .changed()
+        .intStream()
+        .boxed()
+        .flatMap(
+            key ->
+                tiers.each().stream()
+                    .flatMap(tier -> tier.owner(key).valid.stream())
+                    .flatMap(voice -> Stream.ofNullable(voice.view().lagging(key))))
+        .anyMatch(entry -> !entry.deleted() && returned(entry));
   }
 
   /**

@@ -63,6 +63,14 @@ public record Overview(Tiers tiers) {
                     || peer.view().lagging(entry.key()) != null);
   }
 
+  /** Whether it is known who has left each of the switches that may lack anything. */
+  public boolean knowsDepartures() {
+    return tiers
+        .all()
+        .flatMap(each -> each.valid.stream())
+        .allMatch(voice -> voice.view().knows(tiers.departures()));
+  }
+
   /** The switches of which some replica cannot tell which tenants' changes they lack. */
   public IntList lackingAnything() {
     var keys = new IntLinkedOpenHashSet();

@@ -54,6 +54,7 @@ public final class Tiers {
   private final SpoiledTables spoiled;
   private final Int2LongMap furthestHeads = new Int2LongOpenHashMap();
   private final IntArrayList toReview = new IntArrayList();
+  private final IntArrayList changed = new IntArrayList();
   private AppliedLog log = AppliedLog.NOTHING;
   private Departures departures = Departures.UNKNOWN;
 
@@ -319,7 +320,17 @@ public final class Tiers {
         .toList();
   }
 
+  /** The switches of which there was news since {@link #forgetChanges}, some of them twice. */
+  IntArrayList changed() {
+    return changed;
+  }
+
+  public void forgetChanges() {
+    changed.clear();
+  }
+
   private void switchChanged(int switchKey) {
+    changed.add(switchKey);
     toReview.add(switchKey);
     news.ofSwitch(switchKey);
   }
