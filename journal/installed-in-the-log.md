@@ -13,7 +13,7 @@ Any member may be the one that stays away, so it must be saved at a majority.
 | Log one group for each tenant | Wrong for a tenant that has left a dead switch: its later changes are installed, and the leaving is not |
 | Log one group for all switches, and spans of groups beyond it for each tenant or switch | Chosen |
 
-A member has one such command under way, and every answer, event and read that comes meanwhile shares the next. What the log has already costs nothing. The group for all switches follows within half a second, and swallows the spans.
+All that one report confirms share a command, which [waits for no other](way-back.md). What the log has already costs nothing. The group for all switches follows within half a second, and swallows the spans.
 While a dead switch holds it back, a member joins a tenant's spans wherever the changes between them are confirmed too. So only a change that is held up parts two spans. A tenant keeps 1,024, and those older than 16 million groups go, since no history reaches so far.
 
 A change that changed nothing may repeat any earlier one, so its span starts at 0. A member that had lost its history took every old change for such a one, which its span then did not cover. So a kept answer now says if its change had an effect.
