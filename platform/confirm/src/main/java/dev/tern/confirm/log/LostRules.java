@@ -15,6 +15,12 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class LostRules {
   private final Map<Integer, List<Stay>> bySwitch = new ConcurrentHashMap<>();
+  private volatile Object version = new Object();
+
+  /** It is another after each change. */
+  public Object version() {
+    return version;
+  }
 
   public List<Stay> on(int switchKey) {
     return bySwitch.getOrDefault(switchKey, List.of());
@@ -31,6 +37,7 @@ public final class LostRules {
   /** Replaces the record of some switches. An empty list ends one. */
   public void put(Map<Integer, List<Stay>> some) {
     some.forEach((key, stays) -> bySwitch.compute(key, (_, _) -> stays.isEmpty() ? null : stays));
+    version = new Object();
   }
 
   public static void write(ByteBuf out, Map<Integer, List<Stay>> some) {

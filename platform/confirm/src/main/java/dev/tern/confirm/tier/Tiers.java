@@ -56,6 +56,7 @@ public final class Tiers {
   private final IntArrayList toReview = new IntArrayList();
   private final IntArrayList changed = new IntArrayList();
   private AppliedLog log = AppliedLog.NOTHING;
+  private @Nullable Object lossesReviewed;
   private Departures departures = Departures.UNKNOWN;
 
   private volatile Recollection recollection = Recollection.NOTHING;
@@ -93,6 +94,12 @@ public final class Tiers {
           }
         }
       }
+      reviewTables();
+    }
+    Object losses = log.installed().lost.version();
+    if (!losses.equals(lossesReviewed)) {
+      lossesReviewed = losses;
+      toReview.addAll(spoiled.suspects());
       reviewTables();
     }
   }
