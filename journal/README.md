@@ -79,7 +79,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [backlogs](backlogs.md) | Refusals by age and at a pace; where a cold cluster's time goes |
 | [rate](rate.md) | A flood waits for a starting cluster; huge pages; collectors and inlining once more; one sync |
 | [cold-start](cold-start.md) | A class archive and not the AOT cache; less inlining; a heap that follows the state |
-| [heaps](heaps.md) | Touching ahead lost; a steered G1 leads, and not adopted yet; what small clusters hold |
+| [heaps](heaps.md) | A steered G1 replaces ZGC; options for few cores and few switches; touching ahead and the AOT cache lost |
 | [wide-tenants](wide-tenants.md) | What breaks as a tenant widens; 20,000 switches on one machine |
 | [large-tenant-above](large-tenant-above.md) | 100,000 ports in the upper layers: pages, limits, and a window for bursts |
 | [scale-out](scale-out.md) | Each bottleneck on the way to 40,000 switches on separate machines |

@@ -5,7 +5,8 @@
 A cold cluster at 20,000 changes a second falls behind and breaks the bound. We suspected the first touch of memory, which is slow on a fresh virtual machine.
 A cluster of 20 switches has the opposite fault: it holds over 2 GB, for 136 MB of live objects.
 
-**No default has changed yet.** G1 is the design to carry on with, and touching ahead lost. [What is left](#what-is-left) says why nothing was adopted.
+**All layers now run a steered G1,** and two more files of options follow the cores and the number of switches. Touching ahead lost.
+The first trials come first, and then [what was built](#what-was-built). In those, "today" is ZGC.
 
 ## The designs
 
@@ -100,17 +101,84 @@ Eight clusters of 20 switches ran side by side for ten minutes on one such machi
   The logical one held 86,000 `Routed` records, about one for each change. What the layers keep of the past must follow the cluster's size too.
 - One profile for all sizes did not get there. ZGC with a shared archive, and a least aim of 32 MB in place of 320 (`-Dk.least=32 -Xms16m`), held 1.4 GB at 10 a second and 1.8 GB at 200. Those runs were on three overloaded cores.
 
+## What was built
+
+G1 has no soft limit, so `HeapTarget` begins each concurrent cycle, and sets the free ratios by which that cycle resizes the heap.
+`HeapPlan` wants one and a half times the live objects, and a young generation for 3 s of garbage, of at most 192 MB. So one design gives heaps from 25 MB up.
+
+G1 in the input layer alone would have spared the calm p99 about 1 ms. It needed two ways of steering, and saved a third as much memory.
+
+### Shorter pauses
+
+A calm chassis controller's pause took 18 ms of CPU to scan 31,000 dirty cards, and 10 to copy 5 MB. The cards are probably its switches' objects, which explains why a small young generation did not help.
+These are single cold runs at a quarter of the size and 4,000 a second, on eight cores of a busy machine, with 128 MB and four threads.
+
+| Survives so many pauses before it is old | Goal, ms | Input layer: pauses; median, ms | All layers: stopped, s | Elections after the first |
+| --- | --- | --- | --- | --- |
+| 3 | 200 | 43; 47 | 6.3 | 1 |
+| 1 | 200 | 37; 52 | 4.6 | 0 |
+| **0** | 200 | 43; 48 | 5.4 | 0 |
+| 0 | 30 | 81; 53 | 10.0 | 0 |
+
+- **Tenuring at once** halved the time of copying, against 3. It cannot be told from 1 here.
+- **A tight goal** only doubled the pauses. The goal is 50 ms, and the young generation never falls under 12% of the heap.
+- A pause there was mostly a wait for a core. So the threads that run it now go first, where `LimitNICE` allows. That was not timed alone.
+- The first run at full size had **no short pointers**: `MaxRAMPercentage` turns them off unless they are asked for, even with a limit of 30 GB. The host was busy too (waited 80 to 350 s), so its times say nothing.
+  With 256 MB and up to 11 threads, calm memory was 5.4 to 5.6 GB, and with 128 MB and six 4.6, against 0.7.0's 5.9. All six calm and `kill` runs passed the checker.
+
+### At full size, against 0.7.0
+
+These are single runs in this order on one fresh machine, so later ones found more memory in use. **One** is the compiler options of `few-cores.options`.
+**AOT** is `experiments/heaps/aot`: JDK 25's cache, trained on 8 s of 1,500 changes a second.
+
+| `--scenario backlog --hold 1s --duration 15s --warm-up 5s` | Waited | First installed; all, s | 429s, thousands | Compilers' CPU s | GB | Checker |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.7.0 | 27 | 8.3; 15.6 | 89 | 86 | 8.0 | failed |
+| **G1** | 8 | 7.0; 11.4 | 48 | 79 | 5.4 | failed |
+| G1, AOT | 3 | 7.2; 11.9 | 45 | 80 | 5.4 | failed |
+| G1, AOT, one | 1 | 5.3; 8.1 | 10 | 44 | 5.2 | passed |
+
+| `--rate 20000 --duration 20s --warm-up 0s`, not checked | Waited | 429s, thousands | Late p99; worst, s | Longest pause, ms | Takeovers | Most GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.7.0 | under 3 | 57 | 9.1; 19.4 | 90 | 6 | 10.3 |
+| **G1** | under 3 | 46 | 0.41; 7.0 | 56 | 2 | 7.7 |
+| G1, AOT | 1 | 8 | 0.34; 4.9 | 58 | 1 | 7.6 |
+
+No run of the second table had an election after the first. A takeover's cause was not traced.
+
+### Cold code
+
+- **The AOT cache alone** gained nothing in a restart: the compilers work as long, only sooner. It adds 20 s to each build, so the class archive stays.
+- **One** at a quarter of the size, on eight cores, gave 9.2; 11.5 s against 13.1; 14.4, and 27 CPU s of compiling against 43. Both runs broke the bound on that busy machine.
+  It is the default where a controller has under two cores.
+
+### Small clusters
+
+Each is one run of 20 switches at 20 changes a second, on a busy machine. Runs side by side shared the archive's pages, which hides about 20 MB.
+
+| | MB after ten minutes |
+| --- | --- |
+| 0.7.0's options, from above | 2,316 |
+| Steered G1 with wide pointers, and a shared archive | 1,588 |
+| Short pointers, no huge pages, threads for two cores and small buffer pools | 1,105, after four |
+| and the first compiler only | 904 |
+| and one arena for `malloc`, with at most 16 MB young | 909 |
+| **`few-switches.options`**: the fourth row, with an eighth of the histories, and alone | **914**, flat from the second minute |
+
+So the heap adapts, but the rest does not: the second compiler and huge pages cannot be turned on while a JVM runs. `tern up` knows its switches, and chooses. A deployed controller does not.
+Of a logical controller's 83 MB, 27 are heap, 23 the written pages of the class archives, and 6 compiled code. The serial collector took less, but its whole collections could outlast an election timeout.
+
 ## What is left
 
-G1 touches every test, and no fault test has run with it. Its prototype also leaves the gauge of the heap's aim unsteered.
-
-1. Repeat steered and inputs only against today on a quiet host, three times, with the checker, and against 0.7.0. That decides the lower layers.
-2. Time takeovers under G1. Its pauses reached 79 ms in the quiet overload and over 300 ms on a busy host, which could start an election. ZGC stopped as long on a busy host, but seldom.
-3. Try a large state, such as `--scenario giant`. Short pointers limit a heap to about 30 GB.
-4. Small clusters need a profile that is chosen at the start, when a controller does not know the cluster's size yet. That choice, and the warning when a cluster outgrows it, are not built.
+1. **One at full size.** It made the only restart that passed. Its cost to a cold 20,000 a second and to calm is not measured there, nor its gain without the AOT cache.
+2. The calm p99 and `--scenario kill` of the final options against 0.7.0, on a quiet host. The first trials suggest 1 ms more of p99.
+3. The giant at full size. It passed with 10,000 ports, where no pause was over 43 ms.
+4. Half a gigabyte for a small cluster needs fewer processes.
 
 ## Wrong guesses
 
 - That the first touch matters more than the collector. We gave it to a thread of its own, and gained nothing. Most runs found much memory already in use, so it may still matter on a wholly fresh machine.
 - That a smaller young generation would protect the calm p99. It made the pauses more frequent, and hardly shorter.
 - That half a minute of load shows a small cluster's memory.
+- That a lower goal for pauses makes them shorter.
+- That profiles in the AOT cache would spare the compilers work.
