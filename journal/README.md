@@ -35,6 +35,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [coming-back](coming-back.md) | Frequent snapshots that share their answers; what else made a restart take 17 s |
 | [state-machine](state-machine.md) | Checking a change against its end state; remembered answers as pages of bytes |
 | [apply-thread](apply-thread.md) | Overlapping cache misses on one thread, against a second thread; the input controllers' collector |
+| [input-rate](input-rate.md) | What a change costs the input layer, stage by stage; why one thread misses twice the rate, and lanes |
 | [state-as-bytes](state-as-bytes.md) | Each tenant as one array; looking ahead over commands; what a change says that it did |
 | [number-reuse](number-reuse.md) | Confirmations may refuse a change, but never alter an allocation |
 | [absent-switches](absent-switches.md) | What may be allocated while switches stay away, and after a restore |
