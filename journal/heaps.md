@@ -124,7 +124,7 @@ These are single cold runs at a quarter of the size and 4,000 a second, on eight
 - **A tight goal** only doubled the pauses. The goal is 50 ms, and the young generation never falls under 12% of the heap.
 - A pause there was mostly a wait for a core. So the threads that run it now go first, where `LimitNICE` allows. That was not timed alone.
 - The first run at full size had **no short pointers**: `MaxRAMPercentage` turns them off unless they are asked for, even with a limit of 30 GB. The host was busy too (waited 80 to 350 s), so its times say nothing.
-  With 256 MB and up to 11 threads, calm memory was 5.4 to 5.6 GB, and with 128 MB and six 4.6, against 0.7.0's 5.9. All six calm and `kill` runs passed the checker.
+  With 256 MB and ten or more threads, calm memory was 5.4 to 5.6 GB, and with 128 MB and six 4.6, against 0.7.0's 5.9. All six calm and `kill` runs passed the checker.
 
 ### At full size, against 0.7.0
 
