@@ -20,6 +20,8 @@ A base rule belongs to a feature if no packet can get anywhere by it without a t
 The chassis controller counts those rules for each switch, in one number that adds up as the digest does. It does so in order of group, after any parking.
 When a count leaves or reaches 0, the feature's rules join that very update. So a table is still a function of its group, and a change is still whole. The checker keeps the same count from the plain compiler.
 
+At a twentieth of the benchmark, 200 switches ended with 221,087 rules in 0.7.0, 243,310 just before this, and 171,110 after it. That is one run each, with the checker. The full size was not run.
+
 A change that brings a switch its first use is larger by those rules. A dry run does not count them, since they depend on other tenants.
 
 ## Options that lost

@@ -56,6 +56,8 @@ Each change has its own count, so they were not timed one by one.
 | `COMPARE` finds a difference in 16 bits by 32 rules, in one look-up | tables for a switched packet | 222 | 113 |
 | Only groups with unaligned ranges spell the port, only errors visit `QUOTED`, and groups stop at the first that allows | the same | 113 | 98 |
 
+A group's rule for its prefixes leaves out the ports of TCP's ingress. With them, the benchmark's edit of a group wrote 21 rules, against 11 in 0.7.0.
+
 Four bits a step by equality would have taken 18 rules and 16 steps, and eight bits 258 rules. Drawing TCP by the port alone would have left 256 draws for all clients, too few to be even among many members.
 
 The packet model found two faults on the way. A later try of the groups kept the remote group that a shared address had left, and so let that address in as a member.
@@ -81,8 +83,10 @@ And no range got its digits, since a match was asked for an `xreg` field, which 
 | Flows that the translator to tc accepts, of 8: switched, routed or balanced; through the gateway | 8; 6 | 8; 6 |
 | Connections a second on two cores, right after the start: floating IP | 271 (265 to 342) | 415 (408 to 494) |
 | The same: a balancer | 166 (155 to 199) | 479 (447 to 527) |
+| Floating IP, three minutes later, five runs | 367 (295 to 532) | 465 (413 to 569) |
 
-The last two runs began while six emulated JVMs had only just started, and each balanced one must first fill an empty cache with some 550 flows.
+**So there Tern misses OVN's rate by more than a fifth.** With no traffic, its emulated machine was still 13 to 24% busy, and OVN's 3%: three agents and their services run on those two cores.
+Its guests also have feeders. Neither was ruled out by a run. Each balanced run must first fill an empty cache with some 550 flows.
 
 ## A floating IP with no tracker
 
@@ -94,7 +98,7 @@ The last two runs began while six emulated JVMs had only just started, and each 
 | With no tracker at the gateway | 3,711 (3,602 to 3,828) | 436 |
 | OVN | 3,696 (3,160 to 3,974) | 436 |
 
-So the gain is within the noise, and far from twofold.
+On the emulated kernel the three gave 367, 398 (300 to 453) and 465 connections a second. So the gain is within the noise, and far from twofold.
 
 It was not built. The gateway's entry is also what vouches for the outside when the guest's switch has forgotten a connection, and what translates ICMP errors and keeps a balancer's pins.
 
@@ -108,7 +112,7 @@ These were reasoned, and not built.
 
 ## What is left
 
-- A client that no rule lets in costs a flow for each value of the longest prefix that its service's groups have.
+- A client that no rule lets in costs a flow for each value of the longest prefix that the groups have for its protocol.
 - A group whose UDP ports lie on both sides of 32768, or begin at 0, still costs a flow for each source port of its guests' own datagrams.
 - Prefixes are rounded up to 4 bits, and to 16 in IPv6.
 - Nothing has entered tc or a network card: Debian's kernel cannot share recirculation with tc.

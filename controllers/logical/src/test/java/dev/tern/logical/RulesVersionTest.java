@@ -54,7 +54,7 @@ class RulesVersionTest {
     SHARED_ADDRESSES("15c4322189c429c3", EnumSet.range(Table.SHARER, Table.HOLDER)),
 
     SECURITY_GROUPS(
-        "4f4b8006048191b4", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
+        "b80700087c76ae19", Table.ALLOW, Table.GROUPS, Table.GROUP, Table.DIGITS, Table.UNARY),
 
     SIZES("4ee9a933bbfdeada", Table.NARROWER, Table.OWN_ERROR, Table.SIZE, Table.SIZED),
 

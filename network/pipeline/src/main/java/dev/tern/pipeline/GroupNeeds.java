@@ -106,9 +106,7 @@ final class GroupNeeds {
         Cidr remote = rule.remoteCidr();
         wanted |= remote != null && hasPrefix(rule) ? RemoteAddresses.wanting(remote) : 0;
         digits |= PortRanges.needsDigits(rule.portMin(), rule.portMax());
-        services.add(
-            SecurityGroups.service(group, rule)
-                .and(PortRanges.around(rule.portMin(), rule.portMax())));
+        services.add(SecurityGroups.service(group, rule).and(ports(rule)));
       }
     }
     List<Action> actions = new ArrayList<>();
@@ -122,6 +120,17 @@ final class GroupNeeds {
     Match match = services.stream().reduce(GroupNeeds::common).orElseThrow();
     // Rules with other actions get other keys, so that one can go while the other comes.
     return Table.GROUP.rule(1 + wanted + (digits ? SPELLING : 0), match.and(FIRST_TRY), actions);
+  }
+
+  /**
+   * Ports keep trials that fail from loading an address. TCP is seldom on trial for ingress, so a
+   * change of such an entry's port can leave the rule as it is.
+   */
+  private static Match ports(SecurityGroup.Rule rule) {
+    return rule.direction() == SecurityGroup.Direction.INGRESS
+            && rule.protocol().equals(SecurityGroup.Protocol.TCP)
+        ? Match.ANY
+        : PortRanges.around(rule.portMin(), rule.portMax());
   }
 
   /** It matches the leading bits that the entries' ports have in common. */

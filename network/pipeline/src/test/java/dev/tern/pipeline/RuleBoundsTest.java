@@ -80,7 +80,7 @@ class RuleBoundsTest {
           .forEach(rule -> rule.appendTo(text));
     }
     assertThat(Long.toHexString(Sha256.of(text.toString()).getLong()))
-        .isEqualTo("e00f51dc9beabb1a");
+        .isEqualTo("db801f57ea2fbe12");
   }
 
   /** Stored logs were accepted and refused by these figures. */
