@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells from a switch's counters whether another release's rules have stopped its traffic. They
- * have if it sent steadily before them, and right after them both sends less and drops more of what
- * comes in. Traffic that merely ends shows only the first, and a flood only the second.
+ * have if it delivered steadily before them, and right after them both sends less and drops more of
+ * what comes in. Traffic that merely ends shows only the first, and a flood only the second.
  */
 final class LossAfterNewRules {
   private static final int SAMPLES = 2;
@@ -37,22 +37,25 @@ final class LossAfterNewRules {
   private @Nullable Packets before;
 
   private int samplesSince;
+  private int steadySamples;
 
   /**
    * Takes the packets of one period, and says whether the switch is losing them.
    *
    * @param rulesNow stands for the rules version at its end, or is 0 if the switch has none
+   * @param delivered those of {@code out} that did not go by the tunnel, whose probes never end
    */
-  boolean sample(long rulesNow, long in, long out) {
+  boolean sample(long rulesNow, long in, long out, long delivered) {
     if (rulesNow != rules) {
-      boolean steady =
-          recent.size() == SAMPLES && recent.stream().allMatch(it -> it.out >= LEAST_STEADY);
+      boolean steady = steadySamples >= SAMPLES;
       before = steady && rules != 0 && rulesNow != 0 ? Packets.sum(recent) : null;
       rules = rulesNow;
       samplesSince = 0;
+      steadySamples = 0;
       recent.clear(); // This period had both.
       return false;
     }
+    steadySamples = delivered < LEAST_STEADY ? 0 : Math.min(steadySamples + 1, SAMPLES);
     recent.addLast(new Packets(in, out));
     if (recent.size() > SAMPLES) {
       recent.removeFirst();

@@ -12,6 +12,7 @@ import dev.tern.openflow.Reply;
 import dev.tern.universal.AgentReport;
 import dev.tern.universal.Claimant;
 import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Seat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,13 +57,17 @@ public final class TrafficWatch implements Runnable {
       long rules = read(link, ports);
       long in = 0;
       long out = 0;
+      long delivered = 0;
       for (PortTraffic port : ports.values()) {
         PortTraffic before = last.getOrDefault(port.number(), port);
         in += Math.max(0, port.in() - before.in());
-        out += Math.max(0, port.out() - before.out());
+        long sent = Math.max(0, port.out() - before.out());
+        out += sent;
+        delivered += port.number() == Seat.TUNNEL ? 0 : sent;
       }
       last = ports;
-      complaints.set(TOPIC, loss.sample(rules, in, out) ? AgentReport.LOSES_PACKETS : null);
+      complaints.set(
+          TOPIC, loss.sample(rules, in, out, delivered) ? AgentReport.LOSES_PACKETS : null);
       Pause.sleep(PERIOD);
     }
   }

@@ -10,9 +10,9 @@ class LossAfterNewRulesTest {
   private final LossAfterNewRules loss = new LossAfterNewRules();
 
   private boolean thrice(long rules, long in, long out) {
-    assertThat(loss.sample(rules, in, out)).isFalse();
-    assertThat(loss.sample(rules, in, out)).isFalse();
-    return loss.sample(rules, in, out);
+    assertThat(loss.sample(rules, in, out, out)).isFalse();
+    assertThat(loss.sample(rules, in, out, out)).isFalse();
+    return loss.sample(rules, in, out, out);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -31,10 +31,17 @@ class LossAfterNewRulesTest {
   }
 
   @Test
+  void theTunnelsProbesAreNoTraffic() {
+    for (long rules : new long[] {1, 1, 1, 1, 2, 2, 2, 2}) {
+      assertThat(loss.sample(rules, 16, 16 / rules, 0)).isFalse();
+    }
+  }
+
+  @Test
   void theComplaintEndsWhenTheRulesGoBack() {
     thrice(1, 10, 10);
     assertThat(thrice(2, 10, 0)).isTrue();
-    assertThat(loss.sample(2, 10, 0)).isTrue();
+    assertThat(loss.sample(2, 10, 0, 0)).isTrue();
     assertThat(thrice(1, 10, 10)).isFalse();
   }
 
