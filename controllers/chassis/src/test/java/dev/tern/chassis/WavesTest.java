@@ -139,9 +139,12 @@ class WavesTest {
     assertThat(onNewRules()).isEqualTo(FIRST);
   }
 
-  @Test
-  void aTierThatMissedTheOrderToGoBackSoonStopsTakingSwitches() {
+  /** The two tiers' last swaps fall differently with each delay. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 5, 8, 13, 21})
+  void aTierThatMissedTheOrderToGoBackSoonStopsTakingSwitches(int delayMillis) {
     firstWave(2);
+    bed.world.maxDelay(ofMillis(delayMillis).plusNanos(100_000));
     List.of("new-0", "new-1").forEach(node -> bed.world.cutOneWay("input-0", node));
     bed.order(back);
     bed.world.run(ofSeconds(3));

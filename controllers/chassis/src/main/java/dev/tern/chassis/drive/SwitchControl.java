@@ -88,6 +88,9 @@ final class SwitchControl implements Session.Listener {
   private long inSightAt;
   private int ticksRested;
 
+  /** The running job will end with the version that it read or wrote, which is no longer there. */
+  private boolean rewrittenInResync;
+
   /** For how many ticks in a row it has had updates to write, and no job at the switch. */
   private int ticksInLine;
 
@@ -291,6 +294,7 @@ final class SwitchControl implements Session.Listener {
 
   @Override
   public void rewrittenByAnother() {
+    rewrittenInResync |= !jobs.endsByReading();
     if (author == VersionAuthor.US || leftToAnotherRelease()) {
       author = VersionAuthor.UNKNOWN; // The writer may be another release.
       stir();
@@ -353,6 +357,8 @@ final class SwitchControl implements Session.Listener {
     boolean previewed = jobs.done(outcome);
     floor.read(outcome.versionTable());
     holds(held);
+    author = rewrittenInResync && author == VersionAuthor.US ? VersionAuthor.UNKNOWN : author;
+    rewrittenInResync = false;
     if (previewed) {
       return;
     } else if (outcome.sealed()) {
