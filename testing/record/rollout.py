@@ -30,6 +30,10 @@ class Rollout(Drill):
                     raise RuntimeError("the upgrade ended before its first wave")
                 time.sleep(0.2)
             self.insist(rng, "rollout", "POST", "/v1/rollout/back")
+            try:
+                self.note(what="upgrade", exit=upgrade.wait(120))
+            finally:
+                upgrade.kill()
         time.sleep(BACK_WITHIN + 1)
 
     def roller(self, rng: random.Random) -> None:
@@ -83,6 +87,8 @@ def has_new_rules(log: list[dict], at: float) -> bool:
 def judge_rollout(judge: "Judge") -> None:
     for call in judge.by["rollout-denied"]:
         judge.check("only operators steer a rollout", call["status"] != 200, call)
+    for upgrade in judge.by["upgrade"]:
+        judge.check("an upgrade that is turned back fails", upgrade["exit"] != 0, upgrade)
     faults = judge.by["fault"] + judge.by["switch-fault"]
     for since, until in judge_answers(judge, judge.by["rollout"]):
         due = max([since + BACK_WITHIN, *(fault["t1"] + AFTERMATH for fault in faults if fault["t0"] < since)])

@@ -38,24 +38,19 @@ public record RolloutCalls(TernClient api, Consumer<String> progress) {
   }
 
   /** Whether it has gone back, or halted. */
-  public static boolean stopped(JsonNode status) {
+  private static boolean stopped(JsonNode status) {
     return in(status, "back") || in(status, "halted");
   }
 
-  /**
-   * Follows it through its last wave, if the tiers' rules differ. It throws if the rollout stops.
-   */
-  void follow() {
-    JsonNode first = status();
-    if (stopped(first) && ofNewestTier(first) && first.path("running_rules").size() > 1) {
-      next(); // An earlier attempt has left it so.
-    }
-    JsonNode last =
-        until(
-            now ->
-                now.path("running_rules").size() == 1
-                    || (ofNewestTier(now) && !in(now, "forward")));
-    if (stopped(last) && last.path("running_rules").size() > 1) {
+  /** Whether a rollout to these rules has gone back, or halted. */
+  static boolean stoppedShortOf(int rules, JsonNode status) {
+    return stopped(status) && status.path("new_rules").asInt() == rules;
+  }
+
+  /** Returns once all switches are to have these rules. It throws if their rollout stops. */
+  void follow(int rules) {
+    JsonNode last = until(now -> stoppedShortOf(rules, now) || settledOn(rules, now));
+    if (stoppedShortOf(rules, last)) {
       throw new IllegalStateException(
           "the rollout has stopped, since "
               + last.path("reason").asString()
@@ -63,9 +58,14 @@ public record RolloutCalls(TernClient api, Consumer<String> progress) {
     }
   }
 
-  private static boolean ofNewestTier(JsonNode status) {
-    int rules = status.path("new_rules").asInt(0);
-    return status.path("running_rules").valueStream().allMatch(each -> each.asInt() <= rules);
+  private static boolean settledOn(int rules, JsonNode status) {
+    JsonNode running = status.path("running_rules");
+    return switch (status.path("state").asString()) {
+      case "none" -> running.size() == 1 && running.path(0).asInt() == rules;
+      case "done" -> status.path("new_rules").asInt() == rules;
+      case "back" -> status.path("old_rules").asInt() == rules;
+      default -> false;
+    };
   }
 
   /** A wave may settle for any time, but switches that are to move must not stand still. */

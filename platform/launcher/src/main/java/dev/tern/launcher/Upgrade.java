@@ -17,10 +17,15 @@ public final class Upgrade {
   /**
    * Throws if the rollout of new rules goes back, or halts.
    *
+   * @param rules the rules version of the new tier
    * @param tierOptions for the JVMs of the new tier
    */
   public static void run(
-      LocalCluster cluster, Chaos chaos, List<String> tierOptions, Consumer<String> progress) {
+      LocalCluster cluster,
+      Chaos chaos,
+      int rules,
+      List<String> tierOptions,
+      Consumer<String> progress) {
 
     Layout layout = cluster.layout();
     List<Node> listed = Resize.withoutOldTiers(cluster);
@@ -39,8 +44,14 @@ public final class Upgrade {
     try (var client = new TernClient(cluster.access())) {
       renewSwitches(cluster, chaos, client, progress);
       Set<String> excused = Takeover.excused(cluster, client);
+      var rollout = new RolloutCalls(client, progress);
+      // Asked first, since an operator may go back while the tier is still starting.
+      boolean again = RolloutCalls.stoppedShortOf(rules, rollout.status());
       var tier = SecondTier.start(cluster, chaos, tierOptions);
-      new RolloutCalls(client, progress).follow();
+      if (again) {
+        rollout.next();
+      }
+      rollout.follow(rules);
       Takeover.awaitWritten(client, excused, new ProgressNotes(progress));
       tier.finish();
     }

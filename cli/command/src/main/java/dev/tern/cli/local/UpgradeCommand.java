@@ -6,6 +6,7 @@ import dev.tern.launcher.Chaos;
 import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Upgrade;
+import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.TestRules;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public final class UpgradeCommand implements Runnable {
     Upgrade.run(
         cluster,
         new Chaos(cluster, output.err()::println),
+        ChassisRecord.RULES_VERSION + testRules.lead,
         testRules.jvmOptions(),
         output.err()::println);
     List<String> names = cluster.controllers().stream().map(Node::name).toList();
