@@ -24,11 +24,13 @@ Neutron changes first: OVN forwards on without it, and so does Tern on the way b
 
 | Longest gap, in seconds | To a floating IP | In a network | Routed | Routed IPv6 | By source NAT |
 | --- | --- | --- | --- | --- | --- |
-| To Tern | 4.4 | 4.0 | 4.0 | 3.9 | 3.9 |
+| To Tern, Neutron 29 | 4.4 | 4.0 | 4.0 | 3.9 | 3.9 |
 | Back to OVN | 1.5 | 0.9 | 1.0 | 0.9 | 1.4 |
+| To Tern, Neutron 21 | 4.3 | 4.3 | 4.2 | 4.2 | 4.2 |
+| Back to OVN | 2.6 | 1.0 | 1.0 | 1.0 | 2.5 |
 
-These are from `integrations/neutron/test --on sid ovn`, with Neutron 29, three hosts and the user-space datapath on four cores. No forbidden ping arrived, and an SSH session lived through both moves.
-The way in is the longer since the agent starts only after ovn-controller has removed its tunnels. The kernel datapath and systemd have not been tried.
+Each row is from one run of `integrations/neutron/test --on DEBIAN ovn`, with three hosts and the user-space datapath on four cores. No forbidden ping arrived, and an SSH session lived through both moves.
+The way in is the longer, probably since the agent starts only after ovn-controller has removed its tunnels. The kernel datapath and systemd have not been tried.
 
 ## Later Neutrons
 

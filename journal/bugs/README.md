@@ -54,6 +54,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
 - [unproven-echo-reply-contests-a-ping](unproven-echo-reply-contests-a-ping.md): An echo reply that nobody vouches for makes a running ping need an ingress rule
 - [unwitnessed-restart-needs-a-controller](unwitnessed-restart-needs-a-controller.md): After an `ovs-ctl restart` that no agent saw, guests wait for a controller
+- [user-space-switch-sets-a-new-tap-down](user-space-switch-sets-a-new-tap-down.md): On the user-space datapath, a guest's new tap can stay down
 - [virtio-gets-no-tcp-in-user-space](virtio-gets-no-tcp-in-user-space.md): On the user-space datapath, a virtio NIC with its default offloads gets no TCP
 - [virtual-ip-in-a-crowded-range-is-dark](virtual-ip-in-a-crowded-range-is-dark.md): Under Neutron, a virtual IP in a pair's range can still get no packets
 

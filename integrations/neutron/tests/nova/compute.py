@@ -62,11 +62,12 @@ def _start_glance():
         '[DEFAULT]\ntransport_url = fake:/\nenabled_backends = disk:file\n[glance_store]\ndefault_backend = disk\n'
         + ''.join(f'[{store}]\nfilesystem_store_datadir = {FOLDER}/images/{store}\n'
                   for store in ('disk', 'os_glance_staging_store', 'os_glance_tasks_store'))
-        + '[paste_deploy]\nflavor = keystone\nconfig_file = /etc/glance/glance-api-paste.ini\n'
+        + '[paste_deploy]\nflavor = keystone\n'
         f"[database]\nconnection = {database.url('glance')}\n[keystone_authtoken]\n{keystone.LOGIN}")
+    shutil.copy('/etc/glance/glance-api-paste.ini', FOLDER)
     run('glance-manage', '--config-file', settings, 'db_sync')
     setup = 'from glance.common import wsgi_app; application = wsgi_app.init_app()'
-    Daemon('glance', *uwsgi(':9292', setup, processes=2, threads=1),
+    Daemon('glance', *uwsgi(':9292', setup),
            OS_GLANCE_CONFIG_DIR=str(FOLDER)).await_ready(lambda: answers(ENDPOINTS['image']))
     kernel, initrd, disk = image.build()
     return _upload(disk, 'qcow2', kernel_id=_upload(kernel, 'aki'), ramdisk_id=_upload(initrd, 'ari'),

@@ -32,6 +32,7 @@ REFUSED = {
     'test_boot_into_disabled_port_security_network_without_secgroup': 'port security cannot be turned off',
     'test_connectivity_through_2_routers': "an interface must have its subnet",
     'test_port_forwarding_to_2_fixed_ips': 'it has 2 fixed IPs',
+    'test_connectivity_dvr_and_no_dvr_routers_in_same_subnet': 'an interface must have its subnet',
     'test_nested_snat_external_ip': 'an interface must have its subnet',
     'test_extra_dhcp_opts': 'extra DHCP options are not supported',
 }
@@ -44,6 +45,13 @@ def unfiltered(db, key):
     return {**fields, 'filtered': False} if fields and key.kind == 'port' else fields
 translate.fields = unfiltered
 '''
+
+
+def _novas_log_of(output):
+    """A boot that has failed on every host no longer says why."""
+    servers = re.findall(r'Server (\S+) failed to build', output)
+    return ''.join(line for log in FOLDER.glob('nova-hv-*.log') for line in log.read_text().splitlines()
+                   if any(server in line for server in servers))
 
 
 class TempestTest(NovaTest):
@@ -82,7 +90,7 @@ class TempestTest(NovaTest):
                 reason = next((reason for part, reason in REFUSED.items() if part in name), None)
                 if reason:
                     self.assertEqual('FAILED', result)
-                    self.assertTrue(reason in output, output[:3000])
+                    self.assertTrue(reason in output + _novas_log_of(output), output[:3000])
                 else:
                     self.assertNotEqual('FAILED', result, output[:3000])
         self.assertGreaterEqual([result for _, result, _ in results].count('ok'), passes)
