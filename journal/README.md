@@ -49,6 +49,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [installed-in-the-log](installed-in-the-log.md) | Why a change is logged as installed before anybody is told |
 | [chassis-turns](chassis-turns.md) | A rest between bundles under load; reports that end a wait; idle ticks; slow switches |
 | [write-first](write-first.md) | A replica that has just started takes a switch's version at its word |
+| [loading-side-by-side](loading-side-by-side.md) | Snapshots from where the switches stand, offered before the replay and built once |
 | [large-tenant-mesh](large-tenant-mesh.md) | 200 million rules: shared bytes, deletion by mask, and tables read in portions |
 | [mesh-or-relays](mesh-or-relays.md) | Each layer's limits for 100,000 ports; real Open vSwitch with 200,000 rules; a prototype of relays |
 | [table-memory](table-memory.md) | Resyncs lease bytes, from a share for prompt switches and one for slow ones |

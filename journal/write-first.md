@@ -8,7 +8,7 @@ Tables that have been written to are read first, and the rest right behind them.
 
 The first design let the version confirm groups too, which [broke a promise](bugs/unread-table-confirms.md). No cheaper proof than a read was found: a switch can count its rules, but an edit need not change their number.
 
-It still reads first after a reconnection, if it has heard an edit, or if the switch was ahead of it.
+It still reads first after a reconnection, or if it has heard an edit.
 
 Both runs are of the first design, and had a tenant of 15,000 ports on 500 switches, and 22 small tenants whose changes were timed from the restart of all chassis controllers. Each ran once, on four cores of a busy machine.
 
@@ -17,7 +17,7 @@ Both runs are of the first design, and had a tenant of 15,000 ports on 500 switc
 | the large tenant does not change | 5.5 s | 6.6 s |
 | it gains a port, so that all 15 million rules are read first, as they always were; under a profiler | 14 s | 18 s |
 
-**What is left** is the second row. A snapshot says what a switch should hold, and not what it lacks. None of these was built:
+**What is left** is the second row. A snapshot says what a switch should hold, and not what it lacks. The first of these [was built later](loading-side-by-side.md):
 
 | Option | |
 | --- | --- |

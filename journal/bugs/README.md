@@ -120,6 +120,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [clock-ahead-erases-audit-trail](clock-ahead-erases-audit-trail.md): A clock that was far ahead for 10 s erased the audit trail
 - [clock-behind-repeats-history](clock-behind-repeats-history.md): With the clock five minutes behind, a second recovery repeated the lost history's numbers
 - [cold-copies-hide-the-loss](cold-copies-hide-the-loss.md): Old copies of disks that run on before a witness is in reach can hide their loss for good
+- [cold-senders-cost-a-second-load](cold-senders-cost-a-second-load.md): A logical replica that started before the input controllers loaded twice
 - [command-succeeds-in-vain](command-succeeds-in-vain.md): `tern adopt NAME --from`, and an `apply` that went on, exited with 0 in vain
 - [commands-list-nothing-for-an-abridged-answer](commands-list-nothing-for-an-abridged-answer.md): `apply` and `drain` list no resources if the answer has none
 - [confirmed-release-waits-for-dead-switch](confirmed-release-waits-for-dead-switch.md): A release that a switch had confirmed waited for good if that switch then died

@@ -9,7 +9,7 @@ Status: open
 **Cause.** Nothing is confirmed on a table [until it has been read](unread-table-confirms.md), and that tenant's change waits for all 15 million rules. The reads fill the cores.
 
 **Fix.** None. The limits on the rate [were lifted](giant-tables-stay-unchecked.md), and no order of reads helps a change that waits for all. Any rule may have been edited while nobody watched, and OpenFlow gives no hash of a table.
-So each must be listed, in a time that grows with their number. [Loading the installed group](../write-first.md) would write the rules sooner, but confirm nothing sooner. More chassis controllers share the reading.
+So each must be listed, in a time that grows with their number. Since replicas [load from where the switches stand](../loading-side-by-side.md), the rules are written before the reading, and only the word `installed` waits. More chassis controllers share the reading.
 
 **Tried.** Reads that only a wide change waits for got over five times their places, and no gradual start. The test's change took 24.4 s, as before, since memory bounds the reads there.
 Freed of that bound too, it took 2.6 s. That was dropped: the bound keeps giant tables from filling the heap, and in the real case the cores were full. Neither was run on real processes.
