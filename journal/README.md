@@ -40,7 +40,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [number-reuse](number-reuse.md) | Confirmations may refuse a change, but never alter an allocation |
 | [absent-switches](absent-switches.md) | What may be allocated while switches stay away, and after a restore |
 | [overload](overload.md) | Refusing changes by the work that is saved but not yet written |
-| [admission-by-progress](admission-by-progress.md) | Not landed yet: telling a stall from an overload by what gets through, with no modes |
+| [admission-by-progress](admission-by-progress.md) | Telling a stall from an overload by what gets through; refusals on the connection's thread; first sendings in the log |
 | [event-feed](event-feed.md) | A cursor that resumes on any node, and that no dead switch blocks |
 | [followers](followers.md) | A follower on every hypervisor: an index by switch, and sleepers by topic |
 | [streams](streams.md) | Markers that prove a group whole, whichever replica sends it |

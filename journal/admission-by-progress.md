@@ -1,38 +1,75 @@
 # Admission by measured progress
 
-**Not in the product yet.** It is in [experiments/admission](../experiments/admission), as patches. [What is left](#what-is-left) says how to land it.
-
 ## Problem
 
-`Deadlines` has 27 constants, and `Shedding` guesses from timers whether it sees a stall or an overload. A slowdown under a light flood passes for a stall, so [thousands of changes are told to stay, and are refused at 3 to 4.1 s](bugs/slowdown-onset-is-refused-late.md).
+`Deadlines` had 27 constants, and `Shedding` guessed from timers whether it saw a stall or an overload. A slowdown under a light flood passes for a stall, so [thousands of changes are told to stay, and are refused at 3 to 4.1 s](bugs/slowdown-onset-is-refused-late.md).
 
 On fresh, crowded machines at 20,000 a second, changes spent 0.3 to 18 s being refused and retried, and about 1 s from the accepted sending to the install. There were 70,000 to 630,000 429s.
 After a restart of all controllers at 2,000 a second, the 2,600 changes of the outage were saved only between 7 and 19 s, beside 100,000 to 160,000 429s, with the apply thread a quarter busy.
 
 ## The design
 
-> The layers below may hold what they write in 2.5 s, less one change for each refusal of the last 6 s, down to 1.2 s. Past that, a change waits in its tenant's queue.
-> Turns alternate between the tenant that has lately caused the least work and the oldest change, counted from its key's first sending.
-> After 0.7 s, or 0.4 s if there are such refusals, it is refused, unless all that waits or was refused would get through in 2 s, or the queue has yet to move and the load is an ordinary one.
+[The architecture](../docs/architecture.md#queues) has the paragraph. These are the jobs:
 
-Three things make that work.
+| Class | Job |
+| --- | --- |
+| `ClusterBacklog` | the room in the log and below it, from what gets through |
+| `Lines` | whose turn it is |
+| `QueueSpeed` | how many may wait |
+| `WaitingRoom` | the verdict, by a timer on the change's own connection thread, from figures that the turn-giving thread leaves |
+| `FirstSendings` | a retry's age. Controllers tell each other through the log, in five or six bytes for each first refusal |
+| `Payers` | what each tenant has cost |
 
-- **A stall belongs to a change, and not to the controller.** Only those that came before the queue first moved are excused. Every later one is judged by the speed since. No timer says when a stall ends.
-- **Refusals are counted, and not remembered as a flag.** They add to what is asked, since they come back, and they shrink the limit. A few of them change little. Before, one made an overload of 6 s.
-- **What stays goes first in its line,** and has every other turn. So it is served, and not refused late.
+`Shedding`, `LateReading` and `RetryPlaces` are gone, and `Deadlines` has 13 constants. **The package is no shorter,** and the paragraph leaves out details:
 
-The paragraph leaves out some details:
-
-- The log has a limit of its own: 128 changes, and what it saves in 125 ms. From rest, a cluster is lent one change for each switch, up to 4,096.
-- An ordinary load is 2,500 a second at one controller, or 1.5 for each of those switches, or twice what it has just carried.
-- The 2 s shrink once the work below is 1.5 s old, or changes have been staying for 4 s.
+- The log has a limit of its own: 128 changes, and what it saves in 125 ms. From rest, a cluster is lent one change for each switch, up to 4,096, and four times that after an outage.
+- A usual load is 2,500 a second, or 1.5 for each of those switches. A stall of the log also excuses twice what the controller has just carried.
+- Once the oldest work below is 150 ms old, only the speed since it was saved counts.
+- Refusals take the 2.5 s back to 1.2 s. A queue that has stood for 4 s may be only 1 s long.
 - Deferred changes, wide tenants, the bulk lane and revocations keep their rules.
 
-`/status` has `admission`, with the limit and its stage. So have `tern_input_admission_limit` and `tern_input_admission_stage`.
+## What each step gained
 
-`Shedding` is gone, and `Deadlines` has 13 constants. Of the other 14, five were deleted, and nine moved to the class that uses them. **The code is no shorter:** about 90 lines more, with the status.
+Rows that name the model are exact, and ran once. `experiments/admission/Figures.java` prints them.
 
-## Figures, in the model
+| Step | Measured by | Before | After |
+| --- | --- | --- | --- |
+| 1.2 s below for a heavy load, and those that stay go first | model: slowest accepted at 1.5 and 3 times 8,000 a second | 4.0; 3.9 s | 2.0; 2.0 s |
+| the same, with the log as the limit | | 3.9; 2.4 s | 2.4; 1.8 s |
+| only the speed since the oldest work was saved | model: 20,000 a second slow to 2,000; to 1,000 | 7.2; 14.4 s | 3.7; 6.9 s |
+| 150 ms for that instead of 250, and no 2.5 s after a heavy load | the second of those | 6.9 s | under 6 s |
+| first sendings go through the log | model: a cold start at 10,000 a second, with clients that try any controller | 7.2 s | 3.9 s |
+| only the last second's refusals count as waiting | model: 15,000 connections, once the cluster has come to speed | refusals never end | none |
+| no refusal before parsing | a quarter-size restart on eight cores | all 10,918 429s were of that kind | that kind is gone |
+
+At a capacity of 2,000 a second the slowest accepted change still takes 3.4 to 3.8 s, since so light a load may fill the layers for 2.5 s.
+
+## At full size
+
+Each row is one run on a fresh 32-core virtual machine, with G1 and the layers loading side by side. No older build ran beside them. The last column is how long the virtual cores waited for their host.
+
+| Run | Result | Waited |
+| --- | --- | --- |
+| `--rate 20000 --duration 30s --warm-up 0s` | The checker passed. Slowest from the first sending 5.7 s, and from the schedule 39 s. 216,832 429s, and 65 changes not saved | 158 s |
+| `--scenario flood --rate 12000 --peak 72000 --hold 10s --duration 16s` | 26,201 saved a second, with no 429. Slowest accepted 1.6 s. Calm after 7 s, of which the generator's own backlog took five | 12 s |
+| `--scenario backlog --hold 6s --peak 20000 --duration 24s` | No 429, and all installed after 18.5 s. **The checker failed:** 147 changes took up to 15 s from their accepted sending, while the oldest work that admission saw was under 3 s old | 11 s |
+
+## What failed
+
+- **The first form never ended its refusals.** A generator with a backlog sends a new change for each refusal, so the queue is as long as before, and the refusals count on top. At full size it drew 459,000 429s in a cold start, and saved 11,500 a second of a flood.
+- **A stall's excuse of twice the last speed.** On 16 busy cores `OverloadTest` passed, since the cluster had been slow before the fault too. On 32 quiet ones the slowed layer's first long step passed for a stall, and the p99 of refusals was 4.1 s. That excuse is now for the log alone.
+- **Saving during the lower layers' load,** instead of holding a flood until they have loaded. The large backlog took 22.9 s with 28,281 429s, against 18.5 s with none, in one pair. Before the layers loaded from where the switches stand, the small one's first install came after 15.2 s instead of 9.5.
+- **Holding a starting controller's flood for 4 s instead of 2.** One pair ran on hosts too unlike to compare, and the 2 s stayed.
+- **Parsing all that lay unread for 2 s after a pause.** Its client has gone elsewhere, and `PausedMemberTest` rightly wants a 503.
+
+## Wrong guesses
+
+- That a change's refusals cost little. They cost the controller little, but each one lets the client start another change's clock.
+- That copies are rare. A client that hears nothing for a second asks a second controller, so a cold log spends up to half of its work on copies. They are all in the log at once, so looking one up first would not catch them.
+
+## The first form, in the model
+
+It alternated all turns, let the layers hold 2.5 s at any load, and counted six seconds of refusals as waiting.
 
 `Figures.java` runs `ModelCluster` with three controllers, a loan for 4,000 switches, and uneven operators' changes. The model is exact, so each case ran once. It has no cost for a refusal. A late refusal took over 1 s.
 
@@ -56,7 +93,7 @@ With clients that retry, the slowest change from its first sending fell from 6.7
 
 **So it ends most late refusals, and does not shorten the accepted times.** The aim of 3 s at 1.5 and 3 times the capacity is missed.
 
-## What each rule gains
+### What each of its rules gains
 
 Each was taken out alone, and the 100 cases of `AdmissionTest` and `OrdinaryLoadTest` were run. The first five rows are of a form just before the last.
 
@@ -69,7 +106,7 @@ Each was taken out alone, and the 100 cases of `AdmissionTest` and `OrdinaryLoad
 | the 0.7 s before the first refusal | 2: a light flood is refused late |
 | a long step that doubles the limit counting as no move | 1: slow layers that keep up refuse 291 of the usual load |
 
-## What failed
+### What failed in it
 
 - **Plain credits, and a refusal at 0.7 s for all.** An outage must delay changes. That prototype failed 12 of 73 cases.
 - **1.5 s of work below, instead of 2.5.** That is the way to 3 s. But layers that keep up with a delay of 2 s then get 41,000 refusals in 30 s at the usual load. Only probing could tell a delay from a lack of speed.
@@ -79,32 +116,17 @@ Each was taken out alone, and the 100 cases of `AdmissionTest` and `OrdinaryLoad
 - **Counting progress by the batch that one round read.** A burst then drained as one lump, which looked like a stall. It is now counted by the change.
 - **Mending `Throughput`'s first second,** in which it halves the speed. In an earlier form, the heaviest payer then got 1,400 changes through where its test allows 1,000, mostly before any queue forms. So that test rests on the halving, and it stays.
 
-## Tests
-
-All 100 cases of `AdmissionTest` and `OrdinaryLoadTest` pass, or are known bugs as before. On `acdbd090` with the first two patches, all tests of the input module passed once, as did `BenchTest` and `ObservationTest`. The linters passed a few commits earlier, and `AdmissionTest` again on `96f90598`. **`OverloadTest` and the fault tests have not run, and nothing was timed on a real cluster.** So it is not known whether the backlogs or the cold start gain.
-
-New, and seen to fail on the old code: `soIsALightFlood` and `aChangeThatWasRefusedUnparsedKeepsItsAge`. `theLimitNamesTheSlowStage` is new too.
-
-These changed, and someone else has yet to check them:
+## Tests that changed
 
 | Test | Change |
 | --- | --- |
-| `theTimesAddUpToThePromise` | Four sums were of constants that are gone or moved. Two replace them: reading and draining fit in the wait, and a verdict and its answer in a second |
+| `theChangesOfAPauseAreTaken…`, `itTakesThoseThatHaveLongBeenReturning…`, `aControllerThatLongReadsLate…` | They tested `LateReading`. In their place: a controller that reads up to 3 s late takes all that has room; the time unread counts towards a flood's second; a change past its whole wait is refused unparsed; a retry keeps its age |
+| `theTimesAddUpToThePromise` | Four sums were of constants that are gone or moved. Two replace them |
 | `oneQuickSecondInAFlood…` | It passes 2,000 refusals instead of the flag, and adds the last 4,000 changes one by one. The assertion is the same |
-| `soItIsWhenTheInputControllersHardlyRun` | It passes now, and is no longer a known bug. `soItIsWhenTheyRunEvenLess` keeps that bug, at 25 changes a second |
-
-The third patch is a trial, which deletes `LateReading`. It replaces that class's three tests with one that is **not as strict**: nothing is refused unparsed before 2 s. [Earlier trials](bugs/cold-cluster-passes-the-bound.md) of that disagreed.
+| `soItIsWhenTheInputControllersHardlyRun` | It passes now. `soItIsWhenTheyRunEvenLess` keeps that bug, at 25 changes a second |
+| `OverloadTest` | It [slows the layer exactly](bugs/overload-test-gets-no-overload.md), until that falls behind |
 
 ## What is left
 
-1. `git am -3 experiments/admission/000[12]*.patch`, and delete those files.
-2. Have the changed tests checked. Run the whole suite, above all `OverloadTest`, the fault tests and the audit: no covered fault may cause a 429.
-3. Time `./tern bench --scenario backlog --hold 1s --duration 25s` and `--rate 20000 --duration 20s --warm-up 0s` on a fresh 32-core virtual machine: without the patches, with two, and with all three. That decides on the third. `LateReading` is the first suspect for the refusals after a restart, since it refuses while there is room.
-4. Add a line to the changelog. In `docs/tuning.md`, say "after many refusals" for "during an overload". Bring "What is left" in [the bug's file](bugs/slowdown-onset-is-refused-late.md) up to date. Give the status's field and the two gauges a test on a running cluster.
-
-Not built:
-
-- Refusals still come from the thread that owns admission, so they are late if it is. The connection's own thread could refuse at the verdict.
-- Each controller knows only the first sendings that it has seen. A client that goes round three is new three times.
-- `/v1/status` and `tern status` do not show the limit. Only each controller's `/status` does.
-- A step of a second or more cannot be told from a stall until it comes.
+- A step of a second or more under a usual load cannot be told from a stall until it comes, so some of its refusals are late.
+- When only HTTP is short of cores, nothing is refused before 4.1 s. The connections bound that wait.

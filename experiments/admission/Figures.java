@@ -10,8 +10,13 @@ import java.util.function.IntUnaryOperator;
 
 /** Prints how admission behaves in the model. Compile it beside {@code ModelCluster}. */
 public final class Figures {
+  private static int calmRate;
+
   public static void main(String[] args) {
-    if (args.length > 0) {
+    retries();
+    if (args.length > 0 && args[0].equals("retries")) {
+      return;
+    } else if (args.length > 0) {
       phases();
       return;
     }
@@ -25,11 +30,29 @@ public final class Figures {
       open(rate + " on 4000", rate, false, 1, ms -> ms < 6000 ? 99_000 : 4000);
       open(rate + " on a log of 4000", rate, true, 1, ms -> ms < 6000 ? 99_000 : 4000);
     }
+    for (int capacity : new int[] {2000, 8000}) {
+      for (int step : new int[] {1, 300}) {
+        for (int rate : new int[] {capacity * 3 / 2, capacity * 3}) {
+          calmRate = capacity / 4;
+          open("flood " + rate + " on " + capacity + ", steps " + step, rate, false, step, _ -> capacity);
+          if (step == 1) {
+            open("flood " + rate + " on a log of " + capacity, rate, true, 1, _ -> capacity);
+          }
+        }
+      }
+    }
+    calmRate = 0;
+    for (int speed : new int[] {1000, 2000, 5000}) {
+      open("slowdown 20000 -> " + speed, 20_000, false, 100, ms -> ms < 6000 ? 99_000 : speed);
+    }
     for (int stall : new int[] {1500, 3000}) {
       for (int after : new int[] {2600, 4000, 20_000}) {
         open("2000, log stalls " + stall + " then " + after, 2000, true, 1, ms -> ms < 6000 ? 99_000 : ms == 6000 ? -stall : after);
       }
     }
+  }
+
+  private static void retries() {
     retries("2000 on 1000 for 6 s, then 2500", 2, ms -> ms < 6000 ? 1000 : 2500);
     retries("10000 on 2500 + 1500 a second, to 14000", 10, ms -> Math.min(14_000, 2500 + ms * 3 / 2));
   }
@@ -65,6 +88,7 @@ public final class Figures {
     cluster.reported = it -> told[0] = cluster.ms < 6000 || cluster.ms % step == 0 ? it : told[0];
     var random = new Random(1);
     List<Sent> load = new ArrayList<>();
+    double due = 0;
     for (int ms = 0; ms < 18_000; ms++) {
       int now = speed.applyAsInt(ms);
       if (now < 0) {
@@ -74,7 +98,8 @@ public final class Figures {
       } else {
         cluster.changesWrittenASecond = now;
       }
-      while (load.size() < (long) rate * ms / 1000) {
+      due += (ms < 6000 && calmRate > 0 ? calmRate : rate) / 1000.0;
+      while (load.size() < due) {
         load.add(cluster.send(load.size() % 3, job(random)));
       }
       cluster.run(1);
@@ -94,6 +119,7 @@ public final class Figures {
   private static void retries(String name, int eachMs, IntUnaryOperator speed) {
     var cluster = cluster();
     var random = new Random(1);
+    cluster.nextNode = _ -> random.nextInt(3);
     List<CompletableFuture<Long>> load = new ArrayList<>();
     for (int ms = 0; ms < 20_000; ms++) {
       cluster.changesSavedASecond = speed.applyAsInt(ms);

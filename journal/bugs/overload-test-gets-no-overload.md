@@ -1,6 +1,6 @@
 # On a quick machine, the test of overload caused none
 
-Status: fixed in part
+Status: fixed
 
 **Found by** CI.
 
@@ -11,9 +11,9 @@ Status: fixed in part
 | Way | Result |
 | --- | --- |
 | Twice the rate | Refusals had a p99 of 4 s, perhaps from [the onset](slowdown-onset-is-refused-late.md). The generator's speed bounds it |
-| **A second run with each slowed node on one core** | In use. It had a p99 of 820 and 839 ms, but is another fixed factor |
+| A second run with each slowed node on one core | Used at first. It had a p99 of 820 and 839 ms, but is another fixed factor |
 | A narrow line to the layer | Not tried. It delays heartbeats too, which is another fault |
-| Slow the layer until it is seen to fall behind | Built, and reverted: Tern does not pass it. It is [exact-throttle.patch](../../experiments/admission/exact-throttle.patch), and the rest of this page is about it |
+| **Slow the layer until it is seen to fall behind** | In use since [the new admission](../admission-by-progress.md). The rest of this page is about it |
 
 **The design.** The layer still begins by running 10 ms in every 100. Every 4 s the test counts the changes that were installed. If they are half of the load or more, it halves the layer's time, and the 12 s start again.
 The first form judged each second, and slowed by up to three. A slowed layer installs in steps, so that form overshot, to a tenth of the load. At 2,000 a second it failed both cases, one of them by the checker.
@@ -35,7 +35,7 @@ Where it installs under half, the fault was meant to be the old one. The second 
 | final; 1,500 | logical | 3 | 26,746 | 420; 723 ms | passed |
 | final; 1,500 | chassis | 2 | 17,990 | 450; 1,375 ms | passed |
 
-**Why it was reverted.** On 32 cores at 20,000 a second, its `chassis:all` broke the 10 s in three runs of three, before any halving. The old form passed each time, in turn with it.
+**Why it was reverted at first.** On 32 cores at 20,000 a second, its `chassis:all` broke the 10 s in three runs of three, before any halving. The old form passed each time, in turn with it.
 
 | Form | Other work | Layer | Saved | 429s' p99, ms | Past 10 s from the accepted sending |
 | --- | --- | --- | --- | --- | --- |
@@ -47,8 +47,6 @@ Where it installs under half, the fault was meant to be the old one. The second 
 
 So the guess that both are one fault was wrong: under `slow` the cluster saves two to three times as much. `slow` starts a shell in each round, while the layer is awake, which probably gives it far more than a tenth of the time. That was not measured.
 Under an exact tenth, the cold chassis layer installed 2 to 7% of the load in the first 8 s. That is [the open bug of a sudden slowdown](sudden-slowdown-passes-the-bound.md), which the released test never reached.
-
-**Left.** The test in use still rests on a fixed factor. The throttle should replace it once admission passes it.
 
 **Other tests.** Those that expect a 429 or slow a node were searched for the same assumption, and none was changed.
 The audit's `overload` checks each 429 that comes, and needs none: `write_over_limit` gets its own by holding requests open. `ObservationTest` pauses the layer. `BenchTest`'s stutter is one of fixed times.

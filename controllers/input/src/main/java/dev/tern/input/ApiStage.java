@@ -48,6 +48,7 @@ final class ApiStage {
     PortStates ports = duties.ports;
     Monitor monitor = duties.monitor;
     Workers workers = setup.workers();
+    var startupQueue = new StartupQueue(links.installsLoop, links.log::ready, monitor::allServed);
 
     new ChangeRoutes(
             configuration,
@@ -55,6 +56,7 @@ final class ApiStage {
             ports,
             monitor,
             applied.admission,
+            startupQueue,
             duties.settler,
             applied.timeline,
             workers)
@@ -114,7 +116,7 @@ final class ApiStage {
             configuration,
             routes,
             new OpenRequests(setup.tuning(), setup.machine()::shareOf),
-            new StartupQueue(links.installsLoop, links.log::ready, monitor::allServed),
+            startupQueue,
             links.health,
             admin);
   }

@@ -42,7 +42,7 @@ final class LogStage {
         new Admission(
             setup.name(),
             setup.tuning(),
-            this::logBudget,
+            this::tell,
             (change, nanos, answer) -> installs.watch(change.awaited(), nanos, answer),
             links.installsLoop,
             System::nanoTime);
@@ -86,15 +86,13 @@ final class LogStage {
     setup.atClose().accept(trail::close);
   }
 
-  /** Below the level that has budgets, nothing is deferred. */
-  private void logBudget(Budget budget) {
+  /** Below a command's level, admission does without it. */
+  private void tell(Command command) {
     Configuration configuration = links.configuration;
-    var command = new Command.Allow(budget);
+    boolean urgent =
+        command instanceof Command.Allow(Budget budget) && !budget.notice().verdicts().isEmpty();
     if (configuration.ready() && configuration.levels().current() >= command.level()) {
-      var _ =
-          configuration
-              .prepare(command, command.encode(), !budget.notice().verdicts().isEmpty())
-              .apply(0);
+      var _ = configuration.prepare(command, command.encode(), urgent).apply(0);
     }
   }
 }

@@ -83,6 +83,13 @@ public record BenchReport(
           format(
               "%nFAILED: a change took %,.0f ms, and the bound is %,d ms.%n", worstMs(), boundMs));
     }
+    if (load.sendLag().worstMs() > 1000 || load.refusal().count() > 0) {
+      text.append(
+          format(
+              "%nThe slowest change took %,.0f ms from its first sending, and %,.0f ms from the"
+                  + " accepted one.%n",
+              check.fromFirstSending().worstMs(), check.fromAcceptedSending().worstMs()));
+    }
     text.append(format("%n%-10s %10s %10s %12s%n", "layer", "processes", "cores", "memory MB"));
     usage.forEach(
         (role, used) ->

@@ -120,6 +120,11 @@ public record CheckReport(
         timings.encode());
   }
 
+  /** Install time without the time that a change spent unsent. */
+  public Latency fromFirstSending() {
+    return named(Timings.FIRST);
+  }
+
   /** Install time without the time that a change spent unsent, or being refused. */
   public Latency fromAcceptedSending() {
     return named(Timings.ACCEPTED);

@@ -22,6 +22,7 @@ final class Timings {
   static final String AFTER_RETURN = "after-return";
   static final String AFTER_OUTAGE = "after-outage";
   static final String LOGGED_AFTER_OUTAGE = "logged-after-outage";
+  static final String FIRST = "from-first-sending";
   static final String ACCEPTED = "from-accepted-sending";
 
   private final Map<String, Histogram> histograms = new TreeMap<>();

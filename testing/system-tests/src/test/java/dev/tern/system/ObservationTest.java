@@ -173,6 +173,14 @@ class ObservationTest {
     assertThat(reply.expect(429).get("detail").asString())
         .contains("have yet to reach the switches");
     assertThat(api.get("/v1/tenants/flood/ports").ok().get("items")).hasSize(saved);
+    assertThat(api.get("/v1/status").ok().get("nodes").findValues("admission"))
+        .hasSameSizeAs(cluster.select("input:all"))
+        .allMatch(limit -> limit.get("stage").asString().equals("switches"))
+        .allMatch(limit -> limit.get("changes").asInt() == 50);
+    assertThat(cluster.cli("status").ok().out())
+        .contains("50 changes may now be on their way to the switches");
+    assertThat(cluster.metric(cluster.select("leader"), "tern_input_admission_limit"))
+        .isEqualTo(50);
     cluster.chaos().mend(paused);
     await(() -> api.change(WAIT, port("flood/last", "hv-0")).text().contains("\"installed\":true"));
   }

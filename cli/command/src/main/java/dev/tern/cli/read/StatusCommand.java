@@ -5,6 +5,7 @@ import dev.tern.cli.common.OutputOptions;
 import dev.tern.cli.common.TextTable;
 import dev.tern.client.TernClient;
 import java.io.PrintWriter;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -130,6 +131,7 @@ public final class StatusCommand implements Callable<Integer> {
     out.printf("%n%s%n", summary(status, lagging.size()));
     status.path("survives").optional("summary").ifPresent(words -> out.println(words.asString()));
     status.optional("rollout").ifPresent(words -> out.println(words.asString()));
+    limit(status).ifPresent(out::println);
     status.path("advice").forEach(advice -> out.println(advice.asString()));
     for (JsonNode gone : status.path("gone_switches")) {
       out.printf(
@@ -160,6 +162,20 @@ public final class StatusCommand implements Callable<Integer> {
     if (lagging.size() > MOST_SWITCHES_SHOWN) {
       out.println("and " + (lagging.size() - MOST_SWITCHES_SHOWN) + " more; -o json lists them");
     }
+  }
+
+  /** Admission's limit at the controller that answers. */
+  private static Optional<String> limit(JsonNode status) {
+    return status
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("name").equals(status.path("node")) && node.has("admission"))
+        .map(node -> node.path("admission"))
+        .map(
+            limit ->
+                "%s changes may now be on their way to the %s; more would wait."
+                    .formatted(cell(limit, "changes"), cell(limit, "stage")))
+        .findAny();
   }
 
   private static String state(JsonNode node) {

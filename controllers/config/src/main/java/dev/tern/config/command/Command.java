@@ -332,6 +332,16 @@ public sealed interface Command {
     }
   }
 
+  /** What one input controller tells the others. The state machine passes over it. */
+  record TellRefused(List<FirstSending> changes) implements Command {
+    public static final byte TYPE = 95;
+
+    @Override
+    public int level() {
+      return FeatureLevel.STEADY;
+    }
+  }
+
   /**
    * A change that was {@link Result.Deferred deferred}, and has been given its turn.
    *
@@ -406,6 +416,8 @@ public sealed interface Command {
                 next.write(out.writeByte(Roll.TYPE).writeLong(began).writeInt(step));
             case ReportUsage() -> out.writeByte(ReportUsage.TYPE);
             case Allow(Budget budget) -> budget.write(out.writeByte(Budget.TYPE));
+            case TellRefused(var changes) ->
+                Wire.writeList(out.writeByte(TellRefused.TYPE), changes, FirstSending::write);
             case Resubmit(long ticket, Command change) ->
                 out.writeBytes(Resubmit.encode(ticket, change.encode()));
             case RaiseLevel(int to) -> out.writeByte(RaiseLevel.TYPE).writeInt(to);
@@ -460,6 +472,7 @@ public sealed interface Command {
       case Roll.TYPE -> new Roll(in.readLong(), in.readInt(), Rollout.read(in));
       case ReportUsage.TYPE -> new ReportUsage();
       case Budget.TYPE -> new Allow(Budget.read(in));
+      case TellRefused.TYPE -> new TellRefused(Wire.readList(in, FirstSending::read));
       case Resubmit.TYPE -> new Resubmit(in.readLong(), decode(ByteBufUtil.getBytes(in)));
       case OnBehalf.TYPE, OnBehalf.APART_TYPE ->
           new OnBehalf(

@@ -1,6 +1,7 @@
 package dev.tern.input.admission;
 
 import dev.tern.config.command.Budget;
+import dev.tern.config.command.Command;
 import dev.tern.config.command.Cost;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,8 @@ public final class ApplyTimer implements Consumer<@Nullable Cost> {
         Budget budget = Budget.in(command);
         if (budget != null) {
           admission.heard(budget);
+        } else if (command[0] == Command.TellRefused.TYPE) {
+          admission.heard((Command.TellRefused) Command.decode(command));
         }
       }
       admission.applied(changes);

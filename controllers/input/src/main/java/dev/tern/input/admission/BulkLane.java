@@ -1,5 +1,7 @@
 package dev.tern.input.admission;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.tern.config.command.Cost;
 import dev.tern.input.http.Deadlines;
 import java.util.ArrayDeque;
@@ -19,7 +21,10 @@ final class BulkLane {
   static final int LONGEST_LINE = 256;
 
   /** A longer line is a part of a flood, and not a few changes that happen to meet one. */
-  static final int SHORT_LINE = 4;
+  private static final int SHORT_LINE = 4;
+
+  /** Large parts that trail their groups by this long hold back the tenants that make them. */
+  private static final long LATE = MILLISECONDS.toNanos(500);
 
   /** A change of fewer rules has no large part. */
   private static final long BULKY_RULES = 2048;
@@ -75,7 +80,7 @@ final class BulkLane {
             || now - unbuilt.element().nanos > Deadlines.PROMISE)) {
       count(unbuilt.remove(), -1);
     }
-    late = heldNanos > Deadlines.HELD;
+    late = heldNanos > LATE;
     if (late) {
       blame(whole + 1, now);
     }
@@ -98,8 +103,7 @@ final class BulkLane {
             .toList();
     if (tenants.stream().noneMatch(bulkyNanos::containsKey)) {
       for (String tenant : tenants) {
-        if (blameNanos.merge(tenant, (now - updatedNanos) / tenants.size(), Long::sum)
-            > Deadlines.STALL) {
+        if (blameNanos.merge(tenant, (now - updatedNanos) / tenants.size(), Long::sum) > LATE / 2) {
           bulkyNanos.put(tenant, now);
         }
       }
@@ -109,6 +113,14 @@ final class BulkLane {
   /** Whether the tenant's changes must queue. For any thread. */
   boolean restrains(String tenant) {
     return (strained && bulkyNanos.containsKey(tenant)) || rebuildsTooMuch(tenant);
+  }
+
+  /**
+   * The operators' long lines are an overload even while there is room. No other line is, so one
+   * tenant's flood takes no wait from another's changes. For any thread.
+   */
+  boolean holdsUpLongLine(String tenant, TenantQueue payer) {
+    return payer.operator && payer.waiting > SHORT_LINE && restrains(tenant);
   }
 
   private boolean rebuildsTooMuch(String tenant) {

@@ -1,6 +1,7 @@
 package dev.tern.input.admission;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.config.command.Budget;
 import dev.tern.config.command.Budget.Verdict;
@@ -35,6 +36,18 @@ final class DeferredChanges {
   /** A plan goes through all waiting changes, and the thread has other work. In nanoseconds. */
   private static final long REST_FOR_EACH = 10_000;
 
+  /** While there is news, a budget is logged this often. */
+  private static final long BUDGET_GAP = MILLISECONDS.toNanos(100);
+
+  /** A budget is this late when another controller steps in. */
+  private static final long STEP_IN = MILLISECONDS.toNanos(200);
+
+  /** A budget that is not heard in this time is sent again. */
+  private static final long LOST = MILLISECONDS.toNanos(1000);
+
+  /** A turn that is not used in this time goes to the next. */
+  private static final long TURN = MILLISECONDS.toNanos(250);
+
   private record Deferred(TenantQueue payer, Footprint needs, long rules, long sinceNanos) {
     /** The payer that has had the least goes first, and among equals the smaller change. */
     double rank() {
@@ -66,7 +79,7 @@ final class DeferredChanges {
     this.self = self;
     this.debts = debts;
     heardNanos = sentNanos = plannedNanos = quietNanos = restUntilNanos = nowNanos;
-    deafSinceNanos = nowNanos - Deadlines.LASTING;
+    deafSinceNanos = nowNanos - LOST;
   }
 
   /** A large change, or one with a ticket, has kept the apply thread for so long. */
@@ -85,7 +98,7 @@ final class DeferredChanges {
 
   /** Whether no controller has told of the layers below, though any could have stepped in. */
   boolean allDeaf(long now) {
-    return !informed() && now - deafSinceNanos >= Deadlines.BUDGET + Deadlines.STEP_IN;
+    return !informed() && now - deafSinceNanos >= BUDGET_GAP + STEP_IN;
   }
 
   private boolean informed() {
@@ -110,7 +123,7 @@ final class DeferredChanges {
    *
    * @param blocked whether it waits for word that only a budget can bring. It then says that it is
    *     deaf, and any controller that is not answers
-   * @param overloaded whether changes have lately been refused. None then waits long for its turn
+   * @param overloaded whether more is asked than gets through. None then waits long for its turn
    * @param fade brings a payer's counts up to date
    */
   @Nullable Budget next(
@@ -124,7 +137,7 @@ final class DeferredChanges {
         && now - waiting.firstEntry().getValue().sinceNanos > Deadlines.WAIT) {
       waiting.pollFirstEntry();
     }
-    called.values().removeIf(change -> now - change.sinceNanos > Deadlines.TURN);
+    called.values().removeIf(change -> now - change.sinceNanos > TURN);
     boolean news =
         last == null
             || !waiting.isEmpty()
@@ -136,16 +149,16 @@ final class DeferredChanges {
             || last.owedInAll() > 0
             || !last.reserved().isEmpty();
     quietNanos = news ? quietNanos : now;
-    boolean overdue = now - quietNanos > Deadlines.BUDGET + (deaf ? 2 : 1) * Deadlines.STEP_IN;
+    boolean overdue = now - quietNanos > BUDGET_GAP + (deaf ? 2 : 1) * STEP_IN;
     boolean author =
         last != null && (last.notice().author().equals(self) || (last.notice().deaf() && !deaf));
     // Until the log has a first budget, nothing is deferred.
     boolean first = last == null;
-    long againNanos = first ? Deadlines.BUDGET : Deadlines.LASTING;
+    long againNanos = first ? BUDGET_GAP : LOST;
     if (!news || !(first || author || overdue) || (sending && now - sentNanos < againNanos)) {
       return null;
     }
-    boolean due = first || now - heardNanos >= Deadlines.BUDGET;
+    boolean due = first || now - heardNanos >= BUDGET_GAP;
     if (!due && (waiting.isEmpty() || now - plannedNanos < waiting.size() * REST_FOR_EACH)) {
       return null;
     }
@@ -205,7 +218,7 @@ final class DeferredChanges {
       boolean late =
           (!room && waited + start > Deadlines.WAIT)
               || waited + end > Deadlines.DEADLINE
-              || (!goes && overloaded && waited > Deadlines.FLOOD);
+              || (!goes && overloaded && waited > Deadlines.VERDICT);
       // A change that is too large for any deadline goes if it can go soon.
       if (late && (!first || waited > Deadlines.VERDICT)) {
         verdicts.add(new Verdict(change.needs.number(), Math.max(1, start / 1_000_000)));
@@ -214,7 +227,7 @@ final class DeferredChanges {
         grant(change);
       } else {
         change.needs.bySwitch().forEach(ahead::addTo);
-        if (!room && waited > Deadlines.RESERVE) {
+        if (!room && waited > Deadlines.WAIT / 2) {
           reserved.addAll(change.needs.bySwitch().keySet());
         }
         queueing |= change.needs.resources() > 0;

@@ -18,9 +18,12 @@ final class TenantQueue {
   static final int MOST_UNSAVED = 16;
 
   final boolean operator;
-  final SequencedSet<Admission.Waiter> line = new TreeSet<>(Admission::byPlace);
+  final SequencedSet<Waiter> line = new TreeSet<>(Waiter::byPlace);
   final AtomicInteger unsaved = new AtomicInteger();
-  volatile boolean hasLine;
+
+  /** The length of its line, a moment ago. */
+  volatile int waiting;
+
   volatile boolean overShare;
 
   /** How many tenants it counts as. Its units are divided by this. */
@@ -65,9 +68,14 @@ final class TenantQueue {
         || (overShare ? nothingUnderWay(written) : unsaved.get() < share * MOST_UNSAVED);
   }
 
-  /** How many of its changes compete for room. A tenant's further ones wait for those. */
-  int competing() {
-    return operator ? line.size() : Math.min(line.size(), overShare ? 1 : share * MOST_UNSAVED);
+  /**
+   * How many of its changes compete for room. A tenant's further ones wait for those.
+   *
+   * @param runsAhead whether {@link WideTenants} restrains it
+   */
+  int competing(boolean runsAhead) {
+    int seats = operator ? Integer.MAX_VALUE : share * MOST_UNSAVED;
+    return Math.min(waiting, runsAhead || overShare ? 1 : seats);
   }
 
   boolean nothingUnderWay(long written) {

@@ -36,6 +36,11 @@ final class Throughput {
     }
   }
 
+  /** How much it has grown in the span. */
+  long growth() {
+    return latest.total - before.total;
+  }
+
   /** How much it would grow in so long. */
   long growthIn(long nanos) {
     return growthFrom(before, nanos);
@@ -55,6 +60,7 @@ final class Throughput {
   }
 
   private long growthFrom(Sample first, long nanos) {
-    return (long) ((double) (latest.total - first.total) * nanos / (latest.nanos - first.nanos));
+    long elapsed = Math.max(1, latest.nanos - first.nanos);
+    return (long) ((double) (latest.total - first.total) * nanos / elapsed);
   }
 }

@@ -35,6 +35,8 @@ import java.util.function.Consumer;
  * checked before the path is; a tenant may have only so many calls unanswered.
  */
 public final class Api implements RequestHandler {
+  private static final long CATCH_UP_MILLIS = 500;
+
   private static final String BEARER = "Bearer ";
 
   private static final Response STARTING =
@@ -245,10 +247,14 @@ public final class Api implements RequestHandler {
    * once, with the reason.
    */
   private CompletableFuture<Response> onceLevel(Routes.Route route, Call call) {
-    if (configuration.ready() || route.check() == Routes.Check.CLUSTER_TOKEN) {
-      return route.handler().answer(call);
-    } else if (route.isChange() && call.request().unreadNanos() > Deadlines.UNREAD) {
+    boolean ready = configuration.ready();
+    // Its client has likely gone to another.
+    if (route.isChange()
+        && call.request().unreadNanos() > Deadlines.UNREAD
+        && (!ready || health.metStandstill(call.request().reachedNanos()))) {
       throw ApiException.waitedTooLong();
+    } else if (ready || route.check() == Routes.Check.CLUSTER_TOKEN) {
+      return route.handler().answer(call);
     }
     return configuration
         .caughtUp(call)
@@ -285,7 +291,7 @@ public final class Api implements RequestHandler {
     return configuration
         .caughtUp()
         .copy()
-        .orTimeout(Deadlines.CATCH_UP, TimeUnit.NANOSECONDS)
+        .orTimeout(CATCH_UP_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionallyCompose(
             _ ->
                 health

@@ -27,6 +27,9 @@ public final class ClusterHealth {
   /** Half of the time in which a change must be installed. */
   private static final long STRANDED_NANOS = 5_000_000_000L;
 
+  private static final long STANDSTILL_NANOS = 700_000_000;
+  private static final long WAKING_NANOS = 1_000_000_000;
+
   private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** When a shard fails, the other members take up to two reviews to say that they are deaf too. */
@@ -77,7 +80,7 @@ public final class ClusterHealth {
     tickedNanos = clockNanos.getAsLong();
     reviewedNanos = tickedNanos;
     outNanos = tickedNanos;
-    wokeNanos = tickedNanos - Deadlines.LASTING;
+    wokeNanos = tickedNanos - WAKING_NANOS;
   }
 
   public Controllers controllers() {
@@ -133,7 +136,7 @@ public final class ClusterHealth {
   }
 
   private boolean standsStill(long now) {
-    return now - tickedNanos > Deadlines.VERDICT;
+    return now - tickedNanos > STANDSTILL_NANOS;
   }
 
   private long stoodStillNanos(long now) {
@@ -145,7 +148,7 @@ public final class ClusterHealth {
    * after one. The asking thread may wake before the one that ticks.
    */
   public boolean metStandstill(long reachedNanos) {
-    return standsStill(nanoTime()) || reachedNanos - wokeNanos < Deadlines.LASTING;
+    return standsStill(nanoTime()) || reachedNanos - wokeNanos < WAKING_NANOS;
   }
 
   /**

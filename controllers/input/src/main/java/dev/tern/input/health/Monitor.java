@@ -12,6 +12,7 @@ import dev.tern.consensus.LogStatus;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.input.admission.Admission;
 import dev.tern.input.admission.ChassisProgress;
+import dev.tern.input.admission.Limit;
 import dev.tern.input.clock.Duties;
 import dev.tern.input.history.GroupHistory;
 import dev.tern.input.http.Deadlines;
@@ -63,7 +64,8 @@ public final class Monitor {
       boolean hearsPorts,
       long trustedHistory,
       @Nullable Long due,
-      List<String> inTouch) {}
+      List<String> inTouch,
+      Limit admission) {}
 
   /** An unbroken time of being ready and awake, and the group at its start. */
   private record Spell(long fromNanos, long group, long toNanos) {
@@ -220,7 +222,8 @@ public final class Monitor {
         hearsPorts.getAsBoolean(),
         installs.trustedHistory(),
         due(),
-        log.voters().stream().map(Member::name).toList());
+        log.voters().stream().map(Member::name).toList(),
+        admission.limit());
   }
 
   private void extendSpell() {
@@ -263,10 +266,15 @@ public final class Monitor {
             atWork.heldNanos(state.history(), now),
             atWork.newerRelease().heldNanos(state.history(), now)),
         atWork.whole());
-    long due = state.history().appliedBy(now - Deadlines.FLOOD_BACKLOG);
+    long due = state.history().appliedBy(now - Deadlines.LEAST_BACKLOG);
     InputMetrics.BACKLOG.set(
         (double)
             admission.lowerLayers(atWork.drained(due), installedThrough, atWork.outOfDate(due)));
+    Limit limit = admission.limit();
+    InputMetrics.LIMIT.set((double) limit.changes());
+    for (Limit.Stage stage : Limit.Stage.values()) {
+      InputMetrics.LIMITED_BY.labelValues(stage.toString()).set(stage == limit.stage() ? 1 : 0);
+    }
     long age = progress.ageNanos(state.history(), now);
     InputMetrics.BACKLOG_AGE.set(
         Math.max(age, progress.newerRelease().ageNanos(state.history(), now)) / 1e9);

@@ -57,6 +57,15 @@ public final class InputMetrics {
   public static final Gauge BACKLOG = gauge("backlog", "Saved work that some chassis shard lacks.");
   public static final Gauge BACKLOG_AGE =
       gauge("backlog_age_seconds", "Age of the oldest such work.");
+  public static final Gauge LIMIT =
+      gauge("admission_limit", "Changes that may be in the limiting stage at once.");
+  public static final Gauge LIMITED_BY =
+      Gauge.builder()
+          .name("tern_input_admission_stage")
+          .help("1 for the stage that has the least room for changes.")
+          .labelNames("stage")
+          .withoutExemplars()
+          .register();
   public static final Gauge LAGGING =
       gauge("lagging_switches", "Switches that are late or in trouble.");
   public static final Gauge TROUBLED_AGENTS =

@@ -19,6 +19,9 @@ public final class RefusalPace {
   /** Half of the promised second. The rest is for reading the request, and for the answer's way. */
   private static final long LONGEST_HOLD_NANOS = 500_000_000;
 
+  /** The turns of so long may be saved up, or owed. */
+  private static final long BURST_NANOS = 700_000_000;
+
   private final LongSupplier nanoTime;
   private final long gapNanos;
   private final long mostHeld;
@@ -29,7 +32,7 @@ public final class RefusalPace {
     this.nanoTime = nanoTime;
     gapNanos = 1_000_000_000 / (A_SECOND * tuning.get(Tunable.HTTP_THREADS));
     mostHeld = tuning.get(Tunable.HTTP_CONNECTIONS) / 2;
-    nextNanos = nanoTime.getAsLong() - Deadlines.VERDICT;
+    nextNanos = nanoTime.getAsLong() - BURST_NANOS;
   }
 
   /** Refuses in the request's turn, and at the latest when it is half a second old. */
@@ -44,7 +47,7 @@ public final class RefusalPace {
 
   private synchronized long hold(long ageNanos) {
     long now = nanoTime.getAsLong();
-    long turn = Math.clamp(nextNanos - now, -Deadlines.VERDICT, Deadlines.VERDICT);
+    long turn = Math.clamp(nextNanos - now, -BURST_NANOS, BURST_NANOS);
     nextNanos = now + turn + gapNanos;
     long wait = held < mostHeld ? Math.max(0, Math.min(turn, LONGEST_HOLD_NANOS - ageNanos)) : 0;
     held += wait > 0 ? 1 : 0;

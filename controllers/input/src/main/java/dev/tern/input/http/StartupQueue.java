@@ -21,6 +21,9 @@ public final class StartupQueue {
   /** A flood is so many changes beyond one in each {@link #GAP_NANOS}. */
   private static final int FLOOD = 500;
 
+  /** So many changes before the log is ready are a few clients that poll, and no outage. */
+  private static final int FEW = 100;
+
   private static final long GAP_NANOS = MILLISECONDS.toNanos(1);
 
   private record Visitor(long sinceNanos, CompletableFuture<Boolean> letIn) {}
@@ -31,7 +34,9 @@ public final class StartupQueue {
   private final ArrayDeque<Visitor> waiting = new ArrayDeque<>();
   private volatile boolean open;
   private long calmNanos;
+  private long turnedAway;
   private @Nullable Long readyNanos;
+  private volatile long rushEndsNanos;
 
   /**
    * @param lowerLayersLoaded answers on the loop
@@ -41,7 +46,7 @@ public final class StartupQueue {
     this.loop = loop;
     this.logReady = logReady;
     this.lowerLayersLoaded = lowerLayersLoaded;
-    calmNanos = loop.nanoTime();
+    calmNanos = rushEndsNanos = loop.nanoTime();
   }
 
   /**
@@ -52,12 +57,23 @@ public final class StartupQueue {
     return open ? null : queue();
   }
 
+  /**
+   * Whether many changes had to wait for this controller's start, and so lately that it may still
+   * be serving them. They all come at once, and the speed of cold code says nothing of what it can
+   * do.
+   */
+  public boolean afterOutage() {
+    return loop.nanoTime() - rushEndsNanos < 0;
+  }
+
   private synchronized @Nullable CompletableFuture<Boolean> queue() {
     long now = loop.nanoTime();
     calmNanos = now + Math.clamp(calmNanos - now, 0, 2 * FLOOD * GAP_NANOS) + GAP_NANOS;
     if (waiting.isEmpty()) {
       if (logReady.getAsBoolean()) {
         open = true;
+      } else if (++turnedAway > FEW) {
+        rushEndsNanos = now + Deadlines.PROMISE;
       }
       if (open || calmNanos - now <= FLOOD * GAP_NANOS) {
         return null;
@@ -81,6 +97,7 @@ public final class StartupQueue {
       readyNanos = since;
       open = loaded || now - since > Deadlines.DEADLINE;
     }
+    rushEndsNanos = now + Deadlines.PROMISE;
     List<Visitor> leaving = new ArrayList<>();
     while (!waiting.isEmpty() && (open || now - waiting.element().sinceNanos > Deadlines.UNREAD)) {
       leaving.add(waiting.remove());

@@ -73,7 +73,11 @@ public record StatusRoutes(
       List<ZoneStatus> zones,
       List<ControllerLayout.Runners> shards) {}
 
-  /** One controller. Its group and its lag, in groups, are null unless they are known. */
+  /**
+   * One controller. Its group and its lag, in groups, are null unless they are known.
+   *
+   * @param admission an input controller's {@link dev.tern.input.admission.Limit}
+   */
   record Node(
       String name,
       String role,
@@ -84,7 +88,8 @@ public record StatusRoutes(
       @Nullable Long group,
       @Nullable Long lag,
       @Nullable String detail,
-      @Nullable String page) {}
+      @Nullable String page,
+      @Nullable JsonNode admission) {}
 
   public void addTo(Routes routes) {
     routes.forOperators("GET /v1/status", _ -> status());
@@ -163,7 +168,8 @@ public record StatusRoutes(
     for (String voter : monitor.members()) {
       if (inputs.stream().noneMatch(input -> input.name().equals(voter))) {
         nodes.add(
-            new Node(voter, "input", null, "unreachable", false, false, null, null, null, null));
+            new Node(
+                voter, "input", null, "unreachable", false, false, null, null, null, null, null));
       }
     }
     return nodes;
@@ -292,7 +298,7 @@ public record StatusRoutes(
     boolean drained = roll.controllers().map().drained(member.name());
     if (report == null) {
       return new Node(
-          member.name(), role, zone, "unreachable", false, drained, null, null, null, page);
+          member.name(), role, zone, "unreachable", false, drained, null, null, null, page, null);
     }
     boolean ready = report.path("ready").asBoolean(false);
     long group = report.path("group").asLong(0);
@@ -308,6 +314,7 @@ public record StatusRoutes(
         loaded ? group : null,
         loaded ? SwitchListing.lag(configuration, newest, group) : null,
         report.path("detail").stringValue(null),
-        page);
+        page,
+        report.get("admission"));
   }
 }

@@ -14,6 +14,7 @@ import dev.tern.config.parse.OperationParser;
 import dev.tern.config.schema.Operation;
 import dev.tern.config.schema.Operation.Verb;
 import dev.tern.input.admission.Admission;
+import dev.tern.input.admission.Ask;
 import dev.tern.input.health.Monitor;
 import dev.tern.input.health.Settler;
 import dev.tern.input.health.Timeline;
@@ -24,6 +25,7 @@ import dev.tern.input.http.Deadlines;
 import dev.tern.input.http.InputMetrics;
 import dev.tern.input.http.Responses;
 import dev.tern.input.http.Routes;
+import dev.tern.input.http.StartupQueue;
 import dev.tern.input.http.Workers;
 import dev.tern.input.replica.Configuration;
 import dev.tern.input.waits.InstallWaits;
@@ -58,6 +60,7 @@ public record ChangeRoutes(
     PortStates ports,
     Monitor monitor,
     Admission admission,
+    StartupQueue startupQueue,
     Settler settler,
     Timeline timeline,
     Workers workers) {
@@ -109,11 +112,7 @@ public record ChangeRoutes(
   private @Nullable Response screen(Call call) {
     long unreadNanos = call.request().unreadNanos();
     if (configuration.ready()) {
-      return admission.screen(
-          call.access().isOperator(),
-          call.idempotencyKey(),
-          unreadNanos,
-          call.request().arrivedNanos());
+      return Admission.screen(unreadNanos);
     }
     // The log would refuse it now, but may be ready by the time that it is proposed.
     return unreadNanos > Deadlines.UNREAD ? ApiException.waitedTooLong().response() : null;
@@ -294,14 +293,16 @@ public record ChangeRoutes(
   private Submitter.Gate gate(Call call, String tenant, int operations, boolean revokes) {
     long since = System.nanoTime() - call.request().unreadNanos() - call.queuedNanos().get();
     var ask =
-        new Admission.Ask(
+        new Ask(
             tenant,
             call.access().isOperator(),
             call.idempotencyKey(),
             operations,
             revokes,
+            startupQueue.afterOutage(),
             since,
-            call.request().over());
+            call.request().over(),
+            (nanos, task) -> call.request().thread().schedule(task, nanos, TimeUnit.NANOSECONDS));
     return configuration.ready()
         ? save -> admission.admit(ask, save)
         : save -> admission.pass(ask, save);

@@ -12,13 +12,13 @@ import dev.tern.input.admission.ModelCluster.Sent;
 import dev.tern.input.http.Deadlines;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
+import dev.tern.node.http.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +30,7 @@ class AdmissionTest {
   private static final long SECOND = SECONDS.toNanos(1);
 
   private ModelCluster cluster = new ModelCluster(3);
+  private int sentInAll;
 
   @Test
   void aCalmLoadNeverWaits() {
@@ -381,6 +382,107 @@ class AdmissionTest {
     assertThat(worst(load)).isLessThan(10 * SECOND);
   }
 
+  /** The load is no more than a stall would excuse. */
+  @ParameterizedTest
+  @CsvSource({"3900, 1000, 300", "3900, 1000, 500", "6000, 4000, 1"})
+  void soIsALightFlood(int rate, int speed, int stepMs) {
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).switches(4000));
+    long[] told = {0};
+    cluster.reported =
+        written -> told[0] = cluster.ms < 6000 || cluster.ms % stepMs == 0 ? written : told[0];
+    var random = new Random(1);
+    List<Sent> load = new ArrayList<>();
+    for (int ms = 0; ms < 18_000; ms++) {
+      cluster.changesWrittenASecond = ms < 6000 ? 1e9 : speed;
+      while (load.size() < (long) rate * ms / 1000) {
+        Job job = Job.small("/t" + (int) Math.pow(300, random.nextDouble()), ms % 50);
+        load.add(cluster.send(load.size() % 3, job));
+      }
+      cluster.run(1);
+    }
+    cluster.run(10_000);
+    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(worst(load)).isLessThan(7 * SECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.5, log", "3, log", "1.5, switches", "3, switches"})
+  void aFloodsAcceptedChangesTakeUnderThreeSecondsFromItsOnset(double times, String slow) {
+    int capacity = 6000;
+    cluster.changesSavedASecond = slow.equals("log") ? capacity : 1e9;
+    cluster.changesWrittenASecond = slow.equals("log") ? 1e9 : capacity;
+    var _ = sendUnevenly(capacity / 4, 3000);
+    List<Sent> load = sendUnevenly((int) (times * capacity), 10_000);
+    assertThat(load.stream().filter(Sent::installed).count()).isGreaterThan(capacity * 98L / 10);
+    var _ = sendUnevenly(capacity / 4, 4000);
+    List<Sent> after = sendUnevenly(capacity / 4, 1000);
+    cluster.run(100);
+    assertThat(worst(load)).isLessThan(3 * SECOND);
+    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(after).allMatch(Sent::installed);
+    assertThat(worst(after)).isLessThan(SECOND / 20);
+  }
+
+  @Test
+  void aHeavyLoadKeepsTheBoundWhenTheLayersSlowDownTwentyfold() {
+    var _ = sendUnevenly(20_000, 3000);
+    cluster.changesWrittenASecond = 1000;
+    List<Sent> load = sendUnevenly(20_000, 5000);
+    cluster.run(10_000);
+    assertThat(worst(load)).isLessThan(6 * SECOND);
+    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+  }
+
+  /** A cold cluster gains speed. Its worst backlog is of under two seconds. */
+  @Test
+  void aRefusedChangeKeepsItsAgeAtEveryController() {
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).switches(4000));
+    var random = new Random(1);
+    cluster.nextNode = _ -> random.nextInt(3);
+    List<CompletableFuture<Long>> load = new ArrayList<>();
+    for (int ms = 0; ms < 15_000; ms++) {
+      cluster.changesSavedASecond = Math.min(14_000, 2500 + ms * 3 / 2);
+      for (int i = 0; i < 10; i++) {
+        load.add(cluster.insist(random.nextInt(3), uneven(random), "key-" + load.size()));
+      }
+      cluster.run(1);
+    }
+    cluster.run(10_000);
+    assertThat(load.stream().mapToLong(CompletableFuture::resultNow).max().orElseThrow())
+        .isLessThan(5000);
+  }
+
+  private static Job uneven(Random random) {
+    return Job.small("/t" + (int) Math.pow(300, random.nextDouble()), random.nextInt(50));
+  }
+
+  /** To a cluster of 4,000 switches. */
+  private List<Sent> sendUnevenly(int perSecond, int millis) {
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).switches(4000));
+    var random = new Random(1);
+    List<Sent> load = new ArrayList<>();
+    for (long ms = 1; ms <= millis; ms++) {
+      while (load.size() < perSecond * ms / 1000) {
+        load.add(cluster.send(load.size() % 3, uneven(random)));
+      }
+      cluster.run(1);
+    }
+    return load;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 1e9, LOG, 253", "1e9, 1000, SWITCHES, 1328"})
+  void theLimitNamesTheSlowStage(double saved, double written, Limit.Stage stage, long changes) {
+    cluster.changesSavedASecond = saved;
+    cluster.changesWrittenASecond = written;
+    for (int i = 0; i < 3 * 10_000; i++) {
+      cluster.send(i % 3, Job.small("/t" + i % 500, i % 50));
+      cluster.run(i % 3 == 0 ? 1 : 0);
+    }
+    assertThat(cluster.node(0).limit().stage()).isEqualTo(stage);
+    assertThat(cluster.node(0).limit().changes()).isBetween(changes - 20, changes + 20);
+  }
+
   /** In the first case, clients that hear nothing send each change to every controller. */
   @ParameterizedTest
   @CsvSource({"40, 0, 2, 2000", "4000, 3000, 5, 900", "40, 3000, 7, 1200"})
@@ -434,56 +536,110 @@ class AdmissionTest {
     assertThat(load.stream().filter(Sent::installed).count()).isGreaterThan(30 * 800 * 8 / 10);
   }
 
-  @Test
-  void theChangesOfAPauseAreTakenAndAFloodIsRefusedUntilItIsReadInTime() {
-    assertThat(unparsed(1000, 1500)).isZero();
-    assertThat(unparsed(1, 0)).isZero();
-    assertThat(unparsed(1000, 1500)).isZero();
-    assertThat(unparsed(5000, 200)).isGreaterThan(4000);
-    assertThat(unparsed(5000, 10)).isZero();
-  }
-
-  /** As one does whose code is not compiled yet. */
-  @Test
-  @KnownBug("cold-cluster-passes-the-bound")
-  void aControllerThatLongReadsLateStillTakesSomeChanges() {
-    var _ = unparsed(3000, 500);
-    long refusedInTenSeconds = unparsed(30_000, 500);
-    KnownBugs.demand(() -> assertThat(refusedInTenSeconds).isLessThan(30_000));
+  /** As one does after a pause, or while its code is not compiled yet. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 500, 1500, 3000})
+  void aControllerThatLongReadsLateTakesAllThatHasRoom(int unreadMs) {
+    assertThat(Admission.screen(MILLISECONDS.toNanos(unreadMs))).isNull();
+    cluster.run(5000);
+    cluster.unreadMs = unreadMs;
+    List<Sent> load = sendEachMs(3, 10_000);
+    cluster.run(1000);
+    assertThat(load).allMatch(Sent::installed);
   }
 
   @Test
-  void itTakesThoseThatHaveLongBeenReturningButNoMoreThanHalfOfAFlood() {
-    var _ = unparsed(3000, 500);
-    assertThat(unparsed(500, 500, i -> "old-" + i)).isEqualTo(500);
-    assertThat(unparsed(6000, 500, i -> "new-" + i)).isEqualTo(6000);
-    assertThat(unparsed(500, 2500, i -> "old-" + i)).isEqualTo(500);
-    assertThat(unparsed(500, 500, i -> "old-" + i)).isZero();
-    assertThat(unparsed(12_000, 500, i -> "old-" + i % 500)).isBetween(5000L, 6000L);
+  void aChangeWhoseTimeWasUpBeforeItWasReadIsRefusedUnparsed() {
+    assertThat(Admission.screen(Deadlines.WAIT)).extracting(Response::status).isEqualTo(429);
   }
 
-  private long unparsed(int changes, long unreadMs) {
-    return unparsed(changes, unreadMs, _ -> null);
+  @Test
+  void theTimeUnreadCountsTowardsAFloodsRefusal() {
+    cluster.changesSavedASecond = 1000;
+    cluster.run(1000);
+    cluster.unreadMs = 600;
+    List<Sent> modest = cluster.keepSending(0, Job.small("modest", 0));
+    List<Sent> refused = sendEachMs(9, 5000).stream().filter(Sent::refused).toList();
+    assertThat(refused).hasSizeGreaterThan(35_000);
+    assertThat(worst(refused)).isLessThan(SECOND);
+    assertThat(modest).noneMatch(Sent::refused);
   }
 
-  /** The controller reads 3,000 changes a second. */
-  private long unparsed(int changes, long unreadMs, IntFunction<String> keys) {
-    long refused = 0;
-    for (int i = 0; i < changes; i++) {
-      cluster.run(i % 3 == 0 ? 1 : 0);
-      refused +=
-          cluster
-                      .node(0)
-                      .screen(
-                          true,
-                          keys.apply(i),
-                          MILLISECONDS.toNanos(unreadMs),
-                          MILLISECONDS.toNanos(cluster.ms))
-                  == null
-              ? 0
-              : 1;
+  @Test
+  void aFloodIsRefusedInTimeThoughTheThreadThatGivesTheTurnsHangs() {
+    cluster.changesSavedASecond = 1000;
+    var _ = sendEachMs(9, 3000);
+    cluster.hung = 0;
+    List<Sent> load = sendEachMs(9, 3000);
+    cluster.run(1000);
+    assertThat(load).allMatch(it -> it.refused() || it.admitted);
+    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+  }
+
+  /** They take over three seconds, which would be an overload at any other time. */
+  @Test
+  void theClientsThatWaitedForAControllersStartAreNotRefused() {
+    cluster.afterOutage = true;
+    cluster.changesSavedASecond = 2500;
+    List<Sent> load = new ArrayList<>(sendEachMs(60, 200));
+    for (int ms = 0; ms < 6000; ms++) {
+      cluster.changesSavedASecond = 2500 + ms;
+      load.addAll(sendEachMs(2, 1));
     }
-    return refused;
+    cluster.run(3000);
+    assertThat(load).allMatch(Sent::installed);
+  }
+
+  @Test
+  void norAreTheyWhileTheLayersBelowAreStillStarting() {
+    cluster.afterOutage = true;
+    cluster.reported = written -> cluster.ms < 4500 ? 0 : written;
+    List<Sent> load = new ArrayList<>(sendUnevenly(30_000, 200));
+    load.addAll(sendUnevenly(2000, 6000));
+    cluster.run(1000);
+    assertThat(load).allMatch(Sent::installed);
+  }
+
+  @Test
+  void norWhileTheBulkLaneIsLate() {
+    cluster.afterOutage = true;
+    cluster.bulkMs = 2000;
+    cluster.send(1, new Job("/busy", false, 50, IntStream.range(100, 200).toArray(), 0, true));
+    cluster.run(1000);
+    List<Sent> burst =
+        IntStream.range(0, 300).mapToObj(_ -> cluster.send(0, Job.small("/busy", 0))).toList();
+    cluster.run(10_000);
+    assertThat(burst).allMatch(Sent::installed);
+  }
+
+  /** A cold cluster has come to speed, and its clients have a backlog and 15,000 connections. */
+  @Test
+  void refusalsEndOnceAllThatWaitsGetsThroughInTime() {
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).switches(4000));
+    cluster.changesSavedASecond = 5000;
+    var random = new Random(1);
+    List<List<Sent>> clients =
+        IntStream.range(0, 15_000)
+            .mapToObj(i -> cluster.keepSending(i % 3, uneven(random), false))
+            .toList();
+    cluster.run(3000);
+    assertThat(clients.stream().flatMap(List::stream)).anyMatch(Sent::refused);
+    cluster.changesSavedASecond = 20_000;
+    cluster.run(11_000);
+    assertThat(clients.stream().flatMap(List::stream).filter(it -> it.startMs > 7000))
+        .noneMatch(Sent::refused);
+  }
+
+  /** Operators' changes for many tenants, at each controller in turn. */
+  private List<Sent> sendEachMs(int changes, int millis) {
+    List<Sent> load = new ArrayList<>();
+    for (int ms = 0; ms < millis; ms++) {
+      for (int i = 0; i < changes; i++, sentInAll++) {
+        load.add(cluster.send(sentInAll % 3, Job.small("/t" + sentInAll % 400, sentInAll % 50)));
+      }
+      cluster.run(1);
+    }
+    return load;
   }
 
   @Test
@@ -491,13 +647,11 @@ class AdmissionTest {
     long failure = 2 * SECOND;
     assertThat(Deadlines.PROMISE).isEqualTo(10 * SECOND);
     assertThat(Deadlines.DEADLINE + failure).isLessThan(Deadlines.PROMISE);
-    assertThat(Deadlines.WAIT + Deadlines.UNSAVED + 2 * Deadlines.BACKLOG)
+    assertThat(Deadlines.WAIT + ClusterBacklog.UNSAVED + 2 * Deadlines.BACKLOG)
         .as("when a failure halves the speed")
         .isLessThan(Deadlines.PROMISE);
-    assertThat(Deadlines.UNREAD + Deadlines.BURST).isLessThan(Deadlines.WAIT);
-    assertThat(Deadlines.FLOOD_VERDICT).isBetween(Deadlines.FLOOD, Deadlines.VERDICT);
-    assertThat(Deadlines.RESERVE).isLessThan(Deadlines.WAIT / 2);
-    assertThat(Deadlines.VERDICT).isBetween(Deadlines.MEASURE + Deadlines.STALL, SECOND);
+    assertThat(Deadlines.UNREAD + QueueSpeed.DRAINS_IN).isLessThan(Deadlines.WAIT);
+    assertThat(Deadlines.VERDICT + Deadlines.ANSWER).isLessThan(SECOND);
   }
 
   @Test
@@ -813,11 +967,11 @@ class AdmissionTest {
     var backlog = new ClusterBacklog(128, 0);
     for (int tenth = 1; tenth <= 90; tenth++) {
       long drained = tenth <= 80 ? 50 : 500;
-      backlog.add(tenth, drained, drained, 0, tenth * SECOND / 10);
+      backlog.add(tenth, drained, tenth * SECOND / 10);
       backlog.heard(tenth);
-      backlog.update(true, false, tenth * SECOND / 10);
+      backlog.update(2000, false, false, tenth * SECOND / 10);
     }
-    backlog.add(91, 4000, 4000, 0, 9 * SECOND);
+    IntStream.range(0, 4000).forEach(_ -> backlog.add(91, 1, 9 * SECOND));
     assertThat(backlog.room(0, 1, false)).as("behind 8 s of work at the usual speed").isNegative();
   }
 
@@ -834,11 +988,17 @@ class AdmissionTest {
     KnownBugs.demand(() -> assertThat(worst).isLessThanOrEqualTo(10_000));
   }
 
-  /** Some hundreds of changes may always be on their way to the log, however slow it is. */
   @Test
-  @KnownBug("starved-cores-pass-the-bound")
   void soItIsWhenTheInputControllersHardlyRun() {
     cluster.changesSavedASecond = 60;
+    assertThat(worstOfAFlood(_ -> 1000)).isLessThanOrEqualTo(10_000);
+  }
+
+  /** Over a hundred changes may always be on their way to the log, however slow it is. */
+  @Test
+  @KnownBug("starved-cores-pass-the-bound")
+  void soItIsWhenTheyRunEvenLess() {
+    cluster.changesSavedASecond = 25;
     long worst = worstOfAFlood(_ -> 1000);
     KnownBugs.demand(() -> assertThat(worst).isLessThanOrEqualTo(10_000));
   }

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.config.BudgetModel;
 import dev.tern.config.BudgetModel.Tried;
+import dev.tern.config.command.Budget;
+import dev.tern.config.command.Command;
 import dev.tern.config.command.Cost;
 import dev.tern.config.command.Footprint;
 import dev.tern.config.command.Result;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -118,6 +121,17 @@ public final class ModelCluster {
   int cutOff = -1;
   int deadSwitch = -1;
 
+  /** This controller's thread that gives the turns does not run. */
+  int hung = -1;
+
+  /** Changes have lain unread for so long when they are sent. */
+  int unreadMs;
+
+  boolean afterOutage;
+
+  /** Where a refused client tries next. */
+  IntUnaryOperator nextNode = node -> node + 1;
+
   /** The last controller applies each command so much later than the others. */
   int trailsMs;
 
@@ -140,18 +154,22 @@ public final class ModelCluster {
     return new Admission(
         "input-" + index,
         Tuning.DEFAULTS,
-        budget -> {
+        command -> {
           if (index != dead) {
-            commit(
-                () -> {
-                  spending.follow(budget);
-                  return new Done(0, () -> everywhere(node -> node.heard(budget)));
-                });
+            commit(() -> told(command));
           }
         },
         this::await,
-        task -> at((double) ms, task),
+        task -> at((double) ms, index == hung ? () -> {} : task),
         () -> MILLISECONDS.toNanos(ms));
+  }
+
+  private Done told(Command command) {
+    if (command instanceof Command.Allow(Budget budget)) {
+      spending.follow(budget);
+      return new Done(0, () -> everywhere(node -> node.heard(budget)));
+    }
+    return new Done(0, () -> everywhere(node -> node.heard((Command.TellRefused) command)));
   }
 
   Admission node(int index) {
@@ -198,6 +216,9 @@ public final class ModelCluster {
       nodes.getLast().trailsTheLeader(MILLISECONDS.toNanos(trailsMs));
       long written = reported.applyAsLong(group - computedMs.size());
       for (int i = 0; i < nodes.size(); i++) {
+        if (i == hung) {
+          continue;
+        }
         if (ms % 50 == i || (ms % 10 == i && nodes.get(i).waitsForProgress())) {
           long held = bulkParts.isEmpty() ? 0 : ms - bulkParts.element().savedMs;
           long whole =
@@ -256,17 +277,25 @@ public final class ModelCluster {
           }
           var rested = new CompletableFuture<Boolean>();
           at(ms + Math.min(1000.0, 100.0 * tries), () -> rested.complete(true));
-          return rested.thenCompose(_ -> insist(node + 1, job, key, tries + 1));
+          return rested.thenCompose(_ -> insist(nextNode.applyAsInt(node), job, key, tries + 1));
         });
   }
 
   private Sent send(int node, Job job, boolean revokes, @Nullable String key) {
     var sent = new Sent();
-    sent.startMs = ms;
+    sent.startMs = ms - unreadMs;
     sent.ended.thenRun(() -> sent.endMs = ms);
     var ask =
-        new Admission.Ask(
-            job.tenant(), job.byOperator(), key, 1, revokes, MILLISECONDS.toNanos(ms), sent.over);
+        new Ask(
+            job.tenant(),
+            job.byOperator(),
+            key,
+            1,
+            revokes,
+            afterOutage,
+            MILLISECONDS.toNanos(ms - unreadMs),
+            sent.over,
+            (nanos, task) -> at(ms + nanos / 1e6, task));
     nodes
         .get(node)
         .admit(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.config.command.Command;
 import dev.tern.config.field.Limits;
 import dev.tern.input.Inputs;
+import dev.tern.input.admission.Limit;
 import dev.tern.input.api.CheckedApi;
 import dev.tern.input.health.ClusterHealth;
 import dev.tern.input.health.Controllers;
@@ -168,7 +169,21 @@ class LevelRolloutTest {
 
   private static Monitor.Own own(String state, int level) {
     return new Monitor.Own(
-        true, 1, 0, state, "a", 1, null, level, null, false, true, 0, null, List.of());
+        true,
+        1,
+        0,
+        state,
+        "a",
+        1,
+        null,
+        level,
+        null,
+        false,
+        true,
+        0,
+        null,
+        List.of(),
+        new Limit(Limit.Stage.LOG, 128));
   }
 
   private static Member member(String name, int port) {

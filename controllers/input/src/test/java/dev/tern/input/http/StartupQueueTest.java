@@ -55,6 +55,18 @@ class StartupQueueTest {
   }
 
   @Test
+  void onlyAControllerForWhichManyChangesWaitedServesAnOutageAndOnlyForTenSeconds() {
+    knock(100, 100);
+    assertThat(startupQueue.afterOutage()).isFalse();
+    knock(1, 100);
+    ready = true;
+    knock(1, 9000);
+    assertThat(startupQueue.afterOutage()).isTrue();
+    knock(1, 1000);
+    assertThat(startupQueue.afterOutage()).isFalse();
+  }
+
+  @Test
   void aFloodWaitsForTheLogAndThenForTheLowerLayers() {
     flood();
     ready = true;

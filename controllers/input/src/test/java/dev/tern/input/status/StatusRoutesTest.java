@@ -43,7 +43,7 @@ class StatusRoutesTest {
     assertThat(lacksShard(cluster, Map.of("logical", ready, "chassis", loading))).isTrue();
     var node =
         new StatusRoutes.Node(
-            "chassis", "chassis", null, "stalled", false, false, 7L, null, null, null);
+            "chassis", "chassis", null, "stalled", false, false, 7L, null, null, null, null);
     assertThat(String.join(" ", OperatorAdvice.on(List.of(node), false, true, false, false)))
         .contains("not being installed", "Check that chassis can reach");
   }
@@ -52,7 +52,7 @@ class StatusRoutesTest {
   void aDrainedNodeThatWasStoppedNeedNotBeStarted() {
     var node =
         new StatusRoutes.Node(
-            "old", "chassis", null, "unreachable", false, true, null, null, null, null);
+            "old", "chassis", null, "unreachable", false, true, null, null, null, null, null);
     assertThat(OperatorAdvice.on(List.of(node), false, false, false, false))
         .singleElement()
         .asString()
