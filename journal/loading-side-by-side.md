@@ -54,6 +54,18 @@ No table was read for want of a fitting digest. All switches were connected 0.1 
 The checker passed `pair`, and **failed every run of `backlog`,** as it did 0.7.0's. Its findings were not kept. No install took 10 s, so the likely cause is answers `installed` that did.
 With 600 switches and the bound lifted, it passed.
 
+### Beside a giant
+
+A tenant had 15,000 ports on 500 switches, and all chassis controllers were killed for 1 s. The runs took turns on the idle cores of a busy machine, at the lowest priority, and the second of this version ran beside a build.
+The times are of the giant's slowest change, and include the outage. The checker passed, with the bound lifted. The giant of 100,000 ports has not run.
+
+| Seconds | 0.7.0 | Now |
+| --- | --- | --- |
+| until the switches had it | 9.2, 6.5, 6.2 | 3.7, 10.2, 2.9 |
+| until the answer `installed` | 9.5, 6.6, 6.3 | 5.9, 15.2, 5.2 |
+
+That answer [still waits for every table to be read](bugs/giant-tables-take-long-to-read.md).
+
 ## What is left
 
 The controllers' 19 cores are now busy from the first second to the last, so the next gain must come from less work.
