@@ -174,7 +174,12 @@ final class WaitingRoom {
       refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
     } else {
       whenStaying.accept(waiter);
-      stay(waiter);
+      // The speed may drop while it can still be refused quickly.
+      if (left > 0) {
+        waiter.ask.thread().after(left, () -> judge(waiter));
+      } else {
+        stay(waiter);
+      }
     }
   }
 

@@ -433,6 +433,28 @@ class AdmissionTest {
     assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
   }
 
+  /** A cold log has come to speed, and its queue has become short enough to stay. */
+  @Test
+  void aQueueThatWasMovingIsRefusedQuicklyOnceTheLayersSlowDown() {
+    cluster.changesSavedASecond = 1500;
+    var random = new Random(1);
+    List<List<Sent>> clients =
+        IntStream.range(0, 5400)
+            .mapToObj(i -> cluster.keepSending(i % 3, uneven(random), false))
+            .toList();
+    cluster.run(2000);
+    cluster.changesSavedASecond = 9000;
+    cluster.run(4000);
+    cluster.changesWrittenASecond = 600;
+    cluster.run(6000);
+    List<Sent> refused =
+        clients.stream()
+            .flatMap(List::stream)
+            .filter(it -> it.refused() && it.startMs > 4000)
+            .toList();
+    assertThat(worst(refused)).isLessThan(SECOND);
+  }
+
   /** A cold cluster gains speed. Its worst backlog is of under two seconds. */
   @Test
   void aRefusedChangeKeepsItsAgeAtEveryController() {
