@@ -52,12 +52,15 @@ Each row is one run on a fresh 32-core virtual machine, with G1 and the layers l
 | --- | --- | --- |
 | `--rate 20000 --duration 30s --warm-up 0s` | The checker passed. Slowest from the first sending 5.7 s, and from the schedule 39 s. 216,832 429s, and 65 changes not saved | 158 s |
 | `--scenario flood --rate 12000 --peak 72000 --hold 10s --duration 16s` | 26,201 saved a second, with no 429. Slowest accepted 1.6 s. Calm after 7 s, of which the generator's own backlog took five | 12 s |
-| `--scenario backlog --hold 6s --peak 20000 --duration 24s` | No 429, and all installed after 18.5 s. **The checker failed:** 147 changes took up to 15 s from their accepted sending, while the oldest work that admission saw was under 3 s old | 11 s |
+| `--scenario backlog --hold 6s --peak 20000 --duration 24s` | No 429, and all installed after 18.5 s. **The checker failed,** for 147 changes | 11 s |
+
+Those 147 are as many as were sent with `wait=installed` during the start, and such answers took 8 to 12 s. A table [confirms nothing until it is read](write-first.md), so that is the likely cause. The oldest unwritten work was under 3 s old.
 
 ## What failed
 
 - **The first form never ended its refusals.** A generator with a backlog sends a new change for each refusal, so the queue is as long as before, and the refusals count on top. At full size it drew 459,000 429s in a cold start, and saved 11,500 a second of a flood.
-- **A stall's excuse of twice the last speed.** On 16 busy cores `OverloadTest` passed, since the cluster had been slow before the fault too. On 32 quiet ones the slowed layer's first long step passed for a stall, and the p99 of refusals was 4.1 s. That excuse is now for the log alone.
+- **A stall's excuse of twice the last speed.** On 16 busy cores `OverloadTest` passed, since the cluster had been slow before the fault too. On 32 quiet ones the p99 of refusals was 4.1 s. That excuse is now for the log alone, which did not cure it.
+- **One verdict.** The test still failed, in two cases of four. A trace showed that the cold cluster's queue had just become short enough to stay when the layer slowed down. So a flood's seats now go by the speed since the layers fell behind, large changes no longer excuse a flood's limit, and what stays is judged again at 0.7 s. The guess before the trace, a long first step, could not be reproduced in the model.
 - **Saving during the lower layers' load,** instead of holding a flood until they have loaded. The large backlog took 22.9 s with 28,281 429s, against 18.5 s with none, in one pair. Before the layers loaded from where the switches stand, the small one's first install came after 15.2 s instead of 9.5.
 - **Holding a starting controller's flood for 4 s instead of 2.** One pair ran on hosts too unlike to compare, and the 2 s stayed.
 - **Parsing all that lay unread for 2 s after a pause.** Its client has gone elsewhere, and `PausedMemberTest` rightly wants a 503.
@@ -129,4 +132,5 @@ Each was taken out alone, and the 100 cases of `AdmissionTest` and `OrdinaryLoad
 ## What is left
 
 - A step of a second or more under a usual load cannot be told from a stall until it comes, so some of its refusals are late.
+- What has stayed for over 0.7 s when a layer slows down is refused late.
 - When only HTTP is short of cores, nothing is refused before 4.1 s. The connections bound that wait.

@@ -26,6 +26,8 @@ Without that rule the refusals came from the backlog instead: 551 changes were l
 **Partial fix** Most of that time went to refusals, which [now come by age and at a pace](../backlogs.md). What is left is mostly compiling.
 Tables are also [read sooner](giant-tables-stay-unchecked.md), and [the oldest changes go first](cold-cluster-passes-the-bound.md).
 
+[The new admission](../admission-by-progress.md) dropped the rule on late reading, and lets the clients of an outage wait for 4.1 s instead of refusing them.
+
 **Why it stays open** The changes that pile up grow with the outage, and what a cluster can save in 10 s does not. So some outage is too long for any speed and any order.
 
 **Test** `tern bench --scenario backlog --hold 60s` times it. `AdmissionTest.theClientsOfALongOutageAreAllServedInTime` is expected to fail.

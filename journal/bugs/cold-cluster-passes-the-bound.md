@@ -31,4 +31,6 @@ and 594, 0 and 512 changes were not saved. No build without `LateReading` ran be
 **Cost.** In the first 10 s of an operator's flood whose clients retry with keys, lighter payers are sure of only half of the room.
 In one pair of runs, a nearly cold cluster saved 429 changes a second of a flood with `LateReading`, and 586 without.
 
-**Test.** `AdmissionTest.aBacklogThatCanBeWorkedOffInTimeIsNotLeftToTheHeaviestPayerAlone` and `itTakesThoseThatHaveLongBeenReturningButNoMoreThanHalfOfAFlood` fail without the partial fixes. `aControllerThatLongReadsLateStillTakesSomeChanges` is expected to fail.
+**Then `LateReading` was deleted,** and retries keep their age at every controller. [The new admission](../admission-by-progress.md#at-full-size) has the runs.
+
+**Test.** `AdmissionTest.aControllerThatLongReadsLateTakesAllThatHasRoom` and `aRefusedChangeKeepsItsAgeAtEveryController`. What is left has no test but the benchmark, and none is expected to fail.

@@ -18,7 +18,7 @@ The first form also refused a modest tenant in such a stall, which `changesThatW
 
 Two more waits of 0.7 s left the p99 little room. In an overload, a change that waits for the bulk lane is now refused after 0.4 s like any other. And the pace of refusals holds none past 0.5 s.
 
-**What is left.** A slowdown under less load than that still looks like a stall, and some changes are refused at 4.1 s. With other work on all cores, the generator sent only 1,300 a second to each controller at first, and 898 of 571,028 refusals were that late.
+**Later.** [Another admission](../admission-by-progress.md) replaced this rule, under which a slowdown with less load still looked like a stall. With other work on all cores, the generator sent only 1,300 a second to each controller at first, and 898 of 571,028 refusals were that late.
 
 **Cost.** A small cluster that stalls for over 0.7 s, under more than 2,500 changes a second at one controller and over twice what it had been serving, refuses some that used to wait.
 Clients that return at once are refused up to 1.4 times as often. That was computed, and the backlogs were not timed again.
