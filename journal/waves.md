@@ -23,11 +23,14 @@ Only the chosen options were built.
 
 - **An idle switch changes hands unseen.** A driver ignored any swap that it heard, as its twin's. So the old tier believed that it still held
   an idle switch, and did nothing at `back` until the next audit. It now reads the version after any swap without a seal.
+- **So does one whose resync is being read back.** That job ends with the version that it wrote, though the other tier may have swapped it since. The
+  simulation showed this only after an unrelated change had shifted its timing. A swap that is heard during a resync now has the version read again.
 - **Both tiers fill an empty switch.** A hypervisor outside the first wave that rebooted could have got the broken rules. A tier now fills only its own.
 - **Each tier's frontier stands still** at the switches that it leaves to the other. That did not matter for a takeover of seconds. Over a rollout it would stop
   `installed` in the status, and the reuse of numbers. The frontiers are now joined switch by switch, ten times a second, while two releases are heard.
 - **A tier with five switches is never behind,** and admission went by the faster tier. The new tier now counts as no further than the old.
-- **Less sent is no sign of loss,** since downloads end, and **more dropped is none either,** since guests scan. The agent wants both at once.
+- **Less sent is no sign of loss,** since downloads end, and **more dropped is none either,** since guests scan. The agent wants both at once. The tunnel's probes come in rounds, so they do not count as steady traffic.
+- **`tern upgrade` overruled an operator.** It took a rollout that had gone back while its tier was starting for an earlier attempt's, and began it again. The record found that.
 - **A script that waits for an empty list of lagging switches** would have stopped the old tier in the first wave. So the status lists each switch until its wave has passed.
 
 ## Runs
@@ -36,3 +39,5 @@ Only the chosen options were built.
 | --- | --- |
 | `BadReleaseTest`: three real switches, rules that drop what guests send | Only the first wave's guest was cut off. It answered again 0.25 s after `back`. Under a steady ping the wave went back by itself, 7.3 s after `next` |
 | `tools/upgrade-test` from 0.7.0, 20 switches | Two waves. The upgrade took 50 s, and the checker passed |
+| From 0.7.0, 30 switches in three zones | Four waves, 31 s from the first switch to the last |
+| `RandomFaultsTest`, forward and back at random, 600 seeds | Passed |

@@ -13,6 +13,7 @@ import dev.tern.load.ChangeKind;
 import dev.tern.load.Exchange;
 import dev.tern.load.Exchange.Attempt;
 import dev.tern.node.Json;
+import dev.tern.universal.TestRules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,24 @@ class CheckTest {
     assertThat(broken()).isEmpty();
     bundleTo(5).add().add(older);
     assertThat(broken()).containsExactly(Promise.PREFIX);
+  }
+
+  @Test
+  void theRulesForTestsMayComeAndGoButMustBeThereInTheEnd() throws IOException {
+    String rule = TestRules.HARMLESS.rules().getFirst().rule().toString();
+    bundleTo(1).add().add(rule);
+    assertThat(brokenOnTheFirstSwitch()).containsExactly(Promise.PREFIX);
+    run.options.testRules = TestRules.HARMLESS;
+    bundleTo(3).del().add(IdealRun.match(rule));
+    assertThat(brokenOnTheFirstSwitch()).containsExactly(Promise.DELIVERED);
+    bundleTo(5).add().add(rule);
+    assertThat(brokenOnTheFirstSwitch()).isEmpty();
+    bundleTo(LAST).add().add("table=9,priority=1 actions=drop");
+    assertThat(brokenOnTheFirstSwitch()).containsExactly(Promise.PREFIX);
+  }
+
+  private Set<Promise> brokenOnTheFirstSwitch() throws IOException {
+    return run.check(dir, Set.of(0), true).violations().keySet();
   }
 
   @Test
