@@ -56,7 +56,7 @@ Each change has its own count, so they were not timed one by one.
 | `COMPARE` finds a difference in 16 bits by 32 rules, in one look-up | tables for a switched packet | 222 | 113 |
 | Only groups with unaligned ranges spell the port, only errors visit `QUOTED`, and groups stop at the first that allows | the same | 113 | 98 |
 
-A group's rule for its prefixes leaves out the ports of TCP's ingress. With them, the benchmark's edit of a group wrote 21 rules, against 11 in 0.7.0.
+A group's rule for its prefixes leaves out the ports of TCP's ingress. With them, the benchmark's edit of a group wrote 21 rules, against 11 in 0.7.0, and without them 17. Those are single short runs on starved cores, where changes share groups.
 
 Four bits a step by equality would have taken 18 rules and 16 steps, and eight bits 258 rules. Drawing TCP by the port alone would have left 256 draws for all clients, too few to be even among many members.
 

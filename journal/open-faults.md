@@ -62,6 +62,10 @@ All of these draw both families and balancers. Seeds 201, 9401, 9402 and 9403 pa
 | user space | the same | 9102 | **failed** in round 54: the model required an heir's unproven answer in a flow of a removed member. The verdict was changed by reading, with no replay. That is undone: it was [a bug](bugs/stale-pin-refuses-the-next-member.md) |
 | user space | `be5a5e91` | 0 | passed: 102 rounds |
 | user space | `be5a5e91` | 201, 9102 | stopped unfinished |
+| user space | the first form of [the second step](cached-flows.md#the-second-step) for cached flows | 0 | **failed** twice, on two faults of that step, since mended |
+| user space | `320ad983` | 0, 8301 | passed |
+| kernel | `320ad983` | 8302 | **failed** in round 0, after 31 minutes on under half a core: a gateway's error for too large a datagram did not reach the outside. That conversation passed alone, which explains nothing |
+| user space | `8d132e3c` | 0 | passed |
 
 - Five conversations outlived a revoked rule. All were replayed: [all five were leaks](bugs/revocation-goes-by-a-guess.md).
 - Ten in rounds 147 to 150, of which two were read. A sender is told of the MTU, though no switch delivers to the port at that moment. The model's `Way.deliver` forgot that the packet was measured, and is mended.
@@ -102,6 +106,9 @@ The last rules are those of `619c8f3c` with a later one for VRRP. A slow run end
 With those rules, `PairHeirsTest` and `GatewayTest` passed on the kernel.
 
 ## The suite on the kernel datapath
+
+With the rules of `320ad983` or `8d132e3c`, ten classes ran and none failed: `IcmpTest`, `CachedFlowsTest`, `GatewayTest`, `WayOutTest`, `Ipv6Test`, `BalancerTest`, `ConnectionsTest`, `PairHeirsTest`, `OddPacketTest` and `LiveMigrationTest`.
+`OpenersTest` was stopped near its end, with no failure. The others have not run there since.
 
 With the rules of `a34d1cae`, `tools/kernel-test` ran every class but the packet model in one piece: four guests on eight cores, which other tests shared for the first half hour, in 49 minutes.
 Of 431 tests, 375 passed, 54 were skipped or expected to fail, and **two failed**. Each passed once alone, which explains nothing. Of the agent, only `ConnectionNudger` changed afterwards.
