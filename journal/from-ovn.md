@@ -41,6 +41,9 @@ Tests for 26 and 29 run in roots of their own (`tools/debian-root`), which take 
 - **`port_forwarding` loaded Neutron's own routers over Tern's,** as its requirement, in 21 too.
 - Wrong guesses: OVN's tunnels seemed broken, but they name a `local_ip`, which needs the system's routes that the tests had turned off. And a restarted Neutron on OVN hung, since it keeps its start time in a file named by a process id, which a namespace repeats.
 
+With real Nova, tempest has run only on 29. Of its plugin's scenarios 30 passed, and of its own 13. All others were skipped or refused with a reason, but one, whose [tap stayed down](bugs/user-space-switch-sets-a-new-tap-down.md).
+The list of expected refusals was completed after that run. Of the part `long`, only the manual, OpenTofu, recovery, migration and the burst have run in a root, and only on 21.
+
 ## Port forwarding
 
 A balancer needs a port on its members' network. A small hidden subnet for each floating IP would need ranges that no two share, and so an allocator. A port in Neutron costs one address, and Neutron allocates it.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It lists what it knows instead, and does not start beside another release, service plugin or extension driver.
 
-**Test.** `test_setups`. It runs in Neutron 26 and 29 too. Of ML2's own extensions, only known ones are offered.
+**Test.** `test_setups`. It runs in Neutron 26 and 29 too, and a real 29 with `pvlan` was seen to refuse its start. Of ML2's own extensions, only known ones are offered.

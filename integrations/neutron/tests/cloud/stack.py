@@ -25,14 +25,14 @@ from tests.cloud.tern import Cluster
 OUTSIDE = '203.0.113.1'
 _HERE = pathlib.Path(__file__).parent
 _INSTALLED = FOLDER / 'installed'
-ENVIRONMENT = {**os.environ, 'PYTHONPATH': str(_INSTALLED)}
+_ENVIRONMENT = {**os.environ, 'PYTHONPATH': str(_INSTALLED)}
 
 
 def make_database(name, *options):
     database.create(name)
     settings = FOLDER / f'{name}-database.conf'
     settings.write_text(f'[database]\nconnection = {database.url(name)}\n')
-    run(*python('neutron.db.migration.cli'), '--config-file', settings, *options, 'upgrade', 'heads', env=ENVIRONMENT,
+    run(*python('neutron.db.migration.cli'), '--config-file', settings, *options, 'upgrade', 'heads', env=_ENVIRONMENT,
         cwd=FOLDER)
 
 
@@ -60,7 +60,7 @@ class NeutronServer:
             command = together(uwsgi(f':{self.port}', setup, processes=2),
                                (*python(workers.module, workers.attr, sabotage), '--config-file', self.settings))
         # Neutron keeps the time of its start in a temporary file, named by a process id that the next start has too.
-        self.daemon = Daemon(f'neutron-{self.port}', *command, **ENVIRONMENT | {
+        self.daemon = Daemon(f'neutron-{self.port}', *command, **_ENVIRONMENT | {
             'OS_NEUTRON_CONFIG_FILES': str(self.settings), 'TMPDIR': tempfile.mkdtemp(dir=FOLDER)})
         self.daemon.await_ready(lambda: answers(f'http://127.0.0.1:{self.port}')
                                 and (not with_driver or self.worker('watching')))
@@ -78,7 +78,7 @@ class NeutronServer:
 
     def command(self, *arguments):
         return run(_INSTALLED / 'bin/neutron-tern', '--config-file', self.settings, *arguments,
-                   env=ENVIRONMENT, check=False)
+                   env=_ENVIRONMENT, check=False)
 
 
 class Stack:

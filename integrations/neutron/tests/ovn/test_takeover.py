@@ -1,6 +1,5 @@
 """A running cloud moves to Tern and back, by the commands in the manual."""
 import contextlib
-import os
 import re
 import shlex
 import time
@@ -9,7 +8,7 @@ from tests.cloud import database, hypervisors
 from tests.cloud.api import ip_of
 from tests.cloud.pings import Pings
 from tests.cloud.processes import DRIVER, FOLDER, run, until
-from tests.cloud.stack import ENVIRONMENT, OUTSIDE
+from tests.cloud.stack import OUTSIDE
 from tests.nova.stack import Instance, InstancePings, NovaTest
 from tests.ovn.stack import OVN_CONF, START_CONTROLLER, STOP_CONTROLLER, TERN_CONF, OvnStack
 
@@ -19,8 +18,8 @@ LONGEST_GAP = 10
 
 
 def on_server(script, **options):
-    return run('sh', '-ec', script, cwd=FOLDER, **options,
-               env={**ENVIRONMENT, 'PATH': f"{FOLDER}/installed/bin:{os.environ['PATH']}"})
+    return run('sh', '-ec', f'export PYTHONPATH=$PWD/installed PATH=$PWD/installed/bin:$PATH\n{script}', cwd=FOLDER,
+               **options)
 
 
 def on_all_hosts(script):
