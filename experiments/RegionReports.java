@@ -9,7 +9,7 @@ import dev.tern.node.*;
 import it.unimi.dsi.fastutil.ints.*;
 import java.lang.management.ManagementFactory;
 
-/// Three real input controllers hear a region come back, while thousands of clients wait.
+/// Three real input controllers hear a region come back, while thousands of clients wait at one.
 ///
 ///     java -cp 'target/tern/lib/*' experiments/RegionReports.java PORT FOLDER [WAITERS] [installed|reachable]
 ///
@@ -141,7 +141,7 @@ static final class Client {
 
 static void clients(int count, List<Member> members, String query, long pauseMillis, LongConsumer saved) {
   for (int i = 0; i < count; i++) {
-    int port = members.get(i % 3).port();
+    int port = members.get(i % members.size()).port();
     Thread.startVirtualThread(
         () -> {
           var random = new Random();
@@ -219,7 +219,7 @@ void main(String[] args) throws Exception {
     slowest.accumulate(nanos);
   });
   int waiters = args.length > 2 ? Integer.parseInt(args[2]) : 9000;
-  clients(waiters, members, "?timeout=10s&wait=" + (args.length > 3 ? args[3] : "installed"), 3000, _ -> waited.increment());
+  clients(waiters, members.subList(1, 2), "?timeout=10s&wait=" + (args.length > 3 ? args[3] : "installed"), 3000, _ -> waited.increment());
   began = System.nanoTime();
   loop.execute(
       () -> {

@@ -29,6 +29,6 @@ So the feed now claims a change that other spans already cover. That costs a few
 | One `Progress` command for `Installed` and `Settle` | They have different senders and times: any member claims at once for a waiting client, and the leader settles four times a second, with every lagging switch. Both must be replayed anyway |
 | Log what each switch has confirmed, and drop `RecollectionFile` | With a zone away that is [a megabyte](installed-in-the-log.md) for each report |
 
-So the set of tenants, the sweeps and the watch for long hold-ups went, and about as many lines came. The estimate of 1,400 fewer had overlooked the first row.
+So the set of tenants, the sweeps and the watch for long hold-ups went, as did the file with the installed group and the question to peers about it. With `LostRules`, about 150 more lines came than went. The estimate of 1,400 fewer had overlooked the first row.
 
 **Limit.** Past about 9,000 changes that were installed and are lost again, of over 100 tenants, a follower that has yet to read them can get some twice, or behind another tenant's.

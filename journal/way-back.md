@@ -27,6 +27,22 @@ The apply thread now also hands the answer straight to the connection's thread, 
 
 Not built: a second log that each member syncs and acknowledges by itself. It would save the leader's part, but every reader would have to consult a majority of those logs, and the [order of events](order-of-installation.md) needs one log.
 
+## Against 0.7.0
+
+At full size, on a quiet 32-core machine, in turns: `./tern bench --warm-up 16s --duration 14s --sample 0.02`, with seeds 1 to 3. The new side is `dc919891`, which has other changes too, such as G1. The checker passed each run.
+
+| | 0.7.0 | New |
+| --- | --- | --- |
+| From the install until the answer, p50 ms | 5.54; 5.90; 5.67 | 3.80; 3.71; 3.74 |
+| The same, p99 | 13.0; 14.1; 12.9 | 9.4; 8.9; 9.4 |
+| Three `installs` threads, cores | 0.21; 0.21; 0.21 | 0.18; 0.18; 0.18 |
+| Input controllers, cores | 3.73; 3.85; 3.70 | 3.17; 3.14; 3.18 |
+| `--wait`, one run: p50, p99; `installs`; input controllers | 7.43, 16.1; 0.63; 4.40 | 3.28, 8.3; 0.58; 4.10 |
+| `--followers 4000`, one run: the same | not run | 3.57, 8.1; 0.18; 3.94 |
+
+So a few waits hear in 0.66 times the time, and a stream of them in 0.44. That is still four times the limit.
+The followers' events came 45 ms after the install, and 67 at p99. They go by unawaited reports, a tick, and two scans that are 20 ms apart: one has the log record the progress, and the next wakes them.
+
 ## The thread
 
 | It did | Now |
@@ -38,9 +54,11 @@ Not built: a second log that each member syncs and acknowledges by itself. It wo
 | have the apply thread list the departures from all unknown switches four times a second, and index them anew | when one is new, and every 4 s |
 | index a lagging switch anew with each word on its contact | only if its lacks have changed |
 
+Idle, the three threads woke 520 times a second, against 910 in 0.7.0. That was one look at a fresh cluster of 8 switches on a busy machine, whose CPU times mean little.
+
 ## The region's reports
 
-`experiments/RegionReports.java` has three real input controllers hear 15,000 switches come back, with a third away for 20 s more, while 9,000 clients wait. Each ran once, on 4 cores.
+`experiments/RegionReports.java` has three real input controllers hear 15,000 switches come back, with a third away for 20 s more, while 9,000 clients wait. Each ran once, on 4 cores, with the clients spread over the members.
 
 | | Busiest two seconds of an `installs` thread | Its CPU in 50 s | Fewest plain changes saved in two seconds of the return, of 800 |
 | --- | --- | --- | --- |
@@ -48,4 +66,5 @@ Not built: a second log that each member syncs and acknowledges by itself. It wo
 | With it | 42% | 11.9 s | 459 |
 | With the table above too | 37% | 11.7 s | 406 |
 
-So **the 28 s did not show,** with or without the fix. Each member had 3,000 waits, a fifth of those in the simulation that had shown it. What is left of the thread's work is reading reports, 30%, and looking at waits and naming the switches of those that run out, 26%.
+So **the 28 s did not show,** with or without the fix. With all 9,000 at one member, as the program now has it, the three rows' busiest seconds took 65%, 51% and 54%, and saving never stopped. The simulation that had shown it had 15,000.
+So its cause is still not proved, and the rarer searches gain nothing that this load can measure. What is left of the thread's work is reading reports, 30%, and looking at waits and naming the switches of those that run out, 26%.
