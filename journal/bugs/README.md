@@ -24,7 +24,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [health-check-cuts-off-the-gateways-address](health-check-cuts-off-the-gateways-address.md): A guest with its subnet's `gateway_ip` cannot call a member's checked port
 - [heir-can-have-its-forerunners-identity](heir-can-have-its-forerunners-identity.md): An heir of an address pair can have an earlier holder's identity
 - [kernel-loses-udp-lite](kernel-loses-udp-lite.md): On the kernel datapath, UDP-Lite passes no gateway
-- [late-replica-strikes-out-a-replugged-port](late-replica-strikes-out-a-replugged-port.md): A chassis controller on a lossy line can take a port out for a moment just after it is plugged in again
 - [later-router-strands-dhclient](later-router-strands-dhclient.md): A running dhclient guest never gets a router or a route that is added later
 - [long-change-on-narrow-line-gets-504](long-change-on-narrow-line-gets-504.md): A change of megabytes that must cross a very narrow line gets 504s, and can pass 10 s
 - [lost-pin-is-drawn-again](lost-pin-is-drawn-again.md): A balanced connection can lose its member with its pin
@@ -305,6 +304,7 @@ No system could do better. The [guarantees](../../docs/guarantees.md) state each
 - [late-changes-lose-their-second-event](late-changes-lose-their-second-event.md): With many tenants held up, late changes lost their second event, or it waited for a stranger's switch
 - [late-fragments-end-an-heirs-flows](late-fragments-end-an-heirs-flows.md): Late fragments for a former port ended its heir's flows through the router's address
 - [late-news-hides-switches-behind](late-news-hides-switches-behind.md): An input controller that had just learned of an old change omitted the switches that lacked it
+- [late-replica-strikes-out-a-replugged-port](late-replica-strikes-out-a-replugged-port.md): A chassis controller on a lossy line can take a port out for a moment just after it is plugged in again
 - [late-sharer-gets-owners-packets](late-sharer-gets-owners-packets.md): A port that joined a shared address got all of the owner's packets
 - [late-try-outlives-its-key](late-try-outlives-its-key.md): A try that arrives after its key has expired saves its change again
 - [leader-cannot-be-replaced](leader-cannot-be-replaced.md): The manual's replacement of an input controller failed if that one led

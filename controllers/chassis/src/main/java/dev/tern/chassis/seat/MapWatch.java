@@ -1,6 +1,8 @@
 package dev.tern.chassis.seat;
 
+import dev.tern.chassis.table.Delta;
 import dev.tern.node.Link;
+import dev.tern.openflow.BundleControl;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.ExpiringNote;
 import dev.tern.openflow.FlowCommand;
@@ -10,6 +12,7 @@ import dev.tern.openflow.Reply;
 import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.AgentReport;
 import dev.tern.universal.CheckResults;
+import dev.tern.universal.EntryStamp;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.InterfaceMap.Entry;
 import dev.tern.universal.Seat;
@@ -37,6 +40,12 @@ public final class MapWatch {
   /** The same, for reading the {@link CheckResults} alone. */
   private static final int RESULTS_XID = XID + 1;
 
+  /** The same, for striking out. That fails if the agent has written the entry anew. */
+  private static final int STRIKE_XID = XID + 2;
+
+  /** A job's bundle may be open meanwhile. */
+  private static final int STRIKE_BUNDLE = Delta.BUNDLE + 1;
+
   /** An agent shows itself only once the switch has rules, so it is not missed at once. */
   private static final int MISSED_AT_TICK = 4;
 
@@ -44,6 +53,7 @@ public final class MapWatch {
   private final Consumer<Sighting> listener;
   private final Map<Integer, SwitchPort> ports = new HashMap<>();
   private final List<EncodedRule> reading = new ArrayList<>();
+  private final List<EntryStamp> stamps = new ArrayList<>();
 
   /** By mark, whether each is plain. */
   private final Map<Long, Boolean> uplinks = new HashMap<>();
@@ -128,7 +138,7 @@ public final class MapWatch {
       case Reply.Failure failure when failure.xid() == XID -> unmonitored = true;
       default -> {}
     }
-    return reply.xid() == XID || reply.xid() == RESULTS_XID;
+    return reply.xid() == XID || reply.xid() == RESULTS_XID || reply.xid() == STRIKE_XID;
   }
 
   private ByteBuf askForResults() {
@@ -156,14 +166,18 @@ public final class MapWatch {
     entries = new ArrayList<>();
     note = null;
     uplinks.clear();
+    stamps.clear();
     for (EncodedRule rule : reading) {
       Entry entry = Entry.of(rule);
+      EntryStamp stamp = entry == null ? EntryStamp.of(rule) : null;
       if (entry != null) {
         entries.add(entry);
       } else if (rule.table() == InterfaceMap.PULSE) {
         note = ExpiringNote.text(rule);
         datapath = (int) rule.cookie();
         ticksWithoutAgent = 0;
+      } else if (stamp != null) {
+        stamps.add(stamp);
       } else if (InterfaceMap.uplinkIn(rule) != Seat.UNMARKED) {
         uplinks.put(InterfaceMap.uplinkIn(rule), InterfaceMap.isPlain(rule));
       }
@@ -185,12 +199,7 @@ public final class MapWatch {
     }
     List<Entry> stale = entries.stream().filter(each -> !each.fits(at(each.number()))).toList();
     if (entries.removeAll(stale)) {
-      ByteBuf out = link.buffer(256);
-      // Not strictly, so that an entry's detours go with it.
-      stale.stream()
-          .flatMap(entry -> entry.rules().stream())
-          .forEach(rule -> Messages.flowMod(out, XID, FlowCommand.DELETE, rule));
-      link.send(out);
+      stale.forEach(this::strikeOut);
     }
     Set<Long> plugged = new HashSet<>();
     entries.forEach(entry -> plugged.add(entry.mark()));
@@ -198,6 +207,25 @@ public final class MapWatch {
     Map<Long, Boolean> working = new HashMap<>(uplinks);
     working.keySet().removeAll(lost);
     report(new Sighting(plugged, trouble(lost), checks, datapath, working));
+  }
+
+  /**
+   * However late it arrives, it spares an entry that was stamped since the last read. The switch
+   * has then announced that edit, so another read follows.
+   */
+  private void strikeOut(Entry entry) {
+    ByteBuf out = link.buffer(1024);
+    List<EncodedRule> seen =
+        stamps.stream().filter(stamp -> stamp.concerns(entry)).map(EntryStamp::rule).toList();
+    addToStrike(out, FlowCommand.DELETE_STRICT, seen);
+    addToStrike(out, FlowCommand.ASSERT_ABSENT, EntryStamp.anyConcerning(entry));
+    // Not strictly, so that its detours go with it.
+    addToStrike(out, FlowCommand.DELETE, entry.rules());
+    link.send(Messages.bundleControl(out, STRIKE_XID, STRIKE_BUNDLE, BundleControl.COMMIT));
+  }
+
+  private static void addToStrike(ByteBuf out, FlowCommand command, List<EncodedRule> rules) {
+    rules.forEach(rule -> Messages.bundleAdd(out, STRIKE_XID, STRIKE_BUNDLE, command, rule));
   }
 
   private @Nullable String trouble(Set<Long> lostUplinks) {

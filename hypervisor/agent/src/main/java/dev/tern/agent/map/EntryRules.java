@@ -23,6 +23,7 @@ final class EntryRules {
   }
 
   private final Holds holds;
+  private final EntryStamps stamps = new EntryStamps();
   private final RoundCache<Entry, Encoded> encoded = new RoundCache<>(Encoded::new);
 
   /** Kept for when the database is away. */
@@ -43,7 +44,7 @@ final class EntryRules {
     Map<String, SwitchPort> ports = new HashMap<>();
     view.ports().values().forEach(port -> ports.put(port.shortName(), port));
     feeders.keySet().retainAll(entries);
-    Set<EncodedRule> rules = new HashSet<>();
+    Set<EncodedRule> rules = new HashSet<>(stamps.of(entries, held, view));
     for (Entry entry : entries) {
       Interface row = rows.get(entry.number());
       SwitchPort port = view.ports().get(entry.number());

@@ -18,6 +18,7 @@ import dev.tern.openflow.Messages;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.SwitchPort;
+import dev.tern.universal.EntryStamp;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.InterfaceMap.Entry;
 import dev.tern.universal.Seat;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -257,6 +259,10 @@ final class SwitchView {
   /** The rules that name uplinks. */
   List<EncodedRule> uplinks() {
     return rules.stream().filter(rule -> InterfaceMap.uplinkIn(rule) != Seat.UNMARKED).toList();
+  }
+
+  List<EntryStamp> stamps() {
+    return rules.stream().map(EntryStamp::of).filter(Objects::nonNull).toList();
   }
 
   boolean has(EncodedRule rule) {

@@ -217,6 +217,8 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
         .lines()
         .filter(line -> !line.matches("(cookie=\\w+, )?table_id=(24[2-9]|25[04]),.*"))
         .map(line -> line.replaceAll("(duration|n_packets|n_bytes)=\\w+, ", ""))
+        // An entry that is written anew gets another serial in its stamp.
+        .map(line -> line.startsWith("table_id=241,") ? line.replaceAll("reg[89]=\\w+,", "") : line)
         .sorted()
         .toList();
   }

@@ -10,8 +10,6 @@ import dev.tern.launcher.OpenVSwitch;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Tls;
 import dev.tern.system.TestCluster;
 import dev.tern.universal.Seat;
@@ -179,12 +177,8 @@ class BindingTest {
     awaitUp("waits");
   }
 
-  /**
-   * Both replicas hear that the device went only when it is back, and the agent cannot mend. The
-   * bug stays hidden if the pause lasts so long that they dial the switch anew.
-   */
+  /** Both replicas hear that the device went only when it is back, and the agent cannot mend. */
   @ParameterizedTest
-  @KnownBug(value = "late-replica-strikes-out-a-replugged-port", sometimes = true)
   @CsvSource({
     "same, 710, 0a",
     "other-mac, 711, 0b",
@@ -212,11 +206,13 @@ class BindingTest {
     vsctl("del-port " + witness);
     cluster.chaos().mend(cluster.local().nodes(Role.CHASSIS));
     await("a replica has caught up", () -> !mapped(witnessAt));
-    String output = "table=241,out_port=" + number(device);
-    boolean sends = answers(arp, device);
-    boolean receives = ovs.ofctl("dump-flows", "br-int", output).contains("actions=");
+    int last = number(device);
+    assertThat(answers(arp, device)).isTrue();
+    assertThat(ovs.ofctl("dump-flows", "br-int", "table=241,out_port=" + last))
+        .contains("actions=");
+
     vsctl("del-port " + device);
-    KnownBugs.demand(() -> assertThat(List.of(sends, receives)).containsOnly(true));
+    await("the new entry is struck out in its turn", () -> !mapped(last));
   }
 
   private static boolean mapped(int number) {
