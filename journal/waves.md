@@ -25,6 +25,8 @@ Only the chosen options were built.
   an idle switch, and did nothing at `back` until the next audit. It now reads the version after any swap without a seal.
 - **So does one whose resync is being read back.** That job ends with the version that it wrote, though the other tier may have swapped it since. The
   simulation showed this only after an unrelated change had shifted its timing. A swap that is heard during a resync now has the version read again.
+- **The tiers hear of a step up to 0.2 s apart.** The one that heard later took each switch straight back, several times over, which a test with real guests
+  showed once in six runs. A replica that loses a switch against its order now waits 1.5 s, by when that order has been replaced or has lapsed.
 - **Both tiers fill an empty switch.** A hypervisor outside the first wave that rebooted could have got the broken rules. A tier now fills only its own.
 - **Each tier's frontier stands still** at the switches that it leaves to the other. That did not matter for a takeover of seconds. Over a rollout it would stop
   `installed` in the status, and the reuse of numbers. The frontiers are now joined switch by switch, ten times a second, while two releases are heard.

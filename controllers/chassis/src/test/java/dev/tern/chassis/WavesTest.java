@@ -59,6 +59,26 @@ class WavesTest {
     }
   }
 
+  /** As its replicas load, meet and hand switches to each other. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 5, 8, 13, 21, 34, 55})
+  void aNewTierNeverPassesForHoldingASwitchThatHasTheOldRules(int delayMillis) {
+    bed.startNewerTierInWaves("new", 2);
+    bed.hosts.get("new-1").pause();
+    for (int step = 0; step < 2000; step++) {
+      if (step == 10 * delayMillis) {
+        bed.hosts.get("new-1").resume();
+      }
+      bed.order(inFirstWave);
+      bed.world.run(ofMillis(1));
+      Release newest = bed.<List<Release>>ask(bed.installs::releases).getLast();
+      if (newest.rules() != Bed.RULES) {
+        assertThat(bed.cloud.liveSwitches().stream().filter(newest::holds))
+            .isSubsetOf(onNewRules());
+      }
+    }
+  }
+
   @Test
   void aNewTierTakesNothingUntilItIsTold() {
     bed.startNewerTierInWaves("new", 2);
@@ -102,6 +122,27 @@ class WavesTest {
     assertThat(bed.world.runUntil(() -> onNewRules().isEmpty(), ofMillis(500))).isTrue();
     bed.converge();
     assertThat(bed.commits - commits).isEqualTo(FIRST.size());
+  }
+
+  @Test
+  void aTierThatHearsOfEachStepLateTakesNoSwitchBackMeanwhile() {
+    bed.startNewerTierInWaves("new", 2);
+    bed.order(begun);
+    bed.world.run(ofSeconds(2));
+    int commits = bed.commits;
+    orderLate(inFirstWave, "chassis");
+    assertThat(onNewRules()).isEqualTo(FIRST);
+    orderLate(back, "new");
+    assertThat(onNewRules()).isEmpty();
+    assertThat(bed.commits - commits).isEqualTo(2 * FIRST.size());
+  }
+
+  private void orderLate(Rollout rollout, String layer) {
+    List.of("-0", "-1").forEach(node -> bed.world.cutOneWay("input-0", layer + node));
+    bed.order(rollout);
+    bed.world.run(ofMillis(500));
+    bed.world.heal();
+    bed.world.run(ofSeconds(3));
   }
 
   @Test

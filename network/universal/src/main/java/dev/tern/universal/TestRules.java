@@ -13,7 +13,7 @@ import java.util.Locale;
 public enum TestRules {
   /** The release's own rules. */
   NONE(0),
-  /** Drops all that guests send, and leaves tunnels and agents alone. */
+  /** Drops guests' IPv4 and ARP, and leaves the agents' probes alone. */
   BROKEN(1000),
   /** Changes nothing for any packet. */
   HARMLESS(1001);

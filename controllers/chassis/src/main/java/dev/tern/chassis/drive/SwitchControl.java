@@ -377,6 +377,11 @@ final class SwitchControl implements Session.Listener {
 
   private void holds(@Nullable Version held) {
     author = VersionAuthor.of(held, driver.writer, record.adoptFrom());
+    if (author.anotherRelease()
+        && version != null
+        && version.rules() == driver.writer.rulesVersion()) {
+      jobs.lostToAnotherRelease();
+    }
     version = held;
     lastRead = held != null && author == VersionAuthor.US ? held.group() : TwinSwitchState.UNKNOWN;
     if (held != null

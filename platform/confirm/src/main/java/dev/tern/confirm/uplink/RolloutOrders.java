@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RolloutOrders {
   /** Two tiers that went by different orders for long would pass a switch to and fro. */
-  private static final long VALID_NANOS = SECONDS.toNanos(1);
+  public static final long VALID_NANOS = SECONDS.toNanos(1);
 
   private final Loop loop;
 
