@@ -150,7 +150,22 @@ No run of the second table had an election after the first. A takeover's cause w
 
 - **The AOT cache alone** gained nothing in a restart: the compilers work as long, only sooner. It adds 20 s to each build, so the class archive stays.
 - **One** at a quarter of the size, on eight cores, gave 9.2; 11.5 s against 13.1; 14.4, and 27 CPU s of compiling against 43. Both runs broke the bound on that busy machine.
-  It is the default where a controller has under two cores.
+  A cold 4,000 a second there had a worst time of 3.3 and 1.2 s with it, and 2.7 and 4.4 without. It is the default where a controller has under two cores.
+- **One at full size** shortens a restart, but slows a cold cluster at a high rate, as the next table shows. So it is not the default there.
+
+### Once more, on a busy host
+
+These are single runs of 15 s at `fed6e3ac`, which also has the new admission and loading. **The machine waited 70 to 240 s a run,** so the times say little.
+
+| | 0.7.0 | G1 | G1, one |
+| --- | --- | --- | --- |
+| Calm: p50 / p99, ms | 8.7 / 33 | 12.2 / 65 | 8.1 / 40 |
+| Calm: GB; takeovers | 5.6; 13 | 4.9; 0 | 4.9; 0 |
+| `kill`: slowest change, ms; takeovers | 433; 7 | 221; 12 | |
+| Backlog: first installed; all, s. Both failed the checker | | 6.6; 10.5 | 5.7; 8.9 |
+| Cold 20,000 a second, not checked: worst, s; the input layer's work, CPU s | | 14.6; 96 | 21.9; 156 |
+
+G1's longest calm pause was 34 ms, so pauses do not explain that p99. No run had an election that its fault did not call for.
 
 ### Small clusters
 
@@ -170,7 +185,7 @@ Of a logical controller's 83 MB, 27 are heap, 23 the written pages of the class 
 
 ## What is left
 
-1. **One at full size.** It made the only restart that passed. Its cost to a cold 20,000 a second and to calm is not measured there, nor its gain without the AOT cache.
+1. One in the lower layers only, which do not limit the rate. And the AOT cache for a cold high rate, where it led in one run.
 2. The calm p99 and `--scenario kill` of the final options against 0.7.0, on a quiet host. The first trials suggest 1 ms more of p99.
 3. The giant at full size. It passed with 10,000 ports, where no pause was over 43 ms.
 4. Half a gigabyte for a small cluster needs fewer processes.
